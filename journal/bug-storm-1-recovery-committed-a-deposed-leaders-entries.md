@@ -22,9 +22,38 @@ If no later leader left a note, none had proposed anything, and the whole log is
 
 **Tests.** `DeposedKeyShardTest`, `DeposedSurvivorTest`, and the planted bug "a recovery commits what a deposed leader had abandoned".
 
-**Cost.** A leader's first new key or erasure waits for one more commit among the keepers. The ledger keeps a note of about 100 bytes for each such leader, and a shard's snapshot has 8 more bytes. A successor on an earlier release leaves no note, so until the switch of an upgrade the marks are still used ([watches-2](bug-watches-2-successor-of-an-earlier-release.md)).
+**Cost.** A leader's first new key or erasure waits for one more commit among the keepers. The ledger keeps a note of about 100 bytes for each such leader, and a shard's snapshot has 8 more bytes. A successor on an earlier release leaves no note, so 0.3.0 used the marks until the switch of an upgrade ([watches-2](bug-watches-2-successor-of-an-earlier-release.md)). They are still read, and no longer written.
 
-**Still open, for partitions: no fix keeps the other promises.** Take two runs. In both, the leader logs an event at offset N and is cut off, the other two elect a leader and acknowledge an event at N, and their disks are lost.
-In the first they had received the leader's event, and in the second they had not. The survivor's disk is the same in both. Appends and elections must go on without the controller and the keepers, so those may have seen nothing either.
-The recovery therefore does the same in both. If it keeps the event at N, it reuses an offset in the second. If it drops or moves it, it takes an acknowledged event from its offset in the first, which is clocks-2, and worse.
-The key shards' note would need the keepers for every election of a partition. A key shard needs them for new keys anyway. `DeposedSurvivorTest.norInAGroupWhoseLeadersLeaveNoNotes` is expected to fail.
+## Partitions
+
+This page once said that no fix exists for partitions. The survivor's disk is the same whether or not its successor inherited its last event, so someone outside the group must know, and appends were thought to go on without the keepers.
+A reviewer of the known issues (a model) saw that they don't: every append needs the keepers' lease.
+
+**Fix.** Before its first append by a producer, a leader notes with the keepers its term and the offset at which it began (`TermNotes`). A survivor that never heard from that leader drops its log from the first event at or past that offset.
+Such an event is not in the leader's log, so neither it nor anything after it was committed. Elections, reads, loads and other commands wait for no note.
+
+| needs no note | because |
+|---|---|
+| A partition's first leader | Nobody led before. |
+| The first after a recovery | It skips every offset that was used. |
+| One that was handed the partition by a leader which had taken appends | That one had no tail, and had seen to the leaders before it. This waits for the switch to 0.4.0, as a leader of 0.3.0 leaves none. |
+
+A recovery also takes a term that counts more recoveries than any note does. Otherwise a history that was given up could have used its terms, and those notes would cut the new one.
+
+| weighed | why not |
+|---|---|
+| Note the last command's index, as a key shard does | A leader in between may have logged commands that need no note, and that index is then too high. Noting before every command would have trims, markers and a new stream's first read wait for the ledger. |
+| Note the last event's index | It drops commands that were committed, and perhaps acted on. |
+| No note after any handover | The leader that handed over may have taken no append, and left none. A test has that case. |
+| No note once every replica has the new term | An image of the deposed leader would have none to go by. |
+| Note at each election | Thousands of idle partitions would write to the ledger at every failover. |
+| One ledger command for a node's notes | Keepers of 0.3.0 could not read it, and a cluster that took them over can run ahead of them. Notes that arrive together share a sync anyway. |
+
+Every five minutes one node deletes the notes of partitions that are gone, and those beyond a partition's newest eight that all of its replicas have passed.
+
+**Tests.** `DeposedLeaderTest`, which replaces the expected failure in `DeposedSurvivorTest`. Five of its eight cases fail if no note is left. The others guard against dropping or noting too much.
+
+**Cost.** A steady append reads two more fields. After a failover, a partition's first append waits for one commit among the keepers, and for their election if they lost their leader too. While the ledger can't write, such a partition refuses appends.
+`partition recover` needs the ledger's leader. A note takes about 150 bytes.
+
+**What is left.** A successor that ran 0.3.0 left no note. And an image that has a replaced event keeps it if the partition has since had more than eight notes and a sweep.

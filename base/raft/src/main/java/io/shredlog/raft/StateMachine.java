@@ -49,6 +49,11 @@ public interface StateMachine<R> {
   /** This replica leads, and has applied everything that earlier leaders committed. */
   default void becameLeader(long term) {}
 
+  /** The same, told whether the leader of the term before handed over, with all of its log. */
+  default void becameLeader(long term, boolean handedOver) {
+    becameLeader(term);
+  }
+
   /** Follows each {@link #becameLeader}, once the proposals still open have failed. */
   default void becameFollower() {}
 
@@ -68,13 +73,8 @@ public interface StateMachine<R> {
     return 16 << 20;
   }
 
-  /** Whether the group has {@link #successions}. */
+  /** Whether a candidate without a sound majority asks for {@link #successions} too. */
   default boolean leavesSuccessions() {
-    return false;
-  }
-
-  /** Whether it has, but some replicas may still run a release that leaves none. */
-  default boolean someLeaveNoSuccession() {
     return false;
   }
 

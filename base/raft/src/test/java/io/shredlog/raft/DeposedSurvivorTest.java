@@ -2,18 +2,24 @@ package io.shredlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.envsim.KnownBug;
+import io.shredlog.env.Codec;
+import io.shredlog.env.StoredFormat;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.raft.GroupSpec.Origin;
+import io.shredlog.raft.core.CommittedEntries.Mark;
+import io.shredlog.raft.core.Terms;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** The two followers are lost for good, and the group is recovered from the one that led. */
 class DeposedSurvivorTest {
+  record Marks(Map<String, Mark> groups, Map<String, Mark> abandoned) {}
+
   private final TestGroup group = TestGroup.founded(1);
   private final List<Succession> noted = new ArrayList<>();
   private int survivor;
@@ -55,22 +61,18 @@ class DeposedSurvivorTest {
   }
 
   @Test
-  @KnownBug("storm-1")
-  void norInAGroupWhoseLeadersLeaveNoNotes() {
+  void norIfAnEarlierReleaseMarkedItInPlaceOfANote() {
     logBehindCut();
     successorCommits();
     noted.clear();
-
-    assertRecoveryKeepsOnly("old");
-  }
-
-  @Test
-  void norIfTheSuccessorRanAReleaseThatLeavesNone() {
-    group.journal(survivor).upgrading = true;
-    logBehindCut();
-    successorCommits();
-    noted.clear();
+    var first = new Mark(oldIndex + 1, group.replica(survivor).status().lastTerm());
     group.machine(survivor).cutPower();
+    new StoredFormat<>("SLCE", 1, Codec.cbor(Marks.class))
+        .write(
+            group.machine(survivor).boot().disk(),
+            "committed-entries",
+            new Marks(Map.of(), Map.of(TestGroup.ID.name(), first)));
+    group.machine(survivor).kill();
     group.start(survivor, Origin.FOUNDER);
 
     assertRecoveryKeepsOnly("old");
@@ -82,6 +84,18 @@ class DeposedSurvivorTest {
     sendButHearNothing();
 
     assertRecoveryKeepsOnly("old", "sent");
+  }
+
+  @Test
+  void aPartitionsRecoveryUsesNoTermOfAnEarlierOneThatItNeverHeardOf() {
+    long ofTheEarlier = Terms.afterRecovery(0, 1) + 3;
+    noted.add(new Succession(ofTheEarlier, Long.MAX_VALUE, oldIndex + 5));
+    group.specified = GroupSpec::asOneOfMany;
+    group.machine(survivor).kill();
+    group.start(survivor, Origin.FOUNDER);
+
+    assertRecoveryKeepsOnly("old");
+    assertThat(group.replica(survivor).status().term()).isGreaterThan(ofTheEarlier);
   }
 
   @Test

@@ -12,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 final class Journal implements StateMachine<Integer> {
   final List<Succession> successions = new ArrayList<>();
   final List<String> lines = new ArrayList<>();
-  boolean upgrading;
   long keepFrom = Long.MAX_VALUE;
   int restores;
 
@@ -41,11 +40,6 @@ final class Journal implements StateMachine<Integer> {
   @Override
   public long keepFrom() {
     return keepFrom;
-  }
-
-  @Override
-  public boolean someLeaveNoSuccession() {
-    return upgrading;
   }
 
   @Override

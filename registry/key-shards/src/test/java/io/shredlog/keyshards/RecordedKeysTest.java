@@ -115,7 +115,9 @@ class RecordedKeysTest {
         .isInstanceOfSatisfying(Refusal.class, refusal -> assertThat(refusal.retriable()).isTrue());
     assertThat(registry.find(2, people.getFirst())).isEqualTo(known);
 
-    registry.keepers().forEach(keeper -> registry.world.machine(keeper).disk().setCapacity(1 << 30));
+    registry
+        .keepers()
+        .forEach(keeper -> registry.world.machine(keeper).disk().setCapacity(1 << 30));
     registry.advance(10);
     assertThat(registry.create(1, people.getLast())).hasSize(64);
   }

@@ -4,9 +4,8 @@ import io.shredlog.raft.core.CommittedEntries.Mark;
 
 /**
  * The entries that a replica logged as leader, and had not committed when it stopped leading. It
- * acknowledged none of them, and a successor may have put others in their place. They are noted
- * only while that one may be of a release that leaves no succession, and a recovery then drops them
- * all.
+ * acknowledged none of them, and a successor may have put others in their place. Release 0.3.0
+ * marked them while that one could be of a release that left no succession. A recovery drops them.
  */
 public final class AbandonedEntries {
   private final RaftLog log;
@@ -27,13 +26,6 @@ public final class AbandonedEntries {
       first = Mark.NONE;
     }
     return first;
-  }
-
-  void leftBy(Leader leader) {
-    long index = Math.max(leader.startIndex(), log.commitIndex() + 1);
-    if (index <= log.lastIndex()) {
-      first = new Mark(index, leader.term());
-    }
   }
 
   /** The last index to keep, given the last entry known to be committed. */

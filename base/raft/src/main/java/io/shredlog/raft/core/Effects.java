@@ -70,9 +70,4 @@ public interface Effects {
   default boolean mayWinWithoutSoundMajority() {
     return true;
   }
-
-  /** See {@link AbandonedEntries}. */
-  default boolean successorMayLeaveNoSuccession() {
-    return false;
-  }
 }

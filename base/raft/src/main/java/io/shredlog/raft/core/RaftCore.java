@@ -57,6 +57,8 @@ public final class RaftCore {
   private boolean campaigned;
   private int electionsLost;
 
+  private long handedOverTerm = -1;
+
   public RaftCore(
       NodeId self,
       Clock clock,
@@ -106,6 +108,11 @@ public final class RaftCore {
 
   public @Nullable Leader asLeader() {
     return role instanceof Leader leader ? leader : null;
+  }
+
+  /** Whether this term began with its last leader's handing over to this replica. */
+  public boolean wasHandedOver() {
+    return handedOverTerm == term();
   }
 
   /** Whether this replica is gathering votes, or handing over to one that soon will. */
@@ -273,9 +280,6 @@ public final class RaftCore {
   public void resign() {
     if (role instanceof Leader leader) {
       leader.stop();
-      if (context.effects().successorMayLeaveNoSuccession()) {
-        abandonedEntries.leftBy(leader);
-      }
       context.effects().leadershipEnded();
       postponeCampaign();
     }
@@ -451,6 +455,7 @@ public final class RaftCore {
       long owed = recoveriesOwed();
       enter(Terms.recoveries(term()) < owed ? Terms.afterRecovery(term(), owed) : term() + 1);
       voteState.voteFor(context.self());
+      handedOverTerm = purpose == Purpose.HANDOVER ? term() : -1;
     }
     var ballot = new Ballot(context, purpose, random.nextLong());
     role = ballot;

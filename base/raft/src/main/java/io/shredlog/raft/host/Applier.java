@@ -89,7 +89,7 @@ final class Applier<R> {
     }
     if (leadership == null && leader != null && appliedIndex >= leader.startIndex()) {
       leadership = new TermWaiters<>(leader, log);
-      machine.becameLeader(leader.term());
+      machine.becameLeader(leader.term(), core.wasHandedOver());
       publish.run();
     }
     core.applied(appliedIndex);

@@ -24,6 +24,7 @@ import io.shredlog.raft.core.MembershipChange;
 import io.shredlog.raft.core.Message;
 import io.shredlog.raft.core.RaftCore;
 import io.shredlog.raft.core.RaftLog;
+import io.shredlog.raft.core.Terms;
 import io.shredlog.raft.core.VoteRecord;
 import io.shredlog.raft.host.TermWaiters.Proposal;
 import java.time.Duration;
@@ -337,9 +338,16 @@ final class HostedReplica<R> implements Replica<R> {
             throw Refusal.conflict(
                 "This replica of " + id() + " has no usable log. Choose another.");
           }
-          core.recoverAlone(oneOfMany ? counter.rollbacks() : 0, successions);
+          core.recoverAlone(oneOfMany ? leastRecoveries(successions) : 0, successions);
           return Futures.done();
         });
+  }
+
+  /** More than a history that was given up counts, so that its terms are not used again. */
+  private long leastRecoveries(List<Succession> successions) {
+    return successions.stream()
+        .mapToLong(other -> Terms.recoveries(other.term()) + 1)
+        .reduce(counter.rollbacks(), Math::max);
   }
 
   @Override
@@ -608,11 +616,6 @@ final class HostedReplica<R> implements Replica<R> {
             }
             executor.after(DISK_RETRY, () -> insist(what, write, done));
           });
-    }
-
-    @Override
-    public boolean successorMayLeaveNoSuccession() {
-      return machine.someLeaveNoSuccession();
     }
 
     @Override

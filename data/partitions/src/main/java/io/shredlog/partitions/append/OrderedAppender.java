@@ -52,7 +52,13 @@ final class OrderedAppender implements Appender {
     long arrivedNanos = path.env.clock().nanos();
     List<Submission> batches =
         request.stream().map(b -> new Submission(b, path.replicas.find(b.partition()))).toList();
-    batches.forEach(batch -> batch.renumbers = renumbers);
+    for (Submission batch : batches) {
+      batch.renumbers = renumbers;
+      LocalPartition partition = batch.partition;
+      if (partition != null && partition.isUnregistered() && takesAppends()) {
+        turn = CompletableFuture.allOf(turn, partition.register());
+      }
+    }
     return submit(batches)
         .whenComplete(
             (_, _) -> {
@@ -60,6 +66,10 @@ final class OrderedAppender implements Appender {
               path.latency.add(now, now - arrivedNanos);
               path.replicas.meter.appendTook(now - arrivedNanos);
             });
+  }
+
+  private boolean takesAppends() {
+    return path.keys.leased() && !path.keys.readOnly();
   }
 
   @Override

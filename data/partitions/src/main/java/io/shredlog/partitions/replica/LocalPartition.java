@@ -30,6 +30,7 @@ import io.shredlog.partitions.View;
 import io.shredlog.partitions.ViewPage;
 import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.Replica;
+import io.shredlog.raft.Succession;
 import io.shredlog.raft.core.Terms;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
@@ -55,6 +56,10 @@ public final class LocalPartition implements Partition {
   private static final Appender.Result CLOSING =
       Appender.Result.failed(Outcome.TRY_AGAIN, "The stream is about to be deleted or promoted.");
 
+  private static final Appender.Result UNREGISTERED =
+      Appender.Result.failed(
+          Outcome.TRY_AGAIN, "The keepers have yet to register the partition's new leader.");
+
   /** Well under the shortest election timeout. */
   private static final Duration NO_SUCCESSOR_FOR = Duration.ofMillis(750);
 
@@ -69,6 +74,7 @@ public final class LocalPartition implements Partition {
   private final PartitionFiles files;
   private final PartitionMachine machine;
   private final Repair repair;
+  private final Successions successions;
 
   private volatile @Nullable Replica<PartitionState> replica;
   private volatile @Nullable PartitionHistory history;
@@ -96,6 +102,7 @@ public final class LocalPartition implements Partition {
     log = host.logs.open(env, placement.group().logFolder(), host.layout);
 
     repair = new Repair(host.node, this, log);
+    successions = new Successions(host, placement.group(), log);
     Applied initial =
         Applied.initial(
             stream == null
@@ -340,7 +347,28 @@ public final class LocalPartition implements Partition {
     Sequencer leader = sequencer;
     return leader == null || mayBeDeposed()
         ? Optional.of(CompletableFuture.completedFuture(Appender.Result.NOT_LEADER))
-        : leader.offer(isClosing() ? offer.declined(CLOSING) : offer, sender);
+        : leader.offer(admitted(offer), sender);
+  }
+
+  private Offer admitted(Offer offer) {
+    if (isClosing()) {
+      return offer.declined(CLOSING);
+    }
+    boolean early =
+        successions.isOwed()
+            && offer.origin() instanceof Sequence
+            && offer.content() instanceof Offer.Ready;
+    return early ? offer.declined(UNREGISTERED) : offer;
+  }
+
+  /** Whether this replica leads, and refuses producers' events until {@link #register}. */
+  public boolean isUnregistered() {
+    return successions.isOwed() && leads();
+  }
+
+  /** Tells the keepers where this leader began. It completes, though they may not have heard. */
+  public CompletableFuture<?> register() {
+    return successions.settle();
   }
 
   private boolean isClosing() {
@@ -560,7 +588,13 @@ public final class LocalPartition implements Partition {
     }
 
     @Override
-    public void leading(long term) {
+    public CompletableFuture<List<Succession>> successions() {
+      return successions.all();
+    }
+
+    @Override
+    public void leading(long term, boolean handedOver) {
+      successions.leading(term, handedOver, machine.applied());
       electedAtNanos = env.clock().nanos();
       var leader =
           new Sequencer(

@@ -88,11 +88,30 @@ final class LogReader {
     return applied.state().endOffset();
   }
 
+  /** The last entry, committed or not, before the first that reaches an offset. */
+  long lastIndexBefore(long offset) {
+    long last = log.lastIndex();
+    long index = log.seekOffset(offset);
+    while (index <= last) {
+      for (Entry entry : entries(index, last, SEEK_BYTES, Integer.MAX_VALUE)) {
+        if (EventsEntry.is(entry) && EventsEntry.in(entry).endOffset() > offset) {
+          return entry.index() - 1;
+        }
+        index = entry.index() + 1;
+      }
+    }
+    return last;
+  }
+
   /** At least one committed entry. */
   List<Entry> entries(long from, Applied applied, int maxBytes, int largestEventBytes) {
+    return entries(from, applied.index(), maxBytes, largestEventBytes);
+  }
+
+  private List<Entry> entries(long from, long to, int maxBytes, int largestEventBytes) {
     List<Entry> entries;
     try {
-      entries = log.read(from, applied.index(), maxBytes, LargeEvents.admitting(largestEventBytes));
+      entries = log.read(from, to, maxBytes, LargeEvents.admitting(largestEventBytes));
     } catch (StoredFormat.DamagedException _) {
       throw Refusal.unavailable("This replica is repairing a damaged file. Try again.");
     }

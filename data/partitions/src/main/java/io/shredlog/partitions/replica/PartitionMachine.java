@@ -7,10 +7,12 @@ import io.shredlog.partitions.PartitionState;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.StateMachine;
+import io.shredlog.raft.Succession;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -29,9 +31,12 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     /** Something other than the end offset has changed. */
     void changed(PartitionState state);
 
-    void leading(long term);
+    void leading(long term, boolean handedOver);
 
     void following();
+
+    /** Called on any thread. */
+    CompletableFuture<List<Succession>> successions();
   }
 
   private record Saved(
@@ -160,8 +165,13 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   }
 
   @Override
-  public void becameLeader(long term) {
-    owner.leading(term);
+  public void becameLeader(long term, boolean handedOver) {
+    owner.leading(term, handedOver);
+  }
+
+  @Override
+  public CompletableFuture<List<Succession>> successions() {
+    return owner.successions();
   }
 
   @Override

@@ -49,6 +49,7 @@ public final class Replicas {
   public final LegalHolds holds;
   private final OutboundScrub outbound;
   final LogLoads loads;
+  final TermNotes termNotes;
   final PartitionLayout layout;
   final Keys keys;
   final JournaledLogs logs;
@@ -64,6 +65,7 @@ public final class Replicas {
     holds = new LegalHolds(node);
     outbound = new OutboundScrub(node, keys);
     loads = new LogLoads(node, outbound);
+    termNotes = new TermNotes(node, keys);
     this.node = node;
     this.keys = keys;
 
@@ -87,6 +89,7 @@ public final class Replicas {
   public void start(PartitionHistory.Factory histories, Runnable listener) {
     onEvents = listener;
     outbound.start();
+    termNotes.start();
     node.env()
         .rpc()
         .serve(
