@@ -40,6 +40,8 @@ A reviewer of the known issues (a model) saw that step 3 leaves out what history
 - Everyone erased shares one entry, so a scrub that had taken two ids left an event about "one person", who then took the field. Two erased parts now count as two.
 - A backup of a stream that was amended to version 2 seals its events afresh, and would have shared the field again.
 
+The refusal of a policy with no `version` is gone, since nothing is shared any more.
+
 **What is stored** in the old shape counts as misplaced, since the field may be that of someone whose erasure would not reach it. `SecondSearch` has each such stream searched at the switch. A find holds erasures and raises `erasure-held-by-amendment`, and `migrate run --again` mends it.
 
 **Not taken.** An alarm for every such policy would never end for a stream that has no such field. Letting the audit accept the old shape would hide it from the search, which leaves unaudited ranges to the auditor. So a range that is sealed just before the switch and audited after it is a mismatch, which a redo mends.

@@ -142,15 +142,11 @@ public final class Policy {
 
   /** Refuses a new policy that is unsafe because of what it leaves out. */
   public void requireSafeDefaults() {
-    requireVersionIfShared();
     requireKeysSaid();
   }
 
   /** The same for an amendment, which may leave out what the attached policy does. */
   public void requireSafeDefaultsAfter(Policy attached) {
-    if (!attached.quarantines()) {
-      requireVersionIfShared();
-    }
     if (!attached.guessesAtKeys()) {
       requireKeysSaid();
     }
@@ -168,19 +164,6 @@ public final class Policy {
           ("The person on line %d of the policy has their id in the key, and a binary key can look like a framed one, which names someone else."
                   + " Add `as: schema` if the keys are text, or come from a schema registry's serializer. Otherwise add `as: bytes`, `int32`, `int64` or `uuid`.")
               .formatted(compiled.keysUnsaid().getFirst()));
-    }
-  }
-
-  /** Under version 1, one person's erasure can take another's values. */
-  private void requireVersionIfShared() {
-    boolean severalPeople =
-        compiled.declared().stream()
-            .map(Entity::roles)
-            .anyMatch(
-                roles -> roles.size() > 1 || roles.stream().anyMatch(role -> role.wildcards() > 0));
-    if (!compiled.statesVersion() && quarantines() && severalPeople) {
-      throw Refusal.invalid(
-          "With no `version`, this policy would seal an undeclared field under all of an event's people, so that erasing one destroys it for the others. Add `version: 2`, or `version: 1` if you accept that.");
     }
   }
 

@@ -427,19 +427,6 @@ class HoldsTest {
   }
 
   @Test
-  void aPolicyThatWouldShareFieldsAmongPeopleMustSayItsVersion() {
-    var quayside = new Quayside(16, 1);
-    String sharing = Orders.POLICY + "unattributed: quarantine\n";
-    var readers = new MigrationRoutes.Readers(STREAM, sharing, null);
-    assertTrue(quayside.refusal(MigrationRoutes.READERS, readers).contains("version: 2"));
-
-    quayside.readers(Orders.POLICY);
-    var amendment = new MigrationRoutes.Amend(STREAM, sharing);
-    assertTrue(quayside.refusal(MigrationRoutes.AMEND, amendment).contains("version: 2"));
-    quayside.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, sharing + "version: 1"));
-  }
-
-  @Test
   void underVersion1AnUndeclaredFieldOutlivesTheErasureOfSomeoneElseInItsEvent() {
     var quayside = quarantining(17);
     hold(quayside, 8, "CASE-8");

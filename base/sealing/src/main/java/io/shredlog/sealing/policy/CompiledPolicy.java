@@ -18,7 +18,6 @@ import org.jspecify.annotations.Nullable;
  */
 public record CompiledPolicy(
     int version,
-    boolean statesVersion,
     List<FieldPath> typePaths,
     List<Entity> declared,
     NameTable<Entity> byName,

@@ -79,7 +79,6 @@ public final class PolicyParser {
     boolean ignoresCase = is(fields.get("ids"), "ignore-case", "match-case");
     return new CompiledPolicy(
         version,
-        stated != null,
         List.copyOf(typeLines.keySet()),
         declared,
         new NameTable<>(entities),
