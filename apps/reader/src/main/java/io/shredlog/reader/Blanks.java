@@ -2,6 +2,7 @@ package io.shredlog.reader;
 
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.DecodableBlanks;
 import io.shredlog.sealing.ErasedBranches;
 import io.shredlog.sealing.lending.Lending.Blank;
 import java.util.HashMap;
@@ -10,8 +11,9 @@ import java.util.Map;
 import java.util.function.IntFunction;
 
 /**
- * Asks the cluster, which has the schemas, what a wholly erased value reads as. The stored
- * placeholder may be {@linkplain ErasedBranches of another type}. Used by one thread at a time.
+ * Makes opened events' placeholders what an open consumer gets. It asks the cluster, which has the
+ * schemas, about a value that may be {@linkplain ErasedBranches of another type} or {@linkplain
+ * DecodableBlanks have an erased boolean key}. Used by one thread at a time.
  */
 final class Blanks {
   private static final int MOST_REMEMBERED = 4096;
@@ -25,19 +27,26 @@ final class Blanks {
 
   /** The opened events, given the entity type that each was stored with. */
   EventBatch mend(EventBatch opened, IntFunction<String> storedTypes) {
-    Map<Integer, Blank> stored = ErasedBranches.blanksIn(opened, storedTypes);
     if (known.size() > MOST_REMEMBERED) {
       known.clear();
     }
+    EventBatch typed = ask(opened, ErasedBranches.blanksIn(opened, storedTypes), known);
+    // These have living people's values, so their answers are not kept.
+    EventBatch keyed = ask(typed, DecodableBlanks.needingSchemas(typed, storedTypes), new HashMap<>());
+    var decodable = new EventBatch();
+    return DecodableBlanks.mend(keyed, () -> null, decodable) ? decodable : keyed;
+  }
+
+  private EventBatch ask(EventBatch opened, Map<Integer, Blank> stored, Map<Blank, String> answers) {
     try {
-      stored.values().forEach(one -> known.computeIfAbsent(one, _ -> lender.blank(one).value()));
+      stored.values().forEach(one -> answers.computeIfAbsent(one, _ -> lender.blank(one).value()));
     } catch (ReaderException e) {
       // A node of an earlier release can't say, and gives its open consumers what is stored.
       if (e.retriable() || Thread.currentThread().isInterrupted()) {
         throw e;
       }
     }
-    stored.values().removeIf(one -> one.value().equals(known.getOrDefault(one, one.value())));
+    stored.values().removeIf(one -> one.value().equals(answers.getOrDefault(one, one.value())));
     if (stored.isEmpty()) {
       return opened;
     }
@@ -48,7 +57,7 @@ final class Blanks {
         mended.add(opened, event);
       } else {
         Event old = opened.event(event);
-        byte[] value = HexFormat.of().parseHex(known.getOrDefault(blank, blank.value()));
+        byte[] value = HexFormat.of().parseHex(answers.getOrDefault(blank, blank.value()));
         mended.add(new Event(old.offset(), old.timestamp(), old.key(), value, old.headers()));
       }
     }

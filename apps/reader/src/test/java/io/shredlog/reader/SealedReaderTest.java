@@ -10,6 +10,7 @@ import io.shredlog.env.Release;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.ErasedBranches;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyBatch.Outcome;
@@ -58,6 +59,7 @@ class SealedReaderTest {
     boolean cutOff;
     int keysLent;
     int blanksAsked;
+    StreamRules rules;
     boolean lendsQuarantineKey;
     byte[] withheld;
 
@@ -120,6 +122,9 @@ class SealedReaderTest {
     public Blank blank(Blank stored) {
       reach();
       blanksAsked++;
+      if (rules != null) {
+        return ErasedBranches.mend(rules, stored);
+      }
       return new Blank(stored.type(), stored.value() + "00", stored.schemaHeader());
     }
 
@@ -289,6 +294,37 @@ class SealedReaderTest {
         .map(event -> HexFormat.of().formatHex(event.value()))
         .containsOnly("000000000100" + "00");
     assertThat(cluster.blanksAsked).isOne();
+  }
+
+  @Test
+  void soDoesAnErasedBooleanKey() {
+    Type votes = Type.map(new Type(Type.Kind.BOOLEAN, ""), new Type(Type.Kind.STRING, ""));
+    Type poll = new Type(Type.Kind.RECORD, "Poll").add(new Type.Member("m", votes, 1, Type.Absence.EMPTY));
+    Schema schema = Schema.protobuf(List.of(new Schema.Message(poll, List.of())));
+    var policy =
+        Policy.parse("{version: 2, entities: {e: {clear: [$], people: [{id: '$.m.*', owns: '$.m.*~'}]}}}");
+    cluster.rules = new StreamRules(policy, HASHER, RULES.quarantineKey()).with(_ -> schema);
+    byte[] value = HexFormat.of().parseHex("000000000100" + "0a050800120161" + "0a050801120162");
+    Event sealed = seal(cluster.rules, new Event(0, 0, null, value, List.of()));
+
+    cluster.erase("b");
+    reader.renewer().renew();
+
+    assertThat(open(sealed).value()).isEqualTo(value);
+    assertThat(open(sealed).headerText("shredlog-erased")).isEqualTo("[\"$.m.shredlog_1~\"]");
+  }
+
+  @Test
+  void anErasedFieldThatAConnectSchemaRequiresIsEmpty() {
+    var policy = Policy.parse("entities: {e: {clear: [$], people: [{id: key, owns: $.payload}]}}");
+    String row = "{\"schema\":{\"type\":\"string\"},\"payload\":\"%s\"}";
+    var rules = new StreamRules(policy, HASHER, RULES.quarantineKey());
+    Event sealed = seal(rules, Event.of(0, "a", row.formatted("Ada")));
+
+    cluster.erase("a");
+    reader.renewer().renew();
+
+    assertThat(open(sealed).valueText()).isEqualTo(row.formatted(""));
   }
 
   @Test

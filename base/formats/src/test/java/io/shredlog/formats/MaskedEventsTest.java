@@ -5,9 +5,9 @@ import static io.shredlog.formats.FramedStream.framed;
 import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.DecodableBlanks;
 import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.SealCheck;
@@ -196,20 +196,37 @@ class MaskedEventsTest {
         .containsExactly(SealCheck.Flaw.WRONG_KEY);
   }
 
-  @Test
-  @KnownBug("hunch-136")
-  void anErasedBooleanKeyHidesNoOtherEntryFromADecoder() {
+  /** Person 1 has the first entry, and 2 the second. The key false may be left out. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          0a050800120131 0a050801120132 | 2   | {"m":{"false":"1","true":"2"}}
+          0a03120131     0a050801120132 | 2   | {"m":{"false":"1","true":"2"}}
+          0a050801120131 0a050800120132 | 1   | {"m":{"true":"1","false":"2"}}
+          0a050801120131 0a050800120132 | 2   | {"m":{"true":"1","false":"2"}}
+          0a050801120131 0a050800120132 | 1 2 | {"m":{"false":"1","true":"2"}}
+          0a050801120131                | 1   | {"m":{"false":"1"}}
+          """)
+  void anErasedBooleanKeyHidesNoOtherEntryFromADecoder(String entries, String erased, String read) {
     FramedStream stream =
         new FramedStream(
-                "{version: 2, entities: {e: {clear: [$], people: [{id: '$.m.*', owns: ['$.m.*~', '$.m.*']}]}}}")
+                "{version: 2, entities: {e: {clear: [$], people: [{id: '$.m.*', owns: ['$.m.*~']}]}}}")
             .with(1, PROTOBUF, "syntax = 'proto3'; message E { map<bool, string> m = 1; }");
-    byte[] entries = HexFormat.of().parseHex("00" + "0a050800120131" + "0a050801120132");
+    var sent = List.of(event(framed(1, HexFormat.of().parseHex("00" + entries.replace(" ", "")))));
+    List<Event> sealed = stream.seal(sent, Form.PRODUCED);
+    List<Event> masked = stream.erase(erased.split(" ")).mask(sent, Form.PRODUCED);
 
-    List<Event> masked = stream.erase("2").mask(List.of(event(framed(1, entries))), Form.PRODUCED);
+    for (List<Event> left : List.of(masked, stream.open(sealed))) {
+      EventBatch opened = EventBatch.of(left);
+      var mended = new EventBatch();
+      EventBatch served = DecodableBlanks.mend(opened, () -> stream.rules, mended) ? mended : opened;
 
-    assertThat(new FramedJson(stream.rules.schemas()).value(EventBatch.of(masked), 0).json())
-        .asString()
-        .contains("\"false\":\"1\"");
+      assertThat(new FramedJson(stream.rules.schemas()).value(served, 0).json())
+          .asString()
+          .isEqualTo(read);
+    }
   }
 
   @Test

@@ -88,7 +88,7 @@ public final class ErasedBranches {
     return blanks;
   }
 
-  private static Blank blankOf(Event event, String type) {
+  static Blank blankOf(Event event, String type) {
     String header =
         event.headers().reversed().stream()
             .filter(one -> one.name().equals(Framing.VALUE_HEADER_NAME))
@@ -109,15 +109,18 @@ public final class ErasedBranches {
     if (stored.schemaHeader() != null) {
       headers.add(new Event.Header(Framing.VALUE_HEADER_NAME, HEX.parseHex(stored.schemaHeader())));
     }
-    headers.add(new Event.Header(new String(OwnHeaders.ERASED, UTF_8), "[\"$\"]".getBytes(UTF_8)));
+    String paths = Objects.requireNonNullElse(stored.erasedPaths(), "[\"$\"]");
+    headers.add(new Event.Header(new String(OwnHeaders.ERASED, UTF_8), paths.getBytes(UTF_8)));
     var one = EventBatch.of(List.of(new Event(0, 0, null, HEX.parseHex(stored.value()), headers)));
     var mended = new EventBatch();
-    return rules.policy().compiled().typedBySchema() && mend(rules, one, _ -> stored.type(), mended)
-        ? blankOf(mended.event(0), stored.type())
-        : stored;
+    boolean changed =
+        stored.erasedPaths() != null
+            ? DecodableBlanks.mend(one, () -> rules, mended)
+            : rules.policy().compiled().typedBySchema() && mend(rules, one, _ -> stored.type(), mended);
+    return changed ? blankOf(mended.event(0), stored.type()) : stored;
   }
 
-  private static void copy(EventBatch events, int from, int to, EventBatch out) {
+  static void copy(EventBatch events, int from, int to, EventBatch out) {
     for (int event = from; event < to; event++) {
       out.add(events, event);
     }

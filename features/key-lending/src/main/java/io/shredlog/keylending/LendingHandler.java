@@ -59,7 +59,7 @@ public final class LendingHandler {
   static final Route<Blank, Blank> BLANK =
       Route.query(
           Lending.BLANK_PATH,
-          "Tells a reader library what a wholly erased value reads as.",
+          "Tells a reader library what an erased value or map key reads as.",
           Grant.OPEN,
           Blank.class,
           Blank.class);

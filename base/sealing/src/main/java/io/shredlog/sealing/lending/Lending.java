@@ -39,13 +39,21 @@ public final class Lending {
       boolean granted, byte[] erased, boolean dropAll, long position, byte @Nullable [] withheld) {}
 
   /**
-   * A framed value that is wholly erased, as it is stored or, in the answer, as it is to be read.
+   * A framed value that only its schema can make right: as it opened or, in the answer, as it is to
+   * be read.
    *
    * @param type the entity type that it was stored with
    * @param value in hexadecimal, with any prefix that names its schema
    * @param schemaHeader in hexadecimal, the header that names its schema instead
+   * @param erasedPaths its {@code shredlog-erased} header, unless it is wholly erased
    */
-  public record Blank(String type, String value, @Nullable String schemaHeader) {}
+  public record Blank(
+      String type, String value, @Nullable String schemaHeader, @Nullable String erasedPaths) {
+    /** A value that is wholly erased. */
+    public Blank(String type, String value, @Nullable String schemaHeader) {
+      this(type, value, schemaHeader, null);
+    }
+  }
 
   /**
    * Asks for keys.

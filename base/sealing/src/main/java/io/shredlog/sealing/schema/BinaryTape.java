@@ -357,6 +357,11 @@ public final class BinaryTape implements Tape {
     return rows[value * COLUMNS + FIELD] >>> FLAG_BITS;
   }
 
+  /** Whether it is a map whose keys are booleans. */
+  public boolean isBooleanMap(int value) {
+    return isFilled(value) && hasOwnName(value + 1) && key(value + 1).kind == Type.Kind.BOOLEAN;
+  }
+
   private Field key(int member) {
     return field(parent(member)).children[0];
   }

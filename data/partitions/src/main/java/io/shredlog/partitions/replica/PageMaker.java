@@ -10,6 +10,7 @@ import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.ViewPage;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.DecodableBlanks;
 import io.shredlog.sealing.EmptiedHeaders;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
@@ -22,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
@@ -50,6 +52,7 @@ final class PageMaker {
    * One page to make.
    *
    * @param typing the policy that is stored, if {@link StoredTypes} needs it
+   * @param rules gives the newest policy's, which few pages need
    */
   record Order(
       View view,
@@ -59,6 +62,7 @@ final class PageMaker {
       int largestEventBytes,
       @Nullable Newer newer,
       @Nullable StreamRules typing,
+      Supplier<@Nullable StreamRules> rules,
       Priority priority,
       Workers workers) {
     @Nullable StreamRules mask() {
@@ -103,6 +107,9 @@ final class PageMaker {
         .thenApply(
             _ -> {
               boolean marked = form == Form.SEALED ? order.view().open() : order.mask() != null;
+              if (marked && DecodableBlanks.mend(own.events(), order.rules(), own.spare())) {
+                own.swap();
+              }
               if (marked && EmptiedHeaders.needed(own.events())) {
                 EmptiedHeaders.copy(own.events(), own.spare());
                 own.swap();

@@ -186,6 +186,7 @@ public final class PartitionReader {
                       largestEventBytes,
                       newer,
                       typing(applied.state(), view, offset),
+                      () -> newestRules(applied.state()),
                       priority,
                       workers);
               PageMaker maker = host.pageMakers.take();
@@ -218,6 +219,11 @@ public final class PartitionReader {
         partition.rules(newest),
         sealers.isEmpty() ? null : partition.rules(sealers.getFirst()),
         same || (!sealers.isEmpty() && sealers.getFirst().text().equals(newest.text())));
+  }
+
+  private @Nullable StreamRules newestRules(PartitionState state) {
+    AttachedPolicy newest = state.policy();
+    return newest == null ? null : partition.rules(newest);
   }
 
   /** See {@link StoredTypes}. */

@@ -18,7 +18,10 @@ final class RequiredFields {
     }
   }
 
-  /** For a document on the tape, if it is Kafka Connect's JSON with a schema. */
+  /**
+   * For a document in a string, if it is Kafka Connect's JSON with a schema. A whole key or value
+   * of that kind is served with empty values instead.
+   */
   static void markConnect(JsonTape tape, FieldSummary document) {
     FieldSummary payload = document.members().get("payload");
     if (payload != null && document.members().containsKey("schema")) {

@@ -148,7 +148,6 @@ final class ShapeWriter {
   void json(FieldSummary shape, JsonTape tape) {
     value(Spot.top(shape, Row.VALUE, Naming.NO_ID, planned.value()), tape, 0);
     RequiredFields.markCloudEvent(shape, "");
-    RequiredFields.markConnect(tape, shape);
   }
 
   void notJson(FieldSummary shape, byte[] bytes, int start, int length) {

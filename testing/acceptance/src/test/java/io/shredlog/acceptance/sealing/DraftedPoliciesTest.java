@@ -2,7 +2,6 @@ package io.shredlog.acceptance.sealing;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.cloudevents.CloudEvent;
 import io.cloudevents.kafka.KafkaMessageFactory;
@@ -29,7 +28,6 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.connect.data.Struct;
-import org.apache.kafka.connect.errors.DataException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -181,7 +179,7 @@ class DraftedPoliciesTest {
       String after =
           JSON.readTree(read.get("in-a-string").get(HER).value()).path("after").asString();
       assertThat(after).isEqualTo("{\"id\":7,\"email\":null}");
-      assertConnectBreaksOnlyWhereTheCheckSaid(
+      assertConnectStillReads(
           checks.get(List.copyOf(shapes.keySet()).indexOf("connect")), read.get("connect"));
     }
   }
@@ -238,18 +236,18 @@ class DraftedPoliciesTest {
         .isEqualTo("{\"user_id\":\"u7\",\"email\":null}");
   }
 
-  private static void assertConnectBreaksOnlyWhereTheCheckSaid(
+  private static void assertConnectStillReads(
       JsonNode check, List<ConsumerRecord<byte[], byte[]>> records) {
     assertThat(
             check.findParents("required").stream()
                 .filter(field -> field.path("required").asBoolean())
                 .map(field -> field.path("path").asString()))
-        .containsExactlyInAnyOrder("$.payload.before.email", "$.payload.after.email");
+        .isEmpty();
     try (var values = Formats.converter(true, false)) {
-      byte[] hers = records.get(4 * HER).value();
-      assertThatThrownBy(() -> values.toConnectData("t", hers)).isInstanceOf(DataException.class);
-      String filled = new String(hers, UTF_8).replace("\"email\":null", "\"email\":\"\"");
-      Struct change = (Struct) values.toConnectData("t", filled.getBytes(UTF_8)).value();
+      records.forEach(record -> values.toConnectData("t", record.value()));
+      Struct change = (Struct) values.toConnectData("t", records.get(4 * HER).value()).value();
+      assertThat(change.getStruct("after").getString("email")).isEmpty();
+      assertThat(change.getStruct("after").getString("first_name")).isNull();
       assertThat(change.getString("op")).isEqualTo("c");
       assertThat(change.getStruct("source").getString("name")).isEqualTo("shop");
       assertThat(change.getStruct("after").getInt32("id")).isEqualTo(HER);
