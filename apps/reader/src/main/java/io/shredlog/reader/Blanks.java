@@ -32,12 +32,14 @@ final class Blanks {
     }
     EventBatch typed = ask(opened, ErasedBranches.blanksIn(opened, storedTypes), known);
     // These have living people's values, so their answers are not kept.
-    EventBatch keyed = ask(typed, DecodableBlanks.needingSchemas(typed, storedTypes), new HashMap<>());
+    EventBatch keyed =
+        ask(typed, DecodableBlanks.needingSchemas(typed, storedTypes), new HashMap<>());
     var decodable = new EventBatch();
     return DecodableBlanks.mend(keyed, () -> null, decodable) ? decodable : keyed;
   }
 
-  private EventBatch ask(EventBatch opened, Map<Integer, Blank> stored, Map<Blank, String> answers) {
+  private EventBatch ask(
+      EventBatch opened, Map<Integer, Blank> stored, Map<Blank, String> answers) {
     try {
       stored.values().forEach(one -> answers.computeIfAbsent(one, _ -> lender.blank(one).value()));
     } catch (ReaderException e) {

@@ -299,10 +299,12 @@ class SealedReaderTest {
   @Test
   void soDoesAnErasedBooleanKey() {
     Type votes = Type.map(new Type(Type.Kind.BOOLEAN, ""), new Type(Type.Kind.STRING, ""));
-    Type poll = new Type(Type.Kind.RECORD, "Poll").add(new Type.Member("m", votes, 1, Type.Absence.EMPTY));
+    Type poll =
+        new Type(Type.Kind.RECORD, "Poll").add(new Type.Member("m", votes, 1, Type.Absence.EMPTY));
     Schema schema = Schema.protobuf(List.of(new Schema.Message(poll, List.of())));
     var policy =
-        Policy.parse("{version: 2, entities: {e: {clear: [$], people: [{id: '$.m.*', owns: '$.m.*~'}]}}}");
+        Policy.parse(
+            "{version: 2, entities: {e: {clear: [$], people: [{id: '$.m.*', owns: '$.m.*~'}]}}}");
     cluster.rules = new StreamRules(policy, HASHER, RULES.quarantineKey()).with(_ -> schema);
     byte[] value = HexFormat.of().parseHex("000000000100" + "0a050800120161" + "0a050801120162");
     Event sealed = seal(cluster.rules, new Event(0, 0, null, value, List.of()));

@@ -221,7 +221,8 @@ class MaskedEventsTest {
     for (List<Event> left : List.of(masked, stream.open(sealed))) {
       EventBatch opened = EventBatch.of(left);
       var mended = new EventBatch();
-      EventBatch served = DecodableBlanks.mend(opened, () -> stream.rules, mended) ? mended : opened;
+      EventBatch served =
+          DecodableBlanks.mend(opened, () -> stream.rules, mended) ? mended : opened;
 
       assertThat(new FramedJson(stream.rules.schemas()).value(served, 0).json())
           .asString()

@@ -24,19 +24,23 @@ final class BooleanKeys {
   /** Whether an event may have such a key. It needs no schema. */
   static boolean mayBeIn(EventBatch events, int event, boolean inKey) {
     int mark = OwnHeaders.find(events, event, 0, OwnHeaders.ERASED);
-    return mark >= 0 && endsAPath(events, event, mark) && text(events, event, inKey).contains(ERASED_KEY);
+    return mark >= 0
+        && endsAPath(events, event, mark)
+        && text(events, event, inKey).contains(ERASED_KEY);
   }
 
   /** The same for a value, and seldom true of another, since a key that is text leaves its name. */
   static boolean isLikelyIn(EventBatch events, int event) {
     return mayBeIn(events, event, false)
-        && count(erasedPaths(events, event), "~\"") > count(text(events, event, false), "shredlog_");
+        && count(erasedPaths(events, event), "~\"")
+            > count(text(events, event, false), "shredlog_");
   }
 
   static String erasedPaths(EventBatch events, int event) {
     int mark = OwnHeaders.find(events, event, 0, OwnHeaders.ERASED);
     int start = events.headerValueStart(event, mark);
-    return new String(events.bytes(), start, events.headerValueLength(event, mark), StandardCharsets.UTF_8);
+    return new String(
+        events.bytes(), start, events.headerValueLength(event, mark), StandardCharsets.UTF_8);
   }
 
   private static boolean endsAPath(EventBatch events, int event, int mark) {
@@ -52,7 +56,9 @@ final class BooleanKeys {
   private static String text(EventBatch events, int event, boolean inKey) {
     int start = inKey ? events.keyStart(event) : events.valueStart(event);
     int length = inKey ? events.keyLength(event) : events.valueLength(event);
-    return length <= 0 ? "" : new String(events.bytes(), start, length, StandardCharsets.ISO_8859_1);
+    return length <= 0
+        ? ""
+        : new String(events.bytes(), start, length, StandardCharsets.ISO_8859_1);
   }
 
   private static int count(String text, String part) {

@@ -50,7 +50,8 @@ public final class DecodableBlanks {
    *
    * @param storedTypes gives the entity type that each was stored with
    */
-  public static Map<Integer, Blank> needingSchemas(EventBatch opened, IntFunction<String> storedTypes) {
+  public static Map<Integer, Blank> needingSchemas(
+      EventBatch opened, IntFunction<String> storedTypes) {
     var asked = new HashMap<Integer, Blank>();
     for (int event = 0; event < opened.count(); event++) {
       if (BooleanKeys.isLikelyIn(opened, event)) {
@@ -79,7 +80,11 @@ public final class DecodableBlanks {
 
   /** The headers are copied as they are, since a name need not be text. */
   private static void write(
-      EventBatch events, int event, byte @Nullable [] key, byte @Nullable [] value, EventBatch out) {
+      EventBatch events,
+      int event,
+      byte @Nullable [] key,
+      byte @Nullable [] value,
+      EventBatch out) {
     Bytes body = out.beginEvent();
     putField(key, events, events.keyStart(event), events.keyLength(event), body);
     putField(value, events, events.valueStart(event), events.valueLength(event), body);

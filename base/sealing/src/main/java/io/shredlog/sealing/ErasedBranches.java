@@ -116,7 +116,8 @@ public final class ErasedBranches {
     boolean changed =
         stored.erasedPaths() != null
             ? DecodableBlanks.mend(one, () -> rules, mended)
-            : rules.policy().compiled().typedBySchema() && mend(rules, one, _ -> stored.type(), mended);
+            : rules.policy().compiled().typedBySchema()
+                && mend(rules, one, _ -> stored.type(), mended);
     return changed ? blankOf(mended.event(0), stored.type()) : stored;
   }
 

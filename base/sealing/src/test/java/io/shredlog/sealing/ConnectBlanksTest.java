@@ -30,7 +30,9 @@ class ConnectBlanksTest {
   private static Event served(String owned, Event event) {
     Event left = new Workbench(POLICY.formatted(owned)).erase("7").mask(event, Form.PRODUCED);
     var out = new EventBatch();
-    return DecodableBlanks.mend(EventBatch.of(List.of(left)), () -> null, out) ? out.event(0) : left;
+    return DecodableBlanks.mend(EventBatch.of(List.of(left)), () -> null, out)
+        ? out.event(0)
+        : left;
   }
 
   @ParameterizedTest
@@ -77,7 +79,8 @@ class ConnectBlanksTest {
     String field = "'type':'array','items':{'type':'string','default':'" + "d".repeat(9000) + "'}";
 
     Event event =
-        served("'$.payload.x[*]'", Event.of(0, null, row(field, "'x':[" + "1,".repeat(9000) + "1]")));
+        served(
+            "'$.payload.x[*]'", Event.of(0, null, row(field, "'x':[" + "1,".repeat(9000) + "1]")));
 
     assertThat(event.valueText()).endsWith("null,null]}}");
   }

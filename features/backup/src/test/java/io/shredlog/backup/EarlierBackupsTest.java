@@ -205,6 +205,18 @@ class EarlierBackupsTest {
   }
 
   @Test
+  void soDoThoseThatRelease030MayHaveMisread() {
+    Site owner = Site.owner(41, "version: 2\n" + Site.POLICY);
+    loadWithNothingHidden(owner, "{\"type\":\"visit\",\"id\":\"ben\",\"name\":\"BEN\"}");
+    EarlierNotes.ofBackup(owner, owner.backUp(store).backup().id());
+
+    Site heir = takeOver(owner);
+
+    heir.eventually("they are found", () -> heir.kindsOfCopy().contains(MisplacedValues.KIND));
+    heir.eraseAndSeeHeld("ben");
+  }
+
+  @Test
   void soundEventsHoldNoErasure() {
     Site owner = Site.owner(3, Site.POLICY).visit("ada", "ben");
     backUpAsBefore030(owner);

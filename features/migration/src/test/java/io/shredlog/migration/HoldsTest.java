@@ -19,7 +19,6 @@ import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.LegalHolds;
-import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.PartitionState;

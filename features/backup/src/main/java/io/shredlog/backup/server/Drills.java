@@ -306,10 +306,13 @@ final class Drills {
         boolean sound =
             request.sound().contains(id)
                 || catalogue.has(new BackupFact.Sound(request.claim().backup(), id));
+        boolean isFromBeforeV04 = !one.guardsDestruction();
         // A migration seals everything afresh.
         if (stream.policy() != null
             && !stream.migrating()
-            && (!sound || GuessedKeys.areGuessedIn(stream))) {
+            && (!sound
+                || GuessedKeys.areGuessedIn(stream)
+                || (isFromBeforeV04 && MisplacedValues.mayBeMisreadBeforeV04(stream, true)))) {
           MisplacedValues.inherit(tx, stream, false);
         }
         RestoredGenerations.restored(tx, one);

@@ -9,8 +9,6 @@ import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Release;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.schemas.HeldSchemas;
-import io.shredlog.sealing.Policy;
-import io.shredlog.sealing.schema.Counting;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -43,7 +41,7 @@ final class SecondSearch {
       if (stream.policy() != null
           && !stream.name().startsWith(StreamInfo.OWN_PREFIX)
           && (hasUnsearchedDisk(tx, stream)
-              || readsOtherwise(Policy.parse(stream.policy()), anyAmbiguousIndex))) {
+              || MisplacedValues.mayBeMisreadBeforeV04(stream, anyAmbiguousIndex))) {
         MisplacedValues.inheritAgain(tx, stream);
       }
     }
@@ -61,16 +59,5 @@ final class SecondSearch {
   private static boolean hasUnsearchedDisk(Rows rows, StreamInfo stream) {
     MisplacedValues searched = rows.get(MisplacedValues.TABLE, stream.id());
     return searched != null && !searched.coversBackups() && StreamOnDisk.isOnLostDisk(rows, stream);
-  }
-
-  /**
-   * Under version 1, that release sealed what was nobody's under everyone named. And it counted the
-   * maps in a descriptor, whatever the policy said.
-   */
-  private static boolean readsOtherwise(Policy policy, boolean anyAmbiguousIndex) {
-    return (policy.version() == 1 && policy.quarantines())
-        || (anyAmbiguousIndex
-            && policy.readsFraming()
-            && policy.compiled().counting() != Counting.COUNT_MAPS);
   }
 }

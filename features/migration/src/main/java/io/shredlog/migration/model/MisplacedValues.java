@@ -8,6 +8,8 @@ import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.partitions.quarantine.OldDisks;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.schema.Counting;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -112,6 +114,20 @@ public record MisplacedValues(
         id,
         new PlaintextCopy(
             id, UNSEARCHED, description, stream.name(), stream.id(), null, null, 0, null));
+  }
+
+  /**
+   * Whether release 0.3.0 may have sealed a stream's events wrongly. Under version 1 it sealed what
+   * was nobody's under everyone named, and it counted a descriptor's maps whatever the policy said.
+   *
+   * @param anyAmbiguousIndex whether that count may matter in any schema
+   */
+  public static boolean mayBeMisreadBeforeV04(StreamInfo stream, boolean anyAmbiguousIndex) {
+    Policy policy = Policy.parse(Objects.requireNonNull(stream.policy()));
+    return (policy.version() == 1 && policy.quarantines())
+        || (anyAmbiguousIndex
+            && policy.readsFraming()
+            && policy.compiled().counting() != Counting.COUNT_MAPS);
   }
 
   /** Whether the stream is known to have nothing that an earlier release sealed wrongly. */
