@@ -12,14 +12,16 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** An erased value in Kafka Connect's JSON is still one that its own schema allows. */
 class ConnectBlanksTest {
-  private static final String POLICY =
-      """
+  private static String policy(String owned) {
+    return """
       version: 2
       entities:
         row:
           clear: [key:$.schema.**, $.schema.**, $.payload.id]
           people: [{id: $.payload.id, owns: [key:$.payload, %s]}]
-      """;
+      """
+        .formatted(owned);
+  }
 
   private static String row(String field, String value) {
     return json(
@@ -28,7 +30,7 @@ class ConnectBlanksTest {
   }
 
   private static Event served(String owned, Event event) {
-    Event left = new Workbench(POLICY.formatted(owned)).erase("7").mask(event, Form.PRODUCED);
+    Event left = new Workbench(policy(owned)).erase("7").mask(event, Form.PRODUCED);
     var out = new EventBatch();
     return DecodableBlanks.mend(EventBatch.of(List.of(left)), () -> null, out)
         ? out.event(0)
