@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +28,25 @@ public interface StateMachine<R> {
 
   /** The first call. */
   default void attach(Replica<R> replica) {}
+
+  /**
+   * Does a slice of the work of the next command, and says whether it can now be applied quickly.
+   * Until then it is called again, with the loop's other work in between, and nothing of the command
+   * may show. Confirmations of leadership don't wait meanwhile, so only a machine whose followers
+   * tell nobody of their state may say no.
+   */
+  default boolean prepare(Entry command) {
+    return true;
+  }
+
+  /**
+   * On the leader, applies a committed command ahead of the one that is being {@linkplain #prepare
+   * prepared}, if the order can't matter, and gives its result. Later commands are offered in order,
+   * with none left out. Each is still applied in its turn, which must then change nothing.
+   */
+  default Optional<R> overtake(Entry command) {
+    return Optional.empty();
+  }
 
   /**
    * Applies a committed command, which this node's log store holds, perhaps not yet synced. Indexes

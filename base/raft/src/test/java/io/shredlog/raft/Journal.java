@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A state machine that lists its commands. */
@@ -14,6 +15,21 @@ final class Journal implements StateMachine<Integer> {
   final List<String> lines = new ArrayList<>();
   long keepFrom = Long.MAX_VALUE;
   int restores;
+
+  /** How many slices the next command takes. */
+  int slicesLeft;
+
+  @Override
+  public boolean prepare(Entry command) {
+    slicesLeft = Math.max(0, slicesLeft - 1);
+    return slicesLeft == 0;
+  }
+
+  /** A command of that name is answered with 0 if it can overtake. */
+  @Override
+  public Optional<Integer> overtake(Entry command) {
+    return Optional.of(0).filter(_ -> new String(command.payload(), UTF_8).equals("urgent"));
+  }
 
   @Override
   public Integer apply(Entry command) {

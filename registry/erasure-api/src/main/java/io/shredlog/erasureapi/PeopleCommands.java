@@ -20,10 +20,13 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Has the ledger erase, hold and release people. Each answer is of one moment. */
+/** Has the ledger erase, hold and release people. Each part's answer is of one moment. */
 record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
   /** Enough for the longest list of ordinary ids. Some ids have twenty key ids. */
   private static final int IDS_PER_COMMAND = 2 * ErasureRoutes.MOST_IDS;
+
+  /** A keeper applies a hold or a release in one step, which must leave time for its heartbeats. */
+  private static final int HELD_IDS_PER_COMMAND = 20_000;
 
   /**
    * Where a request left its people.
@@ -52,12 +55,11 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
   }
 
   CompletableFuture<Done> erase(Named named, @Nullable String ref, String principal) {
-    return inParts(named, part -> erasePart(part, ref, principal));
+    return inParts(named.parts(IDS_PER_COMMAND), part -> erasePart(part, ref, principal));
   }
 
   private static CompletableFuture<Done> inParts(
-      Named named, Function<Named, CompletableFuture<Done>> command) {
-    List<Named> parts = named.parts(IDS_PER_COMMAND);
+      List<Named> parts, Function<Named, CompletableFuture<Done>> command) {
     CompletableFuture<Done> done = command.apply(parts.getFirst());
     for (Named part : parts.subList(1, parts.size())) {
       done =
@@ -109,18 +111,25 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
   }
 
   CompletableFuture<Done> hold(Named named, String ref, String principal) {
-    return inParts(named, part -> submit(new Command.HoldPeople(part.grouped(), ref, principal)));
+    return inParts(
+        named.parts(HELD_IDS_PER_COMMAND),
+        part -> submit(new Command.HoldPeople(part.grouped(), ref, principal)));
   }
 
   CompletableFuture<Done> release(Named named, @Nullable String ref, @Nullable Long asOf) {
-
     return ledger
         .call(LedgerQueries.VERSION, Nothing.NOTHING)
         .thenApply(now -> asOf == null ? now : Math.clamp(asOf, 0, now))
-        .thenCombine(
-            notices.contextFor(named),
-            (version, context) -> new Command.ReleasePeople(named.grouped(), ref, version, context))
-        .thenCompose(this::submit);
+        .thenCompose(
+            version ->
+                inParts(named.parts(HELD_IDS_PER_COMMAND), part -> releasePart(part, ref, version)));
+  }
+
+  private CompletableFuture<Done> releasePart(Named named, @Nullable String ref, long version) {
+    return notices
+        .contextFor(named)
+        .thenCompose(
+            context -> submit(new Command.ReleasePeople(named.grouped(), ref, version, context)));
   }
 
   private CompletableFuture<Done> submit(Command.Request request) {

@@ -45,7 +45,7 @@ public final class LedgerClient implements Ledger {
   private static final int PAGES_PER_CALL = 1024;
 
   /** A large command is given time for a keeper that is this slow. */
-  private static final int IDS_PER_SECOND = 100_000;
+  private static final int IDS_PER_SECOND = 25_000;
 
   private final Env env;
   private final Leaders leaders;

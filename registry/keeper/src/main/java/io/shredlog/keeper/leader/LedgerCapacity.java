@@ -42,17 +42,30 @@ record LedgerCapacity(long memoryBytes) {
     if (request instanceof Command.Erase erase && erase.context().notice() == null) {
       return;
     }
-    Requests.Growth growth = new Requests(erasures).growthOf(request);
+    var requests = new Requests(erasures);
+    if (request instanceof Command.ErasePeople list
+        && lackOfRoom(erasures, requests.mostGrowthOf(list), nodesRoom).isEmpty()) {
+      return;
+    }
+    Optional<String> lack = lackOfRoom(erasures, requests.growthOf(request), nodesRoom);
+    if (lack.isPresent()) {
+      throw Refusal.conflict(lack.get());
+    }
+  }
+
+  private Optional<String> lackOfRoom(
+      Erasures erasures, Requests.Growth growth, @Nullable Long nodesRoom) {
     if (overflows(erasures.tombstones().end(), growth.tombstones(), mostTombstones())
         || overflows(erasures.heapBytes(), growth.heapBytes(), mostHeapBytes())) {
-      throw Refusal.conflict(
+      return Optional.of(
           "The keepers have no room for this request, so none of it was accepted. " + REMEDY);
     }
     if (nodesRoom != null
         && overflows(erasures.tombstones().end(), growth.tombstones(), nodesRoom)) {
-      throw Refusal.conflict(
+      return Optional.of(
           "A node has no room for this request's tombstones, so none of it was accepted. Raise its memory_mb. See `shredlog alarms`.");
     }
+    return Optional.empty();
   }
 
   private static boolean overflows(long used, long more, long room) {

@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
@@ -24,11 +25,18 @@ import org.jspecify.annotations.Nullable;
 public final class LedgerMachine implements StateMachine<Outcome> {
   private static final Duration WEIGH_EVERY = Duration.ofSeconds(2);
 
+  private static final int LARGEST_ABOUT_SHARDS = 256 << 10;
+
+  private record Decoded(long index, Command command) {}
+
   private final KeeperSetup setup;
   private final LeaseSuccession succession = new LeaseSuccession();
   private volatile @Nullable Replica<Outcome> replica;
   private LedgerState state = new LedgerState();
   private @Nullable LedgerRpcHandler leading;
+  private @Nullable Decoded next;
+  private long appliedIndex;
+  private long lastEpochChange;
 
   public LedgerMachine(KeeperSetup setup) {
     this.setup = setup;
@@ -82,6 +90,9 @@ public final class LedgerMachine implements StateMachine<Outcome> {
   public void attach(Replica<Outcome> opened) {
     replica = opened;
     state = new LedgerState();
+    next = null;
+    appliedIndex = 0;
+    lastEpochChange = 0;
     var room = new LedgerCapacity(setup.memoryBytes());
     opened
         .loop()
@@ -89,8 +100,45 @@ public final class LedgerMachine implements StateMachine<Outcome> {
   }
 
   @Override
+  public boolean prepare(Entry command) {
+    return state.prepare(decoded(command));
+  }
+
+  /**
+   * No new person's key is handed out until their shard's extent is recorded, so that must not wait
+   * for a list. Only a takeover or a recovery has anything to do with extents.
+   */
+  @Override
+  public Optional<Outcome> overtake(Entry entry) {
+    if (entry.payload().length > LARGEST_ABOUT_SHARDS
+        || !(decode(entry) instanceof Command.Asked asked)) {
+      return Optional.empty();
+    }
+    if (asked.request() instanceof Command.TakeOver
+        || asked.request() instanceof Command.RecoverShards) {
+      lastEpochChange = entry.index();
+    }
+    return asked.request() instanceof Command.Witness && appliedIndex >= lastEpochChange
+        ? Optional.of(state.apply(asked))
+        : Optional.empty();
+  }
+
+  private static Command decode(Entry entry) {
+    return Command.FORMAT.decode("A ledger entry", entry.payload());
+  }
+
+  private Command decoded(Entry entry) {
+    if (next == null || next.index != entry.index()) {
+      next = new Decoded(entry.index(), decode(entry));
+    }
+    return next.command;
+  }
+
+  @Override
   public Outcome apply(Entry command) {
-    Outcome outcome = state.apply(Command.FORMAT.decode("A ledger entry", command.payload()));
+    Outcome outcome = state.apply(decoded(command));
+    next = null;
+    appliedIndex = command.index();
     if (leading != null) {
       leading.leadership.term.changed();
     }

@@ -22,6 +22,7 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +38,7 @@ final class LedgerRpcHandler {
 
   private static final int TOMBSTONES_PER_REPLY = 1 << 16;
   private static final int POSITIONS_PER_FEED = 1 << 16;
+  private static final int IDS_A_SLICE = 20_000;
   private static final int MOST_STORIES = 1000;
 
   /**
@@ -206,18 +208,23 @@ final class LedgerRpcHandler {
         .thenCompose(_ -> confirmed(() -> progressOf(awaited.position())));
   }
 
+  /** A long list is read in slices, and the version is that of the first. */
   CompletableFuture<Found> find(LedgerQueries.Ids request) {
-    return confirmed(
-        () -> {
-          KeyIds ids = request.ids();
-          long[] positions = new long[ids.size()];
-          long last = 0;
-          for (int i = 0; i < positions.length; i++) {
-            positions[i] = positionOf(ids.hi(i), ids.lo(i));
-            last = Math.max(last, positions[i]);
-          }
-          return new Found(positions, progressOf(last), state.erasures().version());
-        });
+    long[] positions = new long[request.ids().size()];
+    return confirmed(() -> find(request.ids(), positions, 0, state.erasures().version()))
+        .thenCompose(found -> found);
+  }
+
+  private CompletableFuture<Found> find(KeyIds ids, long[] positions, int from, long version) {
+    int to = Math.min(positions.length, from + IDS_A_SLICE);
+    for (int i = from; i < to; i++) {
+      positions[i] = positionOf(ids.hi(i), ids.lo(i));
+    }
+    if (to < positions.length) {
+      return confirmed(() -> find(ids, positions, to, version)).thenCompose(found -> found);
+    }
+    long last = Arrays.stream(positions).reduce(0, Math::max);
+    return CompletableFuture.completedFuture(new Found(positions, progressOf(last), version));
   }
 
   CompletableFuture<LedgerQueries.Stories> stories(LedgerQueries.After after) {

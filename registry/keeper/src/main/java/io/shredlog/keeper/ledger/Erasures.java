@@ -133,6 +133,7 @@ public final class Erasures {
 
   private long runBytes;
   private long version;
+  private int stagedPeople;
 
   Erasures(TombstoneTable tombstones, long version) {
     this.tombstones = tombstones;
@@ -259,23 +260,39 @@ public final class Erasures {
 
   /** Gives a tombstone to each id that has none, and returns the last position of any of them. */
   long addRun(List<KeyId> ids, Asker asker, Context context, long atMillis) {
-    long before = tombstones.end();
+    long last = stage(ids);
+    endRun(asker, context, atMillis);
+    return last;
+  }
+
+  /** The same, but nothing shows until {@link #endRun}. */
+  long stage(List<KeyId> ids) {
     long last = 0;
-    int people = 0;
     for (KeyId id : ids) {
-      long position = tombstones.positionOf(id.hi(), id.lo());
-      if (position == 0) {
-        position = tombstones.add(id.hi(), id.lo());
-        people += id.caseBlind() ? 0 : 1;
-      }
+      long before = tombstones.stagedEnd();
+      long position = tombstones.stage(id.hi(), id.lo());
+      stagedPeople += position > before && !id.caseBlind() ? 1 : 0;
       last = Math.max(last, position);
     }
+    return last;
+  }
+
+  /** Makes one run of all that is staged. */
+  void endRun(Asker asker, Context context, long atMillis) {
+    long before = tombstones.end();
+    tombstones.show();
     if (tombstones.end() > before) {
       add(
           new Run(
-              before, tombstones.end(), people, asker.ref(), asker.principal(), atMillis, context));
+              before,
+              tombstones.end(),
+              stagedPeople,
+              asker.ref(),
+              asker.principal(),
+              atMillis,
+              context));
     }
-    return last;
+    stagedPeople = 0;
   }
 
   void markKeyDestroyed(long through, long atMillis) {

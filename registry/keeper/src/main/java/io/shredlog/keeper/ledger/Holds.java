@@ -123,7 +123,12 @@ public final class Holds {
   }
 
   boolean covers(List<KeyId> person) {
-    return !held.isEmpty() && person.stream().anyMatch(held::containsKey);
+    for (KeyId id : person) {
+      if (held.containsKey(id)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether that very request is kept already. */

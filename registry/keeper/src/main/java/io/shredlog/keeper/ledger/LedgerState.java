@@ -80,6 +80,7 @@ public final class LedgerState {
   private @Nullable Registry registry;
   private Roots roots;
   private int cutsDestroyed;
+  private @Nullable ListErasure prepared;
 
   public LedgerState() {
     this(
@@ -232,6 +233,31 @@ public final class LedgerState {
     return notes(Ledger.DRILL_NOTES);
   }
 
+  /**
+   * Does a slice of the work of the command that is to be applied next, of which nothing shows. Says
+   * whether the rest is quick.
+   */
+  public boolean prepare(Command command) {
+    if (command instanceof Command.Asked(String cluster, _, Command.ErasePeople erase)
+        && admits(cluster, erase)) {
+      return preparedFor(erase).advance();
+    }
+    return true;
+  }
+
+  private ListErasure preparedFor(Command.ErasePeople next) {
+    if (prepared == null) {
+      prepared = new ListErasure(erasures, next);
+    }
+    return prepared;
+  }
+
+  private boolean admits(String cluster, Command.Request request) {
+    return registry != null
+        && !registry.fenced.contains(cluster)
+        && (registry.owner.equals(cluster) || openToDrills(request));
+  }
+
   /** Applies a committed command. One that no longer fits the state changes nothing. */
   public Outcome apply(Command command) {
     switch (command) {
@@ -265,14 +291,14 @@ public final class LedgerState {
   }
 
   private Outcome ask(String cluster, long atMillis, Command.Request request) {
-    if (registry == null
-        || registry.fenced.contains(cluster)
-        || (!registry.owner.equals(cluster) && !openToDrills(request))) {
+    if (registry == null || !admits(cluster, request)) {
       return Outcome.NOT_THE_OWNER;
     }
     switch (request) {
       case Command.ErasePeople erase -> {
-        return new Requests(erasures).erase(erase, atMillis);
+        Outcome outcome = preparedFor(erase).finish(atMillis);
+        prepared = null;
+        return outcome;
       }
       case Command.HoldPeople hold -> {
         return new Requests(erasures).hold(hold, atMillis);

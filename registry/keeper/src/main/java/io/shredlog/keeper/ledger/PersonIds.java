@@ -2,6 +2,7 @@ package io.shredlog.keeper.ledger;
 
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -17,7 +18,9 @@ public record PersonIds(KeyIds ids, int[] starts) {
   }
 
   public List<KeyId> of(int person) {
-    return IntStream.range(starts[person], starts[person + 1]).mapToObj(ids::get).toList();
+    var own = new KeyId[starts[person + 1] - starts[person]];
+    Arrays.setAll(own, i -> ids.get(starts[person] + i));
+    return List.of(own);
   }
 
   /** Whether every id is someone's, and everyone's last id is exact. */

@@ -42,34 +42,6 @@ public final class Requests {
     holds = erasures.holds();
   }
 
-  Outcome erase(Command.ErasePeople request, long atMillis) {
-    PersonIds people = request.people();
-    byte[] unspelled = new byte[people.count()];
-    var free = new ArrayList<List<KeyId>>();
-    var kept = new ArrayList<Waiting>();
-    var asker = new Asker(request.ref(), request.principal());
-    boolean complete = true;
-    for (int p = 0; p < people.count(); p++) {
-      List<KeyId> person = people.of(p);
-      if (!holds.covers(person)) {
-        free.add(person);
-      } else if (person.size() == 1 || request.spellings().containsKey(p)) {
-        kept.add(new Waiting(KeyIds.of(person), asker, request.spellings().get(p)));
-      } else {
-        unspelled[p] = Standing.UNSPELLED;
-        complete = false;
-      }
-    }
-    if (!complete) {
-      return new Outcome(0, 0, 0, null, unspelled);
-    }
-    erasures.nextVersion();
-    long before = tombstones.end();
-    kept.forEach(holds::keep);
-    long last = enter(free, asker, request.context(), atMillis);
-    return outcome(people, (int) (tombstones.end() - before), last);
-  }
-
   Outcome erase(Command.EraseUnlessHeld request, long atMillis) {
     if (living(request.ids()) > 0 && holds.anyAfter(request.version())) {
       return new Outcome(0, 1, 0);
@@ -216,17 +188,21 @@ public final class Requests {
   private long enter(List<List<KeyId>> people, Asker asker, Context context, long atMillis) {
     String ref = asker.ref();
     if (ref != null) {
-      long[] repeated = people.stream().flatMapToLong(person -> repeated(person, ref)).toArray();
-      if (repeated.length > 0) {
-        erasures.repeats().add(new Repeats.Repeat(ref, asker.principal(), atMillis, repeated));
-      }
+      noteRepeated(
+          people.stream().flatMapToLong(person -> repeated(person, ref)).toArray(), asker, atMillis);
     }
     List<KeyId> ids = people.stream().flatMap(List::stream).toList();
     return erasures.addRun(ids, asker, context, atMillis);
   }
 
+  void noteRepeated(long[] positions, Asker asker, long atMillis) {
+    if (asker.ref() != null && positions.length > 0) {
+      erasures.repeats().add(new Repeats.Repeat(asker.ref(), asker.principal(), atMillis, positions));
+    }
+  }
+
   /** The person's positions, if they are erased and nothing says so under this reference yet. */
-  private LongStream repeated(List<KeyId> person, String ref) {
+  LongStream repeated(List<KeyId> person, String ref) {
     long last = positionOf(person.getLast());
     if (last == 0 || ref.equals(erasures.runAt(last).ref()) || erasures.repeats().has(ref, last)) {
       return LongStream.empty();
@@ -238,13 +214,14 @@ public final class Requests {
     byte[] standings = new byte[people.count()];
     int held = 0;
     for (int p = 0; p < standings.length; p++) {
-      List<KeyId> person = people.of(p);
-      standings[p] =
-          Standing.of(
-              person, i -> holds.get(person.get(i)) == null ? positionOf(person.get(i)) : -1);
+      standings[p] = standingOf(people.of(p));
       held += Standing.has(standings[p], Standing.HELD) ? 1 : 0;
     }
     return new Outcome(changed, held, position, null, standings);
+  }
+
+  byte standingOf(List<KeyId> person) {
+    return Standing.of(person, i -> holds.get(person.get(i)) == null ? positionOf(person.get(i)) : -1);
   }
 
   private long positionOf(KeyId id) {
@@ -254,7 +231,7 @@ public final class Requests {
   /** About how much a request would add now. */
   public Growth growthOf(Command.Request request) {
     return switch (request) {
-      case Command.ErasePeople erase -> growthOf(erase);
+      case Command.ErasePeople erase -> growthOf(erase, true);
       case Command.Erase erase -> growthOfRun(living(erase.ids()), erase.context(), 0);
       case Command.HoldPeople hold -> growthOfHolds(hold.people().ids(), hold.ref());
       case Command.Hold hold -> growthOfHolds(hold.ids(), hold.ref());
@@ -265,15 +242,20 @@ public final class Requests {
     };
   }
 
-  private Growth growthOf(Command.ErasePeople request) {
+  /** No less than {@link #growthOf}, and far quicker for a long list, as it looks nobody up. */
+  public Growth mostGrowthOf(Command.ErasePeople request) {
+    return growthOf(request, false);
+  }
+
+  private Growth growthOf(Command.ErasePeople request, boolean exactly) {
     var asker = new Asker(request.ref(), request.principal());
     long living = 0;
     long bytes = 0;
     for (int p = 0; p < request.people().count(); p++) {
       List<KeyId> person = request.people().of(p);
       if (!holds.covers(person)) {
-        living += person.stream().filter(id -> positionOf(id) == 0).count();
-        if (request.ref() != null && repeated(person, request.ref()).findAny().isPresent()) {
+        living += exactly ? person.stream().filter(id -> positionOf(id) == 0).count() : person.size();
+        if (request.ref() != null && (!exactly || repeated(person, request.ref()).findAny().isPresent())) {
           bytes += Repeats.heapBytesOf(bytes == 0 ? request.ref() : null, person.size());
         }
       } else if (!holds.keeps(person, asker)) {

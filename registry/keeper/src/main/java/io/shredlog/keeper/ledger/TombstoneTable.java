@@ -42,6 +42,9 @@ public final class TombstoneTable {
   private final int[] cellsUsed = new int[PARTS];
   private int end;
 
+  // The tombstones after the end, through this position, are staged: indexed, but not yet shown.
+  private int filled;
+
   /** The tombstones at one moment, which another thread may write out. */
   record Frozen(List<MemorySegment> chunks, int end) {
     void writeTo(DataOutputStream out) throws IOException {
@@ -64,6 +67,11 @@ public final class TombstoneTable {
 
   /** The position of an id's tombstone, or 0. */
   public long positionOf(long hi, long lo) {
+    long position = find(hi, lo);
+    return position > end ? 0 : position;
+  }
+
+  private long find(long hi, long lo) {
     long hash = hash(hi, lo);
     MemorySegment part = parts[partOf(hash)];
     for (long cell = homeOf(hash, part); ; cell = after(cell, part)) {
@@ -105,15 +113,29 @@ public final class TombstoneTable {
     return new Tombstones(after, last, packed.build().toArray());
   }
 
-  /** Adds the tombstone of an id that has none. */
-  long add(long hi, long lo) {
-    if (end % CHUNK == 0) {
+  /** Gives an id's position, which is a new and staged one if it had none. */
+  long stage(long hi, long lo) {
+    long position = find(hi, lo);
+    if (position > 0) {
+      return position;
+    }
+    if (filled % CHUNK == 0) {
       chunks.add(newChunk());
     }
-    chunks.getLast().setAtIndex(HALF, 2L * (end % CHUNK), hi);
-    chunks.getLast().setAtIndex(HALF, 2L * (end % CHUNK) + 1, lo);
-    index(++end);
-    return end;
+    chunks.getLast().setAtIndex(HALF, 2L * (filled % CHUNK), hi);
+    chunks.getLast().setAtIndex(HALF, 2L * (filled % CHUNK) + 1, lo);
+    index(++filled);
+    return filled;
+  }
+
+  /** The last position, counting those that are staged. */
+  long stagedEnd() {
+    return filled;
+  }
+
+  /** Shows all that is staged. */
+  void show() {
+    end = filled;
   }
 
   Frozen freeze() {
@@ -137,6 +159,7 @@ public final class TombstoneTable {
         table.index(++table.end);
       }
     }
+    table.filled = count;
     return table;
   }
 

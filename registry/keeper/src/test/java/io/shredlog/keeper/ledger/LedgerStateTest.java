@@ -6,12 +6,15 @@ import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import io.shredlog.keeper.keyring.PageId;
 import io.shredlog.keeper.ledger.Custody.Keeper;
+import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -85,6 +88,40 @@ class LedgerStateTest {
     assertThat(bytesOf(LedgerState.read(new ByteArrayInputStream(inOnePiece), state).freeze()))
         .isEqualTo(before);
     assertThat(state.end()).isEqualTo(10_000);
+  }
+
+  @Test
+  void aLongListIsPreparedInSlicesAndThenShowsAtOnceAsOneRequest() throws IOException {
+    int count = 20_000;
+    var ids = new KeyIds(new SplittableRandom(3).longs(2L * count).toArray());
+    var exact = KeyIds.of(ids.toList().stream().map(KeyId::exact).toList());
+    ask(new Command.Hold(exact.slice(0, 1), "case", "counsel"));
+    ask(new Command.Erase(exact.slice(1, 3), "earlier", "officer", Command.Context.NONE));
+    var people = new PersonIds(exact, IntStream.rangeClosed(0, count).toArray());
+    var list =
+        new Command.Asked(
+            "owner",
+            0,
+            new Command.ErasePeople(people, "T-2", "officer", Command.Context.NONE, Map.of()));
+    byte[] before = bytesOf(state.freeze());
+
+    int slices = 1;
+    for (; !state.prepare(list); slices++) {
+      assertThat(bytesOf(state.freeze())).isEqualTo(before);
+      assertThat(state.erasures().tombstones().positionOf(exact.hi(3), exact.lo(3))).isZero();
+    }
+    var outcome = state.apply(list);
+
+    assertThat(slices).isGreaterThan(count / 2000);
+    assertThat(outcome.held()).isOne();
+    assertThat(outcome.position()).isEqualTo(count - 1);
+    assertThat(state.erasures().stories(2, 10))
+        .extracting(story -> story.run().people())
+        .containsExactly(count - 3);
+    assertThat(state.erasures().repeated("T-2").ids().size()).isEqualTo(2);
+    LedgerState replayed = LedgerState.read(new ByteArrayInputStream(before), new LedgerState());
+    replayed.apply(list);
+    assertThat(bytesOf(replayed.freeze())).isEqualTo(bytesOf(state.freeze()));
   }
 
   @Test
