@@ -79,11 +79,6 @@ public interface Replica<R> {
   CompletableFuture<List<Entry>> readFromPeer(long from, long to);
 
   /**
-   * Some of this replica's synced entries from an index on, committed or not, or none at their end.
-   */
-  CompletableFuture<List<Entry>> readOwn(long from);
-
-  /**
    * The operator's way out when a majority is lost for good: makes this replica the only voter, and
    * the other members learners. Whatever it lacks is lost. It is a {@code CONFLICT} while the
    * replica knows of a leader.

@@ -314,11 +314,6 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   @Override
-  public CompletableFuture<List<Entry>> readOwn(long from) {
-    return onLoop(() -> reads.own(from));
-  }
-
-  @Override
   public CompletableFuture<Void> recoverAlone() {
     return machine.successions().thenCompose(successions -> recover(false, successions));
   }

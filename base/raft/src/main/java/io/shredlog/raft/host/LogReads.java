@@ -77,15 +77,6 @@ final class LogReads {
         .thenApply(Entries::new);
   }
 
-  CompletableFuture<List<Entry>> own(long from) {
-    if (log.isBusy()) {
-      throw Refusal.unavailable("This replica's log is being changed.");
-    }
-    return from > log.syncedIndex()
-        ? CompletableFuture.completedFuture(List.of())
-        : stored(from, log.syncedIndex());
-  }
-
   private CompletableFuture<List<Entry>> stored(long from, long to) {
     if (from < log.firstIndex() || from > to) {
       throw Refusal.unavailable("This replica does not have those entries.");
