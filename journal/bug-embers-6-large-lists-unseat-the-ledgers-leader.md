@@ -22,11 +22,31 @@ By reading, it feeds itself: `LedgerClient` sends a command again when its leade
 
 So 0.2.0 lost leaders too, but its appends did not stop. The likely difference is `ErasePeople`, which came with the fixes to holds and makes several passes over the list. That was not bisected.
 
-**Still open.** Two changes were tried.
+**Tried first, and dropped.**
 
 - Byte buffers in place of memory segments in `TombstoneTable` gained next to nothing without the optimising compiler: about 190 ms for 100,000 ids, against 200.
 - Lowering `PeopleCommands.IDS_PER_COMMAND` from 500,000 to 20,000 ended the churn, as the last two rows show. It was not kept, because a list of ordinary ids would no longer be one commit. It would get several receipts where the manual promises one, and could be accepted only in part. Holds are cut by the same constant.
 
-A fix that keeps one commit must apply an entry in slices, and hide the half-applied state from queries and snapshots.
+**Fix.** A list is still one commit and one receipt. No stored form or call has changed.
 
-**Test.** `testing/bugs/embers/embers-6.py` is expected to fail on four cores. It passes on eight.
+1. A state machine may prepare a command in slices, with the loop's other work in between (`StateMachine.prepare`). The ledger stages a list's tombstones beyond its visible end, 2,000 people at a time, and shows them at once (`ListErasure`). Snapshots and queries see nothing until then. Each id is looked up once or twice, where it was five times.
+2. Confirmations of leadership don't wait for that command, since nobody has been told of it. Otherwise leases would have run out just as before.
+3. The leader weighs a list without looking anyone up, unless the ledger is nearly full. It answers a long look-up in slices, and a client gives a long list more time before sending it again.
+4. The record of a shard's extent overtakes the list (`StateMachine.overtake`). No new person's key is handed out without it, and it is a maximum, so its order can't matter unless a takeover or a recovery lies between.
+5. Holds and releases, which have no receipt, are sent in parts of 20,000 key ids.
+
+It was a wrong guess that 1 and 2 would be enough. They mostly ended the elections, but appends still stopped, as 30% of them named new people. A profile showed about 6 s of each keeper's loop in `TombstoneTable`, behind which their extents waited.
+
+Each row is one run of a local cluster on four cores of an overloaded machine, with 400,000 keys and 200 appends a second. A cell has the seconds to `key-destroyed`, the ledger's new leaders, and the longest gap in any partition's appends.
+
+| build | one list of 200,000 | then three of 100,000 at once |
+|---|---|---|
+| Before | 32 s, 7, 16.4 s | 38 s, 8, 27.7 s |
+| With 1, 2 and most of 3 | 14 s, 0, 4.5 s | 25 s, 3, 15.4 s |
+| The same again | 15 s, 0, 6.0 s | 24 s, 0, 14.6 s |
+| The same, beside a build and tests on those cores | 48 s, 5, 18.9 s | 24 s, 1, 19.0 s |
+| All | 10 s, 0, 0.6 s | 8 s, 0, 0.8 s |
+
+**Tests.** `LongListTest`, `LongCommandTest`, and `LedgerStateTest.aLongListIsPreparedInSlicesAndThenShowsAtOnceAsOneRequest`. They replace a script that needed four crowded cores.
+
+**Cost.** Each slice rests for up to a millisecond. Other erasures, holds and notes still wait behind a list. A long list of holds can be accepted in part, and then says so. A list whose people are nearly all held, or were erased under another reference, still ends in one longer step.

@@ -31,9 +31,9 @@ public interface StateMachine<R> {
 
   /**
    * Does a slice of the work of the next command, and says whether it can now be applied quickly.
-   * Until then it is called again, with the loop's other work in between, and nothing of the command
-   * may show. Confirmations of leadership don't wait meanwhile, so only a machine whose followers
-   * tell nobody of their state may say no.
+   * Until then it is called again, with the loop's other work in between, and nothing of the
+   * command may show. Confirmations of leadership don't wait meanwhile, so only a machine whose
+   * followers tell nobody of their state may say no.
    */
   default boolean prepare(Entry command) {
     return true;
@@ -41,8 +41,8 @@ public interface StateMachine<R> {
 
   /**
    * On the leader, applies a committed command ahead of the one that is being {@linkplain #prepare
-   * prepared}, if the order can't matter, and gives its result. Later commands are offered in order,
-   * with none left out. Each is still applied in its turn, which must then change nothing.
+   * prepared}, if the order can't matter, and gives its result. Later commands are offered in
+   * order, with none left out. Each is still applied in its turn, which must then change nothing.
    */
   default Optional<R> overtake(Entry command) {
     return Optional.empty();

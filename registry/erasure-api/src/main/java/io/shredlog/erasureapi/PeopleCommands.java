@@ -122,7 +122,8 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
         .thenApply(now -> asOf == null ? now : Math.clamp(asOf, 0, now))
         .thenCompose(
             version ->
-                inParts(named.parts(HELD_IDS_PER_COMMAND), part -> releasePart(part, ref, version)));
+                inParts(
+                    named.parts(HELD_IDS_PER_COMMAND), part -> releasePart(part, ref, version)));
   }
 
   private CompletableFuture<Done> releasePart(Named named, @Nullable String ref, long version) {

@@ -234,8 +234,8 @@ public final class LedgerState {
   }
 
   /**
-   * Does a slice of the work of the command that is to be applied next, of which nothing shows. Says
-   * whether the rest is quick.
+   * Does a slice of the work of the command that is to be applied next, of which nothing shows.
+   * Says whether the rest is quick.
    */
   public boolean prepare(Command command) {
     if (command instanceof Command.Asked(String cluster, _, Command.ErasePeople erase)

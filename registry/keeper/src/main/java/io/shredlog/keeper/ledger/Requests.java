@@ -189,7 +189,9 @@ public final class Requests {
     String ref = asker.ref();
     if (ref != null) {
       noteRepeated(
-          people.stream().flatMapToLong(person -> repeated(person, ref)).toArray(), asker, atMillis);
+          people.stream().flatMapToLong(person -> repeated(person, ref)).toArray(),
+          asker,
+          atMillis);
     }
     List<KeyId> ids = people.stream().flatMap(List::stream).toList();
     return erasures.addRun(ids, asker, context, atMillis);
@@ -197,7 +199,9 @@ public final class Requests {
 
   void noteRepeated(long[] positions, Asker asker, long atMillis) {
     if (asker.ref() != null && positions.length > 0) {
-      erasures.repeats().add(new Repeats.Repeat(asker.ref(), asker.principal(), atMillis, positions));
+      erasures
+          .repeats()
+          .add(new Repeats.Repeat(asker.ref(), asker.principal(), atMillis, positions));
     }
   }
 
@@ -221,7 +225,8 @@ public final class Requests {
   }
 
   byte standingOf(List<KeyId> person) {
-    return Standing.of(person, i -> holds.get(person.get(i)) == null ? positionOf(person.get(i)) : -1);
+    return Standing.of(
+        person, i -> holds.get(person.get(i)) == null ? positionOf(person.get(i)) : -1);
   }
 
   private long positionOf(KeyId id) {
@@ -254,8 +259,10 @@ public final class Requests {
     for (int p = 0; p < request.people().count(); p++) {
       List<KeyId> person = request.people().of(p);
       if (!holds.covers(person)) {
-        living += exactly ? person.stream().filter(id -> positionOf(id) == 0).count() : person.size();
-        if (request.ref() != null && (!exactly || repeated(person, request.ref()).findAny().isPresent())) {
+        living +=
+            exactly ? person.stream().filter(id -> positionOf(id) == 0).count() : person.size();
+        if (request.ref() != null
+            && (!exactly || repeated(person, request.ref()).findAny().isPresent())) {
           bytes += Repeats.heapBytesOf(bytes == 0 ? request.ref() : null, person.size());
         }
       } else if (!holds.keeps(person, asker)) {
