@@ -54,4 +54,7 @@ So the enrolment that records the switch also lists a copy, which goes only afte
 **Naming an older node.** A member calls its peers, and so says what it runs. A borrowed keeper may never call, and closes a connection whose greeting it doesn't know without a word.
 So the alarm for one goes by three such closings in a row, and says "if".
 
-**What stays.** Members of messages that 0.3.0 sends, such as `older` and `witnessing`, since an unknown member is an error. Sealing can still read an event as 0.2.0 did, which the search for its mistakes needs.
+**No module for repairs.** The review wanted the one-time repairs in a module of their own. `DeferredReleases`, `NamesakeKeys`, `GuessedKeys` and `PageInspection` are called by requests in lower layers, and `SearchJob` is part of `backup verify`.
+The rest must run before a migration's searches, in its tests too, so they are the package `migration.upgrade`.
+
+**What stays.** Members of messages that 0.3.0 sends, such as `older` and `witnessing`, since an unknown member is an error. Sealing can still read an event as 0.2.0 did, which the search for its mistakes needs, and seal one so, by which tests make old records. No cluster is given those rules.

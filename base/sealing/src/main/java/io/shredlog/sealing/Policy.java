@@ -9,11 +9,9 @@ import io.shredlog.sealing.policy.CompiledPolicy.Unattributed;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.policy.FieldPath.Area;
-import io.shredlog.sealing.policy.PersonRule;
 import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.PolicyParser;
 import io.shredlog.sealing.policy.Succession;
-import io.shredlog.sealing.schema.Counting;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -167,15 +165,9 @@ public final class Policy {
     }
   }
 
-  /** The first release that can read it. */
+  /** The oldest release that can read it, of those that this build runs beside. */
   public Release firstRelease() {
-    boolean readsBytes =
-        Stream.concat(compiled.declared().stream(), Stream.of(compiled.noValue()))
-            .flatMap(entity -> entity.roles().stream())
-            .anyMatch(role -> role.as() == PersonRule.Binary.BYTES);
-    return readsBytes || compiled.saysKeysAreFramed() || compiled.counting() != Counting.UNSAID
-        ? Release.V0_3
-        : Release.V0_2;
+    return Release.PREVIOUS;
   }
 
   /** Whether ids that differ only in letter case are one person. */

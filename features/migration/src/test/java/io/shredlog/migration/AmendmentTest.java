@@ -480,7 +480,7 @@ entities:
     var network = quayside.world.network();
     network.intercept((_, _, method, _) -> method.startsWith(stalled) ? null : Duration.ZERO);
     inherit(quayside);
-    assertThat(quayside.copies().contains(MisplacedValues.UNREAD_TRAIL))
+    assertThat(quayside.copies().contains(PlaintextCopy.UNREAD_TRAIL))
         .isEqualTo(stalled.equals("audit."));
 
     quayside.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, true));

@@ -127,10 +127,7 @@ public final class HealthBoard {
                 .map(
                     id ->
                         new NodeHealth(
-                            id,
-                            heard.containsKey(id) && !silent.contains(id),
-                            shownOf(id),
-                            heard.containsKey(id) && lastHeard(id).report().release() == null))
+                            id, heard.containsKey(id) && !silent.contains(id), shownOf(id), false))
                 .toList()));
   }
 

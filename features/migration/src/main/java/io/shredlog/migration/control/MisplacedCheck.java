@@ -16,6 +16,8 @@ import io.shredlog.migration.audit.MisplacedSearch;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.upgrade.EarlierActions;
+import io.shredlog.migration.upgrade.SecondSearch;
 import io.shredlog.partitions.GuessedKeys;
 import java.time.Duration;
 import java.util.HashMap;
@@ -109,7 +111,7 @@ public final class MisplacedCheck {
       return;
     }
     // A search's result concerns the consumers that the trail names.
-    if (image.get(PlaintextCopy.TABLE, MisplacedValues.UNREAD_TRAIL.id()) != null) {
+    if (image.get(PlaintextCopy.TABLE, PlaintextCopy.UNREAD_TRAIL.id()) != null) {
       occupy("", () -> EarlierActions.note(node).thenRunAsync(this::tick, loop));
       return;
     }

@@ -41,14 +41,6 @@ public record MisplacedValues(
   /** The kind of the copy that stands for an inherited stream until its first search has ended. */
   public static final String UNSEARCHED = PlaintextCopy.UNSEARCHED;
 
-  /** Listed from the switch to 0.3.0 until the controller has read the audit trail. */
-  public static final PlaintextCopy UNREAD_TRAIL =
-      PlaintextCopy.of(
-          UNSEARCHED + "-audit-trail",
-          UNSEARCHED,
-          "consumers that an earlier release removed, until the cluster has read its audit trail",
-          null);
-
   /** No stream has this id. */
   private static final String INHERITANCE_NOTED = "inheritance-noted";
 
@@ -69,7 +61,7 @@ public record MisplacedValues(
       if (stream.policy() != null && !stream.name().startsWith(StreamInfo.OWN_PREFIX)) {
         // A backup in mid-migration has history that was sealed on the way out.
         inherit(tx, stream, !stream.migrating());
-        tx.put(PlaintextCopy.TABLE, UNREAD_TRAIL.id(), UNREAD_TRAIL);
+        tx.put(PlaintextCopy.TABLE, PlaintextCopy.UNREAD_TRAIL.id(), PlaintextCopy.UNREAD_TRAIL);
         if (stream.newestGeneration() > 1) {
           OldDisks.noteMigration(tx, stream.id());
         }

@@ -1,4 +1,4 @@
-package io.shredlog.migration.control;
+package io.shredlog.migration.upgrade;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
@@ -27,7 +27,7 @@ import tools.jackson.databind.JsonNode;
  * and 0.4.0. The trail names streams, so each one's record begins afresh at the deletion of a
  * namesake.
  */
-final class EarlierActions {
+public final class EarlierActions {
   private static final Set<String> OPERATIONS =
       Set.of(
           "consumer set",
@@ -89,7 +89,7 @@ final class EarlierActions {
   private EarlierActions() {}
 
   /** Puts it in the metadata, and ends the erasures' and receipts' wait for that. */
-  static CompletableFuture<Void> note(NodeContext node) {
+  public static CompletableFuture<Void> note(NodeContext node) {
     var actions = new EarlierActions();
     // Taken first, so that the trail has every migration that it knows of.
     List<StreamInfo> known = node.metadata().image().all(StreamInfo.TABLE);
@@ -203,7 +203,7 @@ final class EarlierActions {
   }
 
   private void record(Transaction tx, List<StreamInfo> known) {
-    boolean first = tx.get(PlaintextCopy.TABLE, MisplacedValues.UNREAD_TRAIL.id()) != null;
+    boolean first = tx.get(PlaintextCopy.TABLE, PlaintextCopy.UNREAD_TRAIL.id()) != null;
     if (first || Recipients.awaitsTrail(tx)) {
       recordRecipients(tx, known);
       Recipients.markWhole(tx);
@@ -249,6 +249,6 @@ final class EarlierActions {
       names.addAll(sealedOfDeleted.getOrDefault(stream, Set.of()));
       names.forEach(name -> Recipients.wasSealed(tx, id, stream, name));
     }
-    tx.delete(PlaintextCopy.TABLE, MisplacedValues.UNREAD_TRAIL.id());
+    tx.delete(PlaintextCopy.TABLE, PlaintextCopy.UNREAD_TRAIL.id());
   }
 }

@@ -1,4 +1,4 @@
-package io.shredlog.migration.control;
+package io.shredlog.migration.upgrade;
 
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -35,7 +35,7 @@ public final class EarlierRecipients {
     if (reading.isDone()
         && Recipients.awaitsTrail(image)
         && MisplacedValues.knowsInheritance(image)
-        && image.get(PlaintextCopy.TABLE, MisplacedValues.UNREAD_TRAIL.id()) == null) {
+        && image.get(PlaintextCopy.TABLE, PlaintextCopy.UNREAD_TRAIL.id()) == null) {
       reading = node.alarms().watch("read the audit trail for receipts", EarlierActions.note(node));
     }
   }

@@ -1,4 +1,4 @@
-package io.shredlog.migration.control;
+package io.shredlog.migration.upgrade;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
@@ -15,17 +15,17 @@ import java.util.concurrent.CompletableFuture;
  * At the switch to 0.4.0, has those streams searched for {@link MisplacedValues} again that release
  * 0.3.0 may have sealed wrongly, or passed as sound without a thought for a lost disk.
  */
-final class SecondSearch {
+public final class SecondSearch {
   /** A row of {@link MisplacedValues#TABLE}. No stream has this id. */
   private static final String ORDERED = "second-search-ordered";
 
   private SecondSearch() {}
 
-  static boolean isDue(Rows rows) {
+  public static boolean isDue(Rows rows) {
     return Releases.allows(rows, Release.V0_4) && rows.get(MisplacedValues.TABLE, ORDERED) == null;
   }
 
-  static CompletableFuture<Void> order(NodeContext node) {
+  public static CompletableFuture<Void> order(NodeContext node) {
     return node.env()
         .threads()
         .bulk()
@@ -49,7 +49,7 @@ final class SecondSearch {
   }
 
   /** Notes that no further stream needs it, if the cluster has switched. */
-  static void close(Transaction tx) {
+  public static void close(Transaction tx) {
     if (isDue(tx)) {
       tx.put(MisplacedValues.TABLE, ORDERED, new MisplacedValues(0, false, false, false));
     }

@@ -1,0 +1,2 @@
+/** What the controller does once, after an upgrade, to mend what an earlier release left. */
+package io.shredlog.migration.upgrade;
