@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
@@ -75,18 +76,26 @@ public final class ErasureHandler {
 
   private CompletableFuture<Accepted> erase(String principal, ErasureRoutes.Erase request) {
     ErasureRoutes.checkRef(request.ref());
-    if (!Boolean.TRUE.equals(request.skipOtherForms())) {
-      OtherForms.requireTextForms(request.ids(), ", or set `skip_other_forms`");
-    }
     ErasureState until =
         checkGoal(Objects.requireNonNullElse(request.until(), ErasureState.ACCEPTED));
     long deadline = node.env().clock().nanos() + LONGEST_WAIT.toNanos();
+    var choice = new FormChoice(request, new Previews(node, people, keys), workers);
+    return choice
+        .choose()
+        .thenCompose(
+            chosen ->
+                erase(chosen.ids(), request.ref(), principal, until, deadline)
+                    .thenCompose(accepted -> choice.finish(chosen, accepted)));
+  }
+
+  private CompletableFuture<Accepted> erase(
+      List<String> ids, @Nullable String ref, String principal, ErasureState until, long deadline) {
     return people
-        .nameForErasure(request.ids(), new NamesakeKeys(node, ledger, keys))
+        .nameForErasure(ids, new NamesakeKeys(node, ledger, keys))
         .thenCompose(
             named ->
                 commands
-                    .erase(named, request.ref(), principal)
+                    .erase(named, ref, principal)
                     .thenCompose(done -> accepted(named, done, until, deadline)));
   }
 
@@ -108,7 +117,7 @@ public final class ErasureHandler {
                     named.count() - held,
                     held,
                     withHolds(reached.waitingFor(), held > 0),
-                    reached.readableIn()));
+                    reached.readableIn(), null));
   }
 
   private CompletableFuture<Reached> await(ErasureRoutes.Wait request) {

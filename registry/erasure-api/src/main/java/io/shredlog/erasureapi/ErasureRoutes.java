@@ -20,6 +20,10 @@ public final class ErasureRoutes {
   /** The most never-seen ids that a preview names. */
   public static final int MOST_NAMED = 20;
 
+  /** What is said when a search for other forms could be finished only after the erasure. */
+  public static final String LATE_FORMS =
+      "The ids as given are erased, but they may have other forms that are not.";
+
   public static final Route<Erase, Accepted> ERASE =
       Route.action("erase", "Erase people.", Grant.ERASE, Erase.class, Accepted.class);
   public static final Route<Ids, Preview> DRY_RUN =
@@ -78,15 +82,23 @@ public final class ErasureRoutes {
   /**
    * The reply waits up to 20 s for {@code until}, which is {@code accepted} by default.
    *
-   * @param skipOtherForms erase a hexadecimal id though the text that its bytes spell isn't listed
+   * @param skipOtherForms erase the ids as given, though some are known in other forms too
+   * @param includeOtherForms erase those forms as well
    */
   public record Erase(
       @PeoplesIds List<String> ids,
       @Nullable String ref,
       @Nullable ErasureState until,
-      @Nullable Boolean skipOtherForms) {
+      @Nullable Boolean skipOtherForms,
+      @Nullable Boolean includeOtherForms) {
     public Erase(List<String> ids, @Nullable String ref, @Nullable ErasureState until) {
-      this(ids, ref, until, null);
+      this(ids, ref, until, null, null);
+    }
+
+    /** A request that looks for no other forms of its ids. */
+    public static Erase exactly(
+        List<String> ids, @Nullable String ref, @Nullable ErasureState until) {
+      return new Erase(ids, ref, until, true, null);
     }
   }
 
@@ -96,6 +108,7 @@ public final class ErasureRoutes {
    * @param state the least among its people
    * @param position the last of its tombstones, to wait for; 0 if everyone is held
    * @param readableIn as in {@link Reached}
+   * @param keysUnknown a key shard did not answer, so the ids may have other forms. Ask again.
    */
   public record Accepted(
       ErasureState state,
@@ -103,7 +116,12 @@ public final class ErasureRoutes {
       int accepted,
       int held,
       List<String> waitingFor,
-      List<String> readableIn) {}
+      List<String> readableIn,
+      @Nullable Boolean keysUnknown) {
+    Accepted withKeysUnknown() {
+      return new Accepted(state, position, accepted, held, waitingFor, readableIn, true);
+    }
+  }
 
   /**
    * Each distinct id is counted once.

@@ -45,7 +45,7 @@ public final class HoldHandler {
 
   private CompletableFuture<HoldsChanged> add(String principal, ErasureRoutes.AddHold request) {
     ErasureRoutes.checkRef(request.ref());
-    OtherForms.requireTextForms(request.ids(), "");
+    OtherForms.requireTextForms(request.ids());
     return people
         .nameForHold(request.ids())
         .thenCompose(named -> commands.hold(named, request.ref(), principal))

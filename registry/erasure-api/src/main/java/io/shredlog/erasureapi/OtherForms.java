@@ -1,5 +1,7 @@
 package io.shredlog.erasureapi;
 
+import java.util.regex.Matcher;
+import java.util.Base64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Refusal;
@@ -30,9 +32,16 @@ final class OtherForms {
   private static final Pattern INTEGER = Pattern.compile("-?\\d{1,19}");
   private static final Pattern UUID_TEXT =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+  private static final Pattern UUID_IN_ANY_FORM =
+      Pattern.compile(
+          "(?i)(?:urn:uuid:|[{(])?(\\p{XDigit}{8}(-?)(?:\\p{XDigit}{4}\\2){3}\\p{XDigit}{12})[})]?");
+  private static final Pattern URN_AT_END = Pattern.compile("(?i)(?<=^|:)urn:uuid:\\z");
   private static final Pattern SURROGATE = Pattern.compile("\\\\u([dD][89a-fA-F]\\p{XDigit}{2})");
   private static final Pattern LETTER = Pattern.compile("\\p{L}");
   private static final Pattern WORD = Pattern.compile("\\p{L}+");
+
+  /** With less room than this, as in a long list, only the usual forms are tried. */
+  private static final int ROOM_FOR_RARE_FORMS = 16;
 
   private OtherForms() {}
 
@@ -49,7 +58,16 @@ final class OtherForms {
     }
     forms.add(NormalForms.composed(id));
     forms.add(NormalForms.decomposed(id));
-    bytesOf(own).flatMap(OtherForms::readings).forEach(other -> forms.add(kind + other));
+    boolean rareToo = mostCases >= ROOM_FOR_RARE_FORMS;
+    bytesOf(own)
+        .flatMap(bytes -> readings(bytes, rareToo))
+        .forEach(other -> forms.add(kind + other));
+    if (rareToo && INTEGER.matcher(own).matches()) {
+      // A decimal column's value, as JSON and as Avro have it.
+      byte[] fewest = new BigInteger(own).toByteArray();
+      forms.add(kind + Base64.getEncoder().encodeToString(fewest));
+      forms.add(kind + inHexadecimal(fewest));
+    }
     new PersonId(id).inQuotes().forEach(quoted -> forms.add(quoted.text()));
     String halved =
         SURROGATE
@@ -71,19 +89,19 @@ final class OtherForms {
   }
 
   /** Refuses a list with a hexadecimal id that would miss the record keys which have its bytes. */
-  static void requireTextForms(List<String> ids, String otherwise) {
+  static void requireTextForms(List<String> ids) {
     var listed = new HashSet<>(ids);
     for (int i = 0; i < ids.size(); i++) {
       if (ids.get(i) != null && asText(ids.get(i)).filter(t -> !listed.contains(t)).isPresent()) {
         throw Refusal.invalid(
-            "The bytes of id number %d spell text, and a record key or header with those bytes is named by that text. See it with `shredlog erase --dry-run`, and list it too%s."
-                .formatted(i + 1, otherwise));
+            "The bytes of id number %d spell text, and a record key or header with those bytes is named by that text. See it with `shredlog erase --dry-run`, and list it too."
+                .formatted(i + 1));
       }
     }
   }
 
   private static String kindOf(String id) {
-    return id.substring(0, id.lastIndexOf(':') + 1);
+    return URN_AT_END.matcher(id.substring(0, id.lastIndexOf(':') + 1)).replaceFirst("");
   }
 
   /** Every mix of cases that there is room for: by letter, by word, or else of the whole. */
@@ -123,8 +141,9 @@ final class OtherForms {
     if (HEX.matcher(own).matches()) {
       return Stream.of(HexFormat.of().parseHex(own, 2, own.length()));
     }
-    if (UUID_TEXT.matcher(own).matches()) {
-      return Stream.of(HexFormat.of().parseHex(own.replace("-", "")));
+    Matcher uuid = UUID_IN_ANY_FORM.matcher(own);
+    if (uuid.matches()) {
+      return Stream.of(HexFormat.of().parseHex(uuid.group(1).replace("-", "")));
     }
     if (!INTEGER.matcher(own).matches() || new BigInteger(own).bitLength() >= Long.SIZE) {
       return Stream.empty();
@@ -137,14 +156,71 @@ final class OtherForms {
   }
 
   /** The names that policies can give to a binary id. */
-  private static Stream<String> readings(byte[] bytes) {
-    String plain = text(bytes).orElseGet(() -> "0x" + HexFormat.of().formatHex(bytes));
-    var buffer = ByteBuffer.wrap(bytes);
+  private static Stream<String> readings(byte[] bytes, boolean rareToo) {
     return switch (bytes.length) {
-      case Integer.BYTES, Long.BYTES -> Stream.of(plain, new BigInteger(bytes).toString());
-      case 2 * Long.BYTES -> Stream.of(plain, new UUID(buffer.getLong(), buffer.getLong()) + "");
-      default -> Stream.of(plain);
+      case Integer.BYTES, Long.BYTES -> Stream.of(asKey(bytes), new BigInteger(bytes).toString());
+      case 2 * Long.BYTES -> uuidForms(bytes, rareToo);
+      default -> Stream.of(asKey(bytes));
     };
+  }
+
+  /** The ways in which programs write a UUID, as text and as bytes. */
+  private static Stream<String> uuidForms(byte[] bytes, boolean rareToo) {
+    String uuid = asUuid(bytes);
+    String digits = HexFormat.of().formatHex(bytes);
+    byte[] mixedEndian = reversed(bytes, 4, 2, 2);
+    Stream<String> usual =
+        Stream.of(
+            uuid,
+            digits,
+            digits.toUpperCase(Locale.ROOT),
+            asKey(bytes),
+            asUuid(mixedEndian),
+            asKey(mixedEndian));
+    if (!rareToo) {
+      return usual;
+    }
+    Stream<String> enclosed =
+        Stream.of("{" + uuid + "}", "(" + uuid + ")")
+            .flatMap(text -> Stream.of(text, text.toUpperCase(Locale.ROOT)));
+    Stream<String> encoded =
+        Stream.of(bytes, mixedEndian, reversed(bytes, 8, 8), reversed(bytes, 16))
+            .flatMap(
+                order ->
+                    Stream.of(
+                        asUuid(order),
+                        asKey(order),
+                        HexFormat.of().formatHex(order),
+                        HexFormat.of().withUpperCase().formatHex(order),
+                        Base64.getEncoder().encodeToString(order),
+                        Base64.getUrlEncoder().withoutPadding().encodeToString(order)));
+    return Stream.of(usual, enclosed, Stream.of("urn:uuid:" + uuid), encoded).flatMap(forms -> forms);
+  }
+
+  /** The bytes, with each of their first groups, of these lengths, in little-endian order. */
+  private static byte[] reversed(byte[] bytes, int... groups) {
+    byte[] other = bytes.clone();
+    int start = 0;
+    for (int length : groups) {
+      for (int at = 0; at < length; at++) {
+        other[start + at] = bytes[start + length - 1 - at];
+      }
+      start += length;
+    }
+    return other;
+  }
+
+  private static String asUuid(byte[] bytes) {
+    var buffer = ByteBuffer.wrap(bytes);
+    return new UUID(buffer.getLong(), buffer.getLong()).toString();
+  }
+
+  private static String asKey(byte[] bytes) {
+    return text(bytes).orElseGet(() -> inHexadecimal(bytes));
+  }
+
+  private static String inHexadecimal(byte[] bytes) {
+    return "0x" + HexFormat.of().formatHex(bytes);
   }
 
   private static Optional<String> text(byte[] bytes) {

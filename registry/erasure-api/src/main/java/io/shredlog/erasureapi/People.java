@@ -170,11 +170,15 @@ public final class People {
     return name(ids, position -> position != 0);
   }
 
-  private CompletableFuture<Named> name(List<String> ids, LongPredicate quotedCounts) {
+  static void requireCount(List<String> ids) {
     if (ids.isEmpty() || ids.size() > ErasureRoutes.MOST_IDS) {
       throw Refusal.invalid(
           "Give between 1 and " + ErasureRoutes.MOST_IDS + " ids in one request.");
     }
+  }
+
+  private CompletableFuture<Named> name(List<String> ids, LongPredicate quotedCounts) {
+    requireCount(ids);
     Workers live = node.env().threads().live();
     return hasher()
         .thenComposeAsync(
@@ -307,7 +311,7 @@ public final class People {
         : Stream.concat(Stream.of(sharing), forms.stream()).toList();
   }
 
-  private static PersonId parse(@Nullable String text) {
+  static PersonId parse(@Nullable String text) {
     return PersonId.parse(text == null ? "" : text);
   }
 }

@@ -25,7 +25,8 @@ record Previews(NodeContext node, People people, KeyInspector keys) {
 
   private record Counts(int known, int held, int erased, int unfinished) {}
 
-  private record Forms(List<OtherCase> found, boolean partial) {}
+  /** The other forms that aren't listed. It is partial if a key shard did not answer. */
+  record Forms(List<OtherCase> found, boolean partial) {}
 
   CompletableFuture<Preview> of(List<Person> shown) {
     int known = 0;
@@ -64,7 +65,7 @@ record Previews(NodeContext node, People people, KeyInspector keys) {
                     unknown || others.partial));
   }
 
-  private CompletableFuture<Forms> otherForms(List<String> ids) {
+  CompletableFuture<Forms> otherForms(List<String> ids) {
     Set<String> listed = ids.stream().map(id -> new PersonId(id).text()).collect(toSet());
     int mostCases = Math.min(MOST_CASES_OF_ONE, MOST_CASES / ids.size());
     var guesses = new ArrayList<OtherCase>();

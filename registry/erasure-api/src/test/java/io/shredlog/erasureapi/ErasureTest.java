@@ -136,14 +136,56 @@ class ErasureTest {
     assertThat(otherForms("0x41424344")).containsExactly("ABCD");
     assertThatThrownBy(
             () -> registry.call(ErasureRoutes.ERASE, new ErasureRoutes.Erase(hex, null, null)))
-        .hasMessageContaining("spell text");
+        .hasMessageContaining("another form");
     assertThatThrownBy(() -> hold("case-1", "0x41424344")).hasMessageContaining("spell text");
     assertThat(registry.stateOf("0x41424344")).isEqualTo(NONE);
 
-    registry.call(ErasureRoutes.ERASE, new ErasureRoutes.Erase(hex, null, ERASED, true));
+    registry.call(ErasureRoutes.ERASE, ErasureRoutes.Erase.exactly(hex, null, ERASED));
     assertThat(registry.stateOf("ABCD")).isEqualTo(NONE);
     registry.erase(ERASED, "ABCD");
     assertThat(otherForms("0x41424344")).isEmpty();
+  }
+
+  @Test
+  void aRequestStopsAtAnotherFormUnlessItSaysWhatToDo() {
+    registry.enrol("ada", "ben", "cy");
+    var unsaid = new ErasureRoutes.Erase(List.of("cy", "Ada"), null, ERASED);
+    assertThatThrownBy(() -> registry.call(ErasureRoutes.ERASE, unsaid))
+        .hasMessageContaining("number 2 has another form")
+        .hasMessageNotContaining("da'");
+    assertThat(registry.stateOf("cy")).isEqualTo(NONE);
+
+    registry.call(ErasureRoutes.ERASE, ErasureRoutes.Erase.exactly(List.of("Ada"), null, ERASED));
+    var including = new ErasureRoutes.Erase(List.of("Ben"), null, ERASED, null, true);
+    assertThat(registry.call(ErasureRoutes.ERASE, including).accepted()).isEqualTo(2);
+    assertThat(registry.living()).containsExactlyInAnyOrder("ada", "cy");
+  }
+
+  @Test
+  void eachFormOfAUuidFindsTheOthers() {
+    List<String> forms =
+        List.of(
+            "00112233-4455-6677-8899-aabbccddeeff",
+            "00112233445566778899aabbccddeeff",
+            "00112233445566778899AABBCCDDEEFF",
+            "33221100-5544-7766-8899-aabbccddeeff",
+            "0x33221100554477668899aabbccddeeff",
+            "77665544-3322-1100-ffee-ddccbbaa9988",
+            "{00112233-4455-6677-8899-AABBCCDDEEFF}",
+            "urn:uuid:00112233-4455-6677-8899-aabbccddeeff",
+            "ABEiM0RVZneImaq7zN3u/w==");
+    registry.enrol(forms.toArray(String[]::new));
+    registry.enrol("courier:00112233445566778899aabbccddeeff", "EmM=");
+
+    for (int typed : List.of(0, 1, 2, 6, 7)) {
+      String id = forms.get(typed);
+      assertThat(otherForms(id))
+          .containsExactlyInAnyOrderElementsOf(forms.stream().filter(f -> !f.equals(id)).toList());
+    }
+    assertThat(otherForms("courier:" + forms.getFirst()))
+        .containsExactly("courier:00112233445566778899aabbccddeeff");
+    assertThat(otherForms("4707")).containsExactly("EmM=");
+    assertThat(otherForms("00112233-4455-6677-8899-aabbccddeef0")).isEmpty();
   }
 
   private List<String> otherForms(String... ids) {

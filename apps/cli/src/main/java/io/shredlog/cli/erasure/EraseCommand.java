@@ -148,7 +148,7 @@ final class EraseCommand extends ClusterCommand {
     Preview now = preview(IdOptions.batches(ids), "The ids as given are erased.");
     if (now.keysUnknown() || !unlisted(now.otherCase(), ids).isEmpty()) {
       throw Refusal.conflict(
-          "The ids as given are erased, but they may have other forms that are not. Run the command again.");
+          ErasureRoutes.LATE_FORMS + " Run the command again.");
     }
   }
 
@@ -198,12 +198,12 @@ final class EraseCommand extends ClusterCommand {
   }
 
   private Accepted submit(List<List<String>> batches) {
-    var sum = new Accepted(ErasureState.ACCEPTED, 0, 0, 0, List.of(), List.of());
+    var sum = new Accepted(ErasureState.ACCEPTED, 0, 0, 0, List.of(), List.of(), null);
     for (List<String> batch : batches) {
       Accepted one =
           inTime(
               ErasureRoutes.ERASE,
-              new ErasureRoutes.Erase(batch, ref, ErasureState.ACCEPTED, true),
+              ErasureRoutes.Erase.exactly(batch, ref, ErasureState.ACCEPTED),
               "The request may or may not have been accepted: run it again.");
       sum =
           new Accepted(
@@ -212,7 +212,7 @@ final class EraseCommand extends ClusterCommand {
               sum.accepted() + one.accepted(),
               sum.held() + one.held(),
               List.of(),
-              one.readableIn());
+              one.readableIn(), null);
     }
     return sum;
   }

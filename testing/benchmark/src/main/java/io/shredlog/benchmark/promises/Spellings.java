@@ -108,7 +108,7 @@ public final class Spellings implements AutoCloseable {
     if (name % HOLD_EVERY == HOLD_EVERY - 1) {
       eraseBehindAHold(chosen, new Id(STEMS.get((name + 1) % STEMS.size()), name));
     } else {
-      admin.erase(List.of(chosen.text()), "key-destroyed");
+      eraseExactly(chosen);
     }
     truth.transcript().add("key-destroyed", chosen.text());
     erased.add(chosen);
@@ -117,11 +117,20 @@ public final class Spellings implements AutoCloseable {
     streams.forEach(stream -> stream.check(ofThisName));
   }
 
+  // Where case counts, the other spellings are other people.
+  private void eraseExactly(Id chosen) {
+    var request =
+        Map.of("ids", List.of(chosen.text()), "until", "key-destroyed", "skip_other_forms", true);
+    if (!Time.within(PATIENCE, () -> Admin.reached(http.post("erase", request), "key-destroyed"))) {
+      throw new RunFailed("The key of " + chosen + " was not destroyed in time.");
+    }
+  }
+
   private void eraseBehindAHold(Id chosen, Id held) {
     var hold = Map.of("ids", List.of(held.text()), "ref", "case-" + held.name());
     List<String> ids = List.of(chosen.text());
     http.post("hold/add", hold);
-    String state = http.post("erase", Map.of("ids", ids)).required("state").asString();
+    String state = http.post("erase", Map.of("ids", ids, "skip_other_forms", true)).required("state").asString();
     truth
         .violations()
         .require(

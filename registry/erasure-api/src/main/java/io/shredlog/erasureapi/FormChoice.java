@@ -1,0 +1,63 @@
+package io.shredlog.erasureapi;
+
+import io.shredlog.erasureapi.ErasureRoutes.Accepted;
+import io.shredlog.keeper.ErasureState;
+import java.util.Set;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Workers;
+import io.shredlog.erasureapi.ErasureRoutes.OtherCase;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** Does what a request to erase says about its ids' other forms, or refuses if it doesn't say. */
+record FormChoice(ErasureRoutes.Erase request, Previews previews, Workers workers) {
+  /** Whom to erase. It is partial if a key shard could not be asked for other forms. */
+  record Chosen(List<String> ids, boolean partial) {}
+
+  CompletableFuture<Chosen> choose() {
+    List<String> ids = request.ids();
+    boolean include = Boolean.TRUE.equals(request.includeOtherForms());
+    if (Boolean.TRUE.equals(request.skipOtherForms())) {
+      if (include) {
+        throw Refusal.invalid("Set `skip_other_forms` or `include_other_forms`, not both.");
+      }
+      return CompletableFuture.completedFuture(new Chosen(ids, false));
+    }
+    return search(ids)
+        .thenApply(
+            forms -> {
+              if (!include && !forms.found().isEmpty()) {
+                // A refusal is logged, so it names no id.
+                throw Refusal.invalid(
+                    "Id number %d has another form, which may be the same person or someone else, so nobody was erased. See the forms with `erase/dry-run`. Then list them, or set `include_other_forms` or `skip_other_forms`."
+                        .formatted(1 + ids.indexOf(forms.found().getFirst().id())));
+              }
+              Stream<String> others = forms.found().stream().map(OtherCase::knownAs).distinct();
+              return new Chosen(Stream.concat(ids.stream(), others).toList(), forms.partial());
+            });
+  }
+
+  /** Once keys have been destroyed the shards answer, so a partial search can be finished. */
+  CompletableFuture<Accepted> finish(Chosen chosen, Accepted accepted) {
+    if (!chosen.partial || !accepted.state().reached(ErasureState.KEY_DESTROYED)) {
+      return CompletableFuture.completedFuture(
+          chosen.partial ? accepted.withKeysUnknown() : accepted);
+    }
+    return search(request.ids())
+        .thenApply(
+            forms -> {
+              Set<String> erased = Set.copyOf(chosen.ids);
+              if (!forms.found().stream().map(OtherCase::knownAs).allMatch(erased::contains)) {
+                throw Refusal.conflict(ErasureRoutes.LATE_FORMS + " Send the request again.");
+              }
+              return forms.partial() ? accepted.withKeysUnknown() : accepted;
+            });
+  }
+
+  private CompletableFuture<Previews.Forms> search(List<String> ids) {
+    People.requireCount(ids);
+    return CompletableFuture.runAsync(() -> ids.forEach(People::parse), workers)
+        .thenCompose(_ -> previews.otherForms(ids));
+  }
+}
