@@ -18,7 +18,9 @@ final class Policies implements PolicyReader {
   }
 
   @Override
-  public void checkNew(String policy) {
-    Policy.parse(policy).requireSettled().requireSafeDefaults();
+  public String acceptNew(String text) {
+    Policy policy = Policy.given(text).requireSettled();
+    policy.requireSafeDefaults();
+    return policy.text();
   }
 }

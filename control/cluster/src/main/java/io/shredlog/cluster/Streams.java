@@ -35,6 +35,11 @@ public interface Streams {
         long retentionBytes) {
       this(name, partitions, contents, policy, retentionMillis, retentionBytes, false, null);
     }
+
+    public NewStream withPolicy(@Nullable String other) {
+      return new NewStream(
+          name, partitions, contents, other, retentionMillis, retentionBytes, appendTime, topicSettings);
+    }
   }
 
   /**

@@ -75,7 +75,7 @@ final class ImportAdmin {
     Map<String, String> settings = Objects.requireNonNullElse(start.sourceConfig(), Map.of());
     Import begun = Import.of(metadata.latest().join(), start.name());
     if (begun == null && start.policy() != null) {
-      Policy.parse(start.policy()).requireSafeDefaults();
+      Policy.given(start.policy()).requireSafeDefaults();
     }
     if (begun != null) {
       requireResumable(begun);
@@ -114,7 +114,7 @@ final class ImportAdmin {
             start.name(),
             partitions,
             contents,
-            start.policy(),
+            start.policy() == null ? null : Policy.given(start.policy()).text(),
             start.keepAll() ? 0 : settings.retentionMillis(),
             start.keepAll() ? 0 : settings.retentionBytes(),
             settings.appendTime(),
@@ -192,7 +192,7 @@ final class ImportAdmin {
   private static boolean sealsBy(StreamInfo stream, String policy) {
     return stream.contents() == Contents.SEALED
         && !stream.migrating()
-        && policy.equals(stream.policy());
+        && Policy.given(policy, stream.policy()).text().equals(stream.policy());
   }
 
   private void requireUpgraded() {

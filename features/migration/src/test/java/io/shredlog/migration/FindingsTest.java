@@ -120,7 +120,7 @@ class FindingsTest {
     List<Event> events =
         historyWith(
             quayside, Event.of(300, "clear-key", "{\"canary").withHeader("canary", "canary"));
-    quayside.readers(Orders.POLICY).writers().beginBackfill(0);
+    quayside.readers(Orders.POLICY + "version: 1\n").writers().beginBackfill(0);
     MigrationStatus blocked = quayside.awaitStatus(status -> status.state() == State.BLOCKED);
     quayside.world.runFor(Duration.ofSeconds(3));
     String told =

@@ -67,6 +67,17 @@ entities:
   }
 
   @Test
+  void aNewPolicyWithNoVersionSealsAnObjectAtAClearPathAndResumesWithTheSameFile() {
+    var quayside = new Quayside(121, 1);
+    quayside.append(0, List.of(order("'buyer':1,'name':'Ada','iban':{'holder':'Lovelace'}")));
+    quayside.readers(SHOPS).writers().readers(SHOPS).amend(SHOPS + "# amended\n");
+    quayside.readers(SHOPS).backfill().cutover().retire();
+    quayside.erase(ErasureState.ERASED, "1");
+
+    assertThat(values(quayside, "app").getFirst()).contains("buyer").doesNotContain("Lovelace");
+  }
+
+  @Test
   void anIdThatWentWithSomeoneElseDoesNotPassForErased() {
     String keyless = SHOPS.replace("key, ", "");
     Quayside quayside = sealedBy(102, keyless);

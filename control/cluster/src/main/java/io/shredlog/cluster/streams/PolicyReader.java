@@ -9,9 +9,10 @@ public interface PolicyReader {
   /** The entity types that its events may have. Refuses a wrong policy, naming the line. */
   List<String> entityTypes(String policy);
 
-  /** Refuses a policy that a new stream may not have. */
-  default void checkNew(String policy) {
+  /** The text to store for a new stream. Refuses a policy that one may not have. */
+  default String acceptNew(String policy) {
     entityTypes(policy);
+    return policy;
   }
 
   /** The first release that can read it. */

@@ -90,14 +90,12 @@ public final class StreamRoutes {
         CREATE,
         (_, stream) -> {
           StreamInfo.requireUsers(stream.name());
-          if (stream.policy() != null) {
-            policies.checkNew(stream.policy());
+          String policy = stream.policy() == null ? null : policies.acceptNew(stream.policy());
+          if (policy != null) {
             Releases.require(
-                metadata.image(),
-                policies.firstRelease(stream.policy()),
-                "A new stream with this policy");
+                metadata.image(), policies.firstRelease(policy), "A new stream with this policy");
           }
-          return streams.create(stream).thenApply(StreamView::of);
+          return streams.create(stream.withPolicy(policy)).thenApply(StreamView::of);
         });
     admin.serve(
         LIST,

@@ -1,5 +1,6 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
@@ -71,14 +72,22 @@ public final class MigrationAdmin {
   }
 
   private CompletableFuture<MigrationStatus> readers(String by, MigrationRoutes.Readers request) {
-    Policy policy = Policy.parse(request.policy()).requireSettled();
+    StreamInfo.requireUsers(request.stream());
     boolean strict = node.settings().secure();
     boolean again = Boolean.TRUE.equals(request.again());
-    return take(
-            by,
+    return latest(
             request.stream(),
-            steps ->
-                steps.readers(policy, again, request.all(), strict, node.streams().restoreGuard()))
+            (rows, stream) -> {
+              OrderedPolicy ordered = OrderedPolicy.find(rows, stream.id());
+              String began = ordered == null ? null : ordered.beganWith();
+              Policy policy =
+                  Policy.given(request.policy(), stream.policy(), began).requireSettled();
+              return take(
+                  by,
+                  stream.name(),
+                  steps ->
+                      steps.readers(policy, again, request.all(), strict, node.streams().restoreGuard()));
+            })
         .thenCompose(status -> notePolicies().thenApply(_ -> status));
   }
 
@@ -236,8 +245,18 @@ public final class MigrationAdmin {
 
   private CompletableFuture<MigrationStatus> attach(
       String by, MigrationRoutes.Amend request, BiConsumer<Steps, Policy> step) {
-    Policy policy = Policy.parse(request.policy()).requireSettled();
-    return take(by, request.stream(), steps -> step.accept(steps, policy))
+    StreamInfo.requireUsers(request.stream());
+    return latest(
+            request.stream(),
+            (rows, stream) -> {
+              // A restore gives the original's policies as they were stored.
+              Policy policy =
+                  Restoring.find(rows) != null
+                      ? Policy.parse(request.policy())
+                      : Policy.amending(request.policy(), stream.policy());
+              policy.requireSettled();
+              return take(by, stream.name(), steps -> step.accept(steps, policy));
+            })
         .thenCompose(_ -> latest(request.stream(), this::awaitAttached))
         .thenCompose(_ -> notePolicies())
         .thenCompose(_ -> latest(request.stream(), this::status));

@@ -30,7 +30,7 @@ record History(Shape shape, long events, long firstPerson, long seed) {
 
   /** A policy reads a registry's framing only from version 2 on. */
   static String policyFor(Shape shape) {
-    return (shape.encoding == Encoding.JSON ? "" : "version: 2\n") + POLICY;
+    return (shape.encoding == Encoding.JSON ? "version: 1\n" : "version: 2\n") + POLICY;
   }
 
   boolean isRare(long number) {

@@ -1,4 +1,5 @@
 # Quayside, a marketplace: what stays clear in each kind of event, and whose the rest is.
+version: 1 # A clear path covers everything below it.
 type: $.type
 entities:
   page_view:

@@ -69,7 +69,7 @@ record Plan(@Nullable Step amendIn, boolean quarantines, boolean tightens, int m
       %s# %d
       """
         .formatted(
-            quarantines ? "version: 2\nunattributed: quarantine\n" : "",
+            quarantines ? "version: 2\nunattributed: quarantine\n" : "version: 1\n",
             clearCity ? ", $.city" : "",
             clearCity ? "" : ", $.city",
             couriers ? "      - {id: $.courier, owns: [$.phone]}\n" : "",
