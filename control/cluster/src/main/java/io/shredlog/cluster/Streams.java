@@ -38,7 +38,14 @@ public interface Streams {
 
     public NewStream withPolicy(@Nullable String other) {
       return new NewStream(
-          name, partitions, contents, other, retentionMillis, retentionBytes, appendTime, topicSettings);
+          name,
+          partitions,
+          contents,
+          other,
+          retentionMillis,
+          retentionBytes,
+          appendTime,
+          topicSettings);
     }
   }
 

@@ -19,6 +19,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
+import io.shredlog.sealing.Policy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -134,7 +135,7 @@ class RemadeStreamsTest {
     heir.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
     heir.migrate(Site.STRICTER, Step.READERS, Step.READERS);
 
-    assertThat(streamOf(takeOver(heir)).policy()).isEqualTo(Site.STRICTER);
+    assertThat(streamOf(takeOver(heir)).policy()).isEqualTo(Policy.given(Site.STRICTER).text());
   }
 
   @Test

@@ -34,6 +34,7 @@ import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.records.Event;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.Policy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -598,7 +599,7 @@ class SinceTheBackupTest {
     owner.loseLogNodes();
     Site heir = owner.attached().restoreAndTakeOver(store);
     assertThat(StreamInfo.require(heir.node().metadata().image(), STREAM).policy())
-        .isEqualTo(POLICY);
+        .isEqualTo(Policy.given(POLICY).text());
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.shredlog.erasureapi;
 
-import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers {@code erase} and the questions about erasures. */
 public final class ErasureHandler {
@@ -117,7 +117,8 @@ public final class ErasureHandler {
                     named.count() - held,
                     held,
                     withHolds(reached.waitingFor(), held > 0),
-                    reached.readableIn(), null));
+                    reached.readableIn(),
+                    null));
   }
 
   private CompletableFuture<Reached> await(ErasureRoutes.Wait request) {

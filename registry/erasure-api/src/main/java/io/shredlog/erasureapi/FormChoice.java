@@ -1,12 +1,12 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.erasureapi.ErasureRoutes.Accepted;
-import io.shredlog.keeper.ErasureState;
-import java.util.Set;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
+import io.shredlog.erasureapi.ErasureRoutes.Accepted;
 import io.shredlog.erasureapi.ErasureRoutes.OtherCase;
+import io.shredlog.keeper.ErasureState;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 

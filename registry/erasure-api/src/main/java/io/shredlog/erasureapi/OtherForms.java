@@ -1,7 +1,5 @@
 package io.shredlog.erasureapi;
 
-import java.util.regex.Matcher;
-import java.util.Base64;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Refusal;
@@ -11,6 +9,7 @@ import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashSet;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -194,7 +194,8 @@ final class OtherForms {
                         HexFormat.of().withUpperCase().formatHex(order),
                         Base64.getEncoder().encodeToString(order),
                         Base64.getUrlEncoder().withoutPadding().encodeToString(order)));
-    return Stream.of(usual, enclosed, Stream.of("urn:uuid:" + uuid), encoded).flatMap(forms -> forms);
+    return Stream.of(usual, enclosed, Stream.of("urn:uuid:" + uuid), encoded)
+        .flatMap(forms -> forms);
   }
 
   /** The bytes, with each of their first groups, of these lengths, in little-endian order. */

@@ -201,7 +201,8 @@ final class SimRegistry {
   }
 
   ErasureRoutes.Accepted erase(ErasureState until, List<String> names) {
-    return persist(() -> ask(ErasureRoutes.ERASE, ErasureRoutes.Erase.exactly(names, "T-1", until)));
+    return persist(
+        () -> ask(ErasureRoutes.ERASE, ErasureRoutes.Erase.exactly(names, "T-1", until)));
   }
 
   ErasureRoutes.Accepted erase(ErasureState until, String... names) {

@@ -147,8 +147,7 @@ final class EraseCommand extends ClusterCommand {
     }
     Preview now = preview(IdOptions.batches(ids), "The ids as given are erased.");
     if (now.keysUnknown() || !unlisted(now.otherCase(), ids).isEmpty()) {
-      throw Refusal.conflict(
-          ErasureRoutes.LATE_FORMS + " Run the command again.");
+      throw Refusal.conflict(ErasureRoutes.LATE_FORMS + " Run the command again.");
     }
   }
 
@@ -212,7 +211,8 @@ final class EraseCommand extends ClusterCommand {
               sum.accepted() + one.accepted(),
               sum.held() + one.held(),
               List.of(),
-              one.readableIn(), null);
+              one.readableIn(),
+              null);
     }
     return sum;
   }

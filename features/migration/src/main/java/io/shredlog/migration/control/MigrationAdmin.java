@@ -1,6 +1,5 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.keyshards.Restoring;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
@@ -11,6 +10,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.DiskNeeds;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -86,7 +86,8 @@ public final class MigrationAdmin {
                   by,
                   stream.name(),
                   steps ->
-                      steps.readers(policy, again, request.all(), strict, node.streams().restoreGuard()));
+                      steps.readers(
+                          policy, again, request.all(), strict, node.streams().restoreGuard()));
             })
         .thenCompose(status -> notePolicies().thenApply(_ -> status));
   }

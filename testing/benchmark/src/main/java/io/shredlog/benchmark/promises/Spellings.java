@@ -130,7 +130,10 @@ public final class Spellings implements AutoCloseable {
     var hold = Map.of("ids", List.of(held.text()), "ref", "case-" + held.name());
     List<String> ids = List.of(chosen.text());
     http.post("hold/add", hold);
-    String state = http.post("erase", Map.of("ids", ids, "skip_other_forms", true)).required("state").asString();
+    String state =
+        http.post("erase", Map.of("ids", ids, "skip_other_forms", true))
+            .required("state")
+            .asString();
     truth
         .violations()
         .require(
