@@ -13,7 +13,6 @@ import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Workers;
 import io.shredlog.imports.ImportRoutes.Acceptance;
 import io.shredlog.imports.ImportRoutes.Promotion;
@@ -65,7 +64,6 @@ final class ImportAdmin {
   }
 
   private Status start(Start start) {
-    requireUpgraded();
     if (start.policy() != null) {
       Releases.require(
           metadata.image(),
@@ -195,10 +193,6 @@ final class ImportAdmin {
         && Policy.given(policy, stream.policy()).text().equals(stream.policy());
   }
 
-  private void requireUpgraded() {
-    Releases.require(metadata.image(), Release.V0_2, "Starting, changing or promoting an import");
-  }
-
   private static void requireResumable(Import row) {
     if (row.stoppedForGood()) {
       throw Refusal.conflict(
@@ -262,7 +256,6 @@ final class ImportAdmin {
   }
 
   private Status accept(Acceptance word) {
-    requireUpgraded();
     List<String> groups = Objects.requireNonNullElse(word.groups(), List.of());
     if (groups.isEmpty() != word.all()) {
       throw Refusal.invalid("Name the groups, or accept all, but not both.");
@@ -280,7 +273,6 @@ final class ImportAdmin {
   }
 
   private Status promote(Promotion promotion) throws InterruptedException {
-    requireUpgraded();
     Import row = requireStarted(promotion.name());
     if (row.finalOffsets() != null) {
       return describePromoted(row);

@@ -192,9 +192,7 @@ public final class ErasureHandler {
     long last = shown.stream().mapToLong(Person::position).reduce(0, Math::max);
     boolean anyHeld = shown.stream().anyMatch(person -> person.state() == ErasureState.HELD);
     return new ErasureRoutes.Shown(
-        shown,
-        withHolds(waitingFor(last, found.progress()), anyHeld),
-        ledger.knowsPeople() ? found.version() : null);
+        shown, withHolds(waitingFor(last, found.progress()), anyHeld), found.version());
   }
 
   private CompletableFuture<ErasureRoutes.Listed> list(ErasureRoutes.Page page) {

@@ -17,6 +17,6 @@ public interface PolicyReader {
 
   /** The first release that can read it. */
   default Release firstRelease(String policy) {
-    return Release.V0_2;
+    return Release.PREVIOUS;
   }
 }

@@ -4,7 +4,6 @@ import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Env;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
@@ -70,13 +69,6 @@ public final class LedgerClient implements Ledger {
 
   public String cluster() {
     return cluster;
-  }
-
-  /**
-   * Whether every keeper knows the commands that name people, and the queries that came with them.
-   */
-  public boolean knowsPeople() {
-    return metadata != null && Releases.allows(metadata.image(), Release.V0_3);
   }
 
   public <Q, R> CompletableFuture<R> call(Method<Q, R> method, Q request) {
