@@ -27,3 +27,5 @@ These were weighed and not built:
 
 **Cost.** kafkajs logs an error and makes a commit once for each partition. Until its first wanted event, a consumer with `autoCommit: false` sends the same requests as one without. So a filtered one that never commits now resumes where its group began, and not at the end: it repeats events, where the other lost them.
 kafkajs's admin client asks just as its consumer does. Under a member's name and address, within two minutes of the join and before that commit, it is shown the same position.
+
+This fix was later replaced by [`--start`](bug-relays-2-rebalance-before-first-commit.md).

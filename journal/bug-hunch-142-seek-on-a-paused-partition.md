@@ -13,3 +13,5 @@
 **Test.** `StockClientsTest.oneThatIsHeldUpBeginsWhereItJoinedUnlessItSeeksToTheEnd`.
 
 **Cost.** One new message between nodes, from release 0.3.0.
+
+This fix was later replaced by [`--start`](bug-relays-2-rebalance-before-first-commit.md).

@@ -1,4 +1,4 @@
-// Usage: (produce CODEC | consume | follow | assign | reconnect | retry | hold | resume | seek | share) TOPIC. Events are lines, and settings are in the environment.
+// Usage: (produce CODEC | consume | follow | assign | reconnect | hold | resume | seek | share) TOPIC. Events are lines, and settings are in the environment.
 const fs = require('node:fs')
 const { setTimeout: sleep } = require('node:timers/promises')
 const net = require('node:net')
@@ -52,27 +52,6 @@ function reconnectAsItJoins(topic) {
   return consume(topic, false, { client: new Kafka({ ...settings, socketFactory }), onJoin })
 }
 
-// Prints a line as it first commits, and loses the reply 3 s later.
-function loseFirstCommitsReply(topic) {
-  const OFFSET_COMMIT = 8
-  let lost = false
-  const socketFactory = ({ host, port, onConnect }) => {
-    const socket = net.connect({ host, port }, onConnect)
-    const write = socket.write.bind(socket)
-    socket.write = (request, ...more) => {
-      if (!lost && request.readInt16BE(4) === OFFSET_COMMIT) {
-        lost = true
-        socket.pause()
-        console.log('committing')
-        setTimeout(() => socket.destroy(new Error('cut')), 3000)
-      }
-      return write(request, ...more)
-    }
-    return socket
-  }
-  return consume(topic, false, { client: new Kafka({ ...settings, socketFactory }) })
-}
-
 // Prints a line once it has asked for its position, and goes on 3 s later.
 function pauseAsItJoins(topic, beforeResuming) {
   const onJoin = consumer => {
@@ -116,7 +95,6 @@ const actions = {
   assign: topic => consume(topic, false, { partitionAssigners: [ownAssigner] }),
   reconnect: reconnectAsItJoins,
   share: seekBesideANewGroup,
-  retry: loseFirstCommitsReply,
   hold: pauseForGood,
   resume: topic => pauseAsItJoins(topic, () => {}),
   seek: topic => pauseAsItJoins(topic, consumer => consumer.seek({ topic, partition: 0, offset: '-1' })),

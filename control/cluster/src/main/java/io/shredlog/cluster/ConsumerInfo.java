@@ -33,7 +33,7 @@ public record ConsumerInfo(
     SEALED
   }
 
-  /** Where a filtered consumer's group begins in a partition in which it has no position. */
+  /** Where a consumer's group begins in a partition in which it has no position. */
   public enum Start {
     EARLIEST,
     LATEST

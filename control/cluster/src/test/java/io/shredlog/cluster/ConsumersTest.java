@@ -102,6 +102,14 @@ class ConsumersTest {
     assertThat(ConsumerInfo.of(world.await(node.metadata().latest()), plain)).isEmpty();
   }
 
+  @Test
+  void typesNeedAStart() {
+    var filtered = new Declaration("a", "s", Reads.OPEN, List.of("order"), null, null, null, null);
+
+    assertThatThrownBy(() -> declare(filtered)).hasMessageContainingAll("'a'", "--start latest");
+    assertThat(ConsumerInfo.of(world.await(node.metadata().latest()), plain)).isEmpty();
+  }
+
   private List<String> alarms() {
     return world.await(node.alarms().list()).stream().map(Alarm::kind).toList();
   }

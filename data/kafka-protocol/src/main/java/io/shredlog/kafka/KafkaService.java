@@ -9,12 +9,10 @@ import io.shredlog.kafka.events.FetchApi;
 import io.shredlog.kafka.events.ProduceApi;
 import io.shredlog.kafka.groups.CommittedOffsets;
 import io.shredlog.kafka.groups.EmbeddedCoordinator;
-import io.shredlog.kafka.groups.FirstPositions;
 import io.shredlog.kafka.groups.GroupAdminApi;
 import io.shredlog.kafka.groups.GroupGate;
 import io.shredlog.kafka.groups.GroupReaders;
 import io.shredlog.kafka.groups.MembershipApi;
-import io.shredlog.kafka.groups.NowhereFetches;
 import io.shredlog.kafka.groups.OffsetsApi;
 import io.shredlog.kafka.topics.MetadataApi;
 import io.shredlog.kafka.topics.TopicAdminApi;
@@ -103,17 +101,15 @@ public final class KafkaService implements AutoCloseable {
 
     shared.addAll(new TopicAlterApi(node, guard).apis());
     var readers = new GroupReaders(node, coordinator);
-    var nowhere = new NowhereFetches(node);
-    var first = new FirstPositions(node, nowhere);
-    shared.addAll(new GroupAdminApi(node, gate, first, readers).apis());
-    shared.addAll(new MembershipApi(node, gate, first, readers).apis());
+    shared.addAll(new GroupAdminApi(node, gate, readers).apis());
+    shared.addAll(new MembershipApi(node, gate, readers).apis());
     var late = new LateChanges(node, guard, coordinator, offsets, partitions::confirmAwake);
     Function<ReplyMemory, List<Api<?>>> forOneConnection =
         replies -> {
           List<Api<?>> apis = new ArrayList<>(shared);
-          apis.addAll(new FetchApi(partitions, node.metadata(), guard, replies, nowhere).apis());
+          apis.addAll(new FetchApi(partitions, node.metadata(), guard, replies).apis());
           apis.addAll(new ProduceApi(partitions.appender(), node, guard).apis());
-          apis.addAll(new OffsetsApi(node, gate, offsets, first, readers).apis());
+          apis.addAll(new OffsetsApi(node, gate, offsets, readers).apis());
           apis.replaceAll(late::guard);
           return apis;
         };

@@ -31,7 +31,7 @@ final class ConsumerCommands {
 
   private static String describe(ConsumerView... consumers) {
     return Text.table(
-        List.of("CONSUMER", "STREAM", "DECLARED", "READS", "TYPES", "MOVED"),
+        List.of("CONSUMER", "STREAM", "DECLARED", "READS", "TYPES", "START", "MOVED"),
         List.of(consumers),
         c ->
             List.of(
@@ -40,6 +40,7 @@ final class ConsumerCommands {
                 c.declared(),
                 c.reads(),
                 c.types().isEmpty() ? "all" : c.types(),
+                c.start() == null ? "-" : c.start(),
                 c.moved()));
   }
 
@@ -67,7 +68,7 @@ final class ConsumerCommands {
         names = "--types",
         split = ",",
         paramLabel = "TYPE",
-        description = "Serve only these entity types.")
+        description = "Serve only these entity types. It needs --start.")
     @Nullable List<String> types;
 
     @Option(
@@ -79,7 +80,7 @@ final class ConsumerCommands {
     @Option(
         names = "--start",
         paramLabel = "earliest|latest",
-        description = "With --types: where its group begins if it has no position.")
+        description = "Where its group begins if it has no position, whatever its client says.")
     @Nullable Start start;
 
     @Option(

@@ -55,6 +55,7 @@ public final class AuditedCall {
           "reason",
           "ref",
           "roles",
+          "start",
           "stream",
           "streams",
           "topic",

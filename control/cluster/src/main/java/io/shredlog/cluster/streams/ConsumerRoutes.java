@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class ConsumerRoutes {
   private static final long SHORTEST_STALL_MILLIS = 1000;
 
-  /** How a consumer is to read a stream. With no types it gets them all. */
+  /**
+   * How a consumer is to read a stream. With no types it gets them all; with some it needs a start.
+   */
   public record Declaration(
       String name,
       String stream,
@@ -37,14 +39,22 @@ public final class ConsumerRoutes {
       @Nullable Boolean somePartitions,
       @Nullable Boolean commitConfirmsPurge) {
 
-    /** A declaration of no habits. */
+    /** A declaration of no habits, but that a filtered group begins at the start. */
     public Declaration(
         String name,
         String stream,
         Reads reads,
         @Nullable List<String> types,
         @Nullable Long maxStallMillis) {
-      this(name, stream, reads, types, maxStallMillis, null, null, null);
+      this(
+          name,
+          stream,
+          reads,
+          types,
+          maxStallMillis,
+          types == null || types.isEmpty() ? null : Start.EARLIEST,
+          null,
+          null);
     }
 
     Habits habits() {
@@ -189,6 +199,13 @@ public final class ConsumerRoutes {
     ConsumerInfo before =
         rows.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), wanted.name()));
     List<String> types = Objects.requireNonNullElse(wanted.types(), List.of());
+    if (!types.isEmpty() && wanted.start() == null && Releases.allows(rows, Release.V0_4)) {
+      throw Refusal.invalid(
+          ("Consumer '%s' has types, so say where its group begins if it has no position: `--start"
+                  + " earliest` or `--start latest`, or `start` in a file or request. Use what its"
+                  + " client's auto.offset.reset says.")
+              .formatted(wanted.name()));
+    }
     return new ConsumerInfo(
         wanted.name(),
         stream.id(),

@@ -9,8 +9,6 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
-import io.shredlog.kafka.groups.FirstPositions;
-import io.shredlog.kafka.groups.NowhereFetches;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Batches;
 import io.shredlog.kafka.wire.Reply;
@@ -66,19 +64,12 @@ public final class FetchApi {
   private final Metadata metadata;
   private final Guard guard;
   private final ReplyMemory replies;
-  private final NowhereFetches nowhere;
 
-  public FetchApi(
-      Partitions partitions,
-      Metadata metadata,
-      Guard guard,
-      ReplyMemory replies,
-      NowhereFetches nowhere) {
+  public FetchApi(Partitions partitions, Metadata metadata, Guard guard, ReplyMemory replies) {
     this.partitions = partitions;
     this.metadata = metadata;
     this.guard = guard;
     this.replies = replies;
-    this.nowhere = nowhere;
   }
 
   public List<Api<?>> apis() {
@@ -103,12 +94,6 @@ public final class FetchApi {
       for (var partition : topic.partitions()) {
         if (Topics.hasPartition(image, topic.topic(), partition.partition())) {
           var id = new PartitionId(topic.topic(), partition.partition());
-          if (FirstPositions.isNowhere(partition.fetchOffset())
-              && partitions.find(id).isPresent()) {
-            nowhere.note(
-                partition.fetchOffset(), StreamInfo.require(image, id.stream()).group(id.index()));
-            return completedFuture(Reply.of(outOfRange(topic.topic(), partition)));
-          }
           wants.add(
               new Fetch.Want(
                   id,
@@ -154,13 +139,6 @@ public final class FetchApi {
                                 otherwise)
                             : denial(data),
                     answer::stillValid));
-  }
-
-  /** kafkajs reads nothing of an answer but its first error. */
-  private static ApiMessage outOfRange(String topic, FetchRequestData.FetchPartition partition) {
-    var alone = new FetchRequestData.FetchTopic().setTopic(topic).setPartitions(List.of(partition));
-    return reply(
-        new FetchRequestData().setTopics(List.of(alone)), List.of(), Errors.OFFSET_OUT_OF_RANGE);
   }
 
   private Fetch.Part forClient(Fetch.Part part, Image image) {

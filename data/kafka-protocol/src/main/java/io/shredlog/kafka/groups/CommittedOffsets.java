@@ -58,7 +58,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Clients' leader epochs are never stored, because the Java client ignores metadata older than a
  * committed epoch, and a restored or imported stream's terms start again. The field instead tells a
- * group's own commit from one that was copied from a source.
+ * group's own commit from one that was copied from a source, and from its first position.
  */
 public final class CommittedOffsets {
   /** The stored leader epoch of a group's own commit, and the only one that clients are shown. */
@@ -68,6 +68,9 @@ public final class CommittedOffsets {
 
   /** Never stored: it stands for an offset that is to be deleted. */
   private static final int WITHDRAWN = -3;
+
+  /** Where {@link GroupStarts} put a group. It ends no following, and no source had it. */
+  static final int FIRST = -4;
 
   private static final short COMMIT_VERSION = 9;
 
@@ -85,9 +88,13 @@ public final class CommittedOffsets {
 
   private record After(int shard, @Nullable Committed last) {}
 
-  private record Stored(Committed committed, boolean own) {
-    Committed listed() {
-      return own ? committed : committed.asCopied();
+  private record Stored(Committed committed, int origin) {
+    boolean own() {
+      return origin != COPIED && origin != FIRST;
+    }
+
+    boolean copied() {
+      return origin == COPIED;
     }
 
     Assignment reading() {
@@ -173,7 +180,7 @@ public final class CommittedOffsets {
     return fromShardsHere(
         offsets ->
             offsets.stream()
-                .filter(stored -> !stored.own())
+                .filter(Stored::copied)
                 .map(Stored::committed)
                 .filter(copy -> copy.stream().equals(stream) && copy.offset() != Committed.NONE)
                 .collect(Collectors.toSet()));
@@ -197,7 +204,7 @@ public final class CommittedOffsets {
           Set<Assignment> moved = Assignment.allIn(rows, node.metadata().image());
           offsets.stream().filter(Stored::own).forEach(own -> moved.add(own.reading()));
           return offsets.stream()
-              .filter(stored -> !moved.contains(stored.reading()))
+              .filter(stored -> stored.copied() && !moved.contains(stored.reading()))
               .map(Stored::committed)
               .filter(copy -> copy.offset() != Committed.NONE)
               .toList();
@@ -243,7 +250,8 @@ public final class CommittedOffsets {
   private synchronized CompletableFuture<List<String>> followIn(
       Collection<Row> rows, List<Committed> source, Set<String> evenWithMembers) {
     List<Stored> stored = decode(rows);
-    Set<Committed> present = stored.stream().map(Stored::committed).collect(Collectors.toSet());
+    Set<Committed> present =
+        stored.stream().filter(Stored::copied).map(Stored::committed).collect(Collectors.toSet());
     Set<String> moved = moved(stored, source.getFirst().stream());
     List<CompletableFuture<List<String>>> missed = new ArrayList<>();
     source.stream()
@@ -309,10 +317,20 @@ public final class CommittedOffsets {
             rows ->
                 new Offsets(
                     decode(rows).stream()
-                        .map(Stored::listed)
+                        .map(this::listed)
                         .filter(one -> one.offset() != Committed.NONE)
                         .toList()),
             node.env().threads().bulk());
+  }
+
+  /** A first position that was restored as the group's own would end its following. */
+  private Committed listed(Stored stored) {
+    Committed committed = stored.committed();
+    boolean follows =
+        stored.copied()
+            || (!stored.own()
+                && node.streams().isMirror(node.metadata().image(), committed.stream()));
+    return follows ? committed.asCopied() : committed;
   }
 
   private CompletableFuture<Nothing> set(List<Committed> offsets) {
@@ -406,7 +424,7 @@ public final class CommittedOffsets {
   }
 
   /** Commits one group's offsets, as a client would. */
-  private CompletableFuture<Errors> write(List<Committed> offsets, int origin, Committer as) {
+  CompletableFuture<Errors> write(List<Committed> offsets, int origin, Committer as) {
     if (origin == OWN && as.equals(Committer.ADMIN)) {
       onSetting.accept(offsets.getFirst().group());
     }
@@ -436,8 +454,8 @@ public final class CommittedOffsets {
                   .setPartitions(List.of(partition)));
     }
     return coordinator
-        .kafka()
-        .commitOffsets(ownRequest(new OffsetCommitRequest(data, COMMIT_VERSION)), data, NO_CACHING)
+        .commits()
+        .commit(ownRequest(new OffsetCommitRequest(data, COMMIT_VERSION)), data)
         .thenApply(reply -> errorIn(new OffsetCommitResponse(reply)));
   }
 
@@ -454,7 +472,7 @@ public final class CommittedOffsets {
           var committed =
               new Committed(
                   key.group(), key.topic(), key.partition(), value.offset(), value.metadata());
-          offsets.add(new Stored(committed, value.leaderEpoch() != COPIED));
+          offsets.add(new Stored(committed, value.leaderEpoch()));
         }
       }
     }

@@ -75,6 +75,7 @@ public final class EmbeddedCoordinator implements AutoCloseable {
   private volatile IntConsumer onTaking = _ -> {};
   private final GroupCoordinator kafka;
   private final Supplier<CompletableFuture<Void>> awake;
+  private final CommitOrder commits;
   private final GroupRoom room;
   private final Timer watch;
   private final Timer weighing;
@@ -108,6 +109,7 @@ public final class EmbeddedCoordinator implements AutoCloseable {
                     Plugin.<Authorizer>wrapInstance(new GrantAuthorizer(guard), metrics, "grants")))
             .withPartitionMetadataClient(new NoShareGroups())
             .build();
+    commits = new CommitOrder(kafka);
     kafka.startup(node.settings()::groupShards);
     showTopics(node.metadata().image());
     watch = node.metadata().watch(node.env().threads().sharedLoop(), this::showTopics);
@@ -137,6 +139,10 @@ public final class EmbeddedCoordinator implements AutoCloseable {
 
   GroupCoordinator kafka() {
     return kafka;
+  }
+
+  CommitOrder commits() {
+    return commits;
   }
 
   /**

@@ -31,14 +31,11 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
 public final class GroupAdminApi {
   private final NodeContext node;
   private final GroupGate gate;
-  private final FirstPositions first;
   private final GroupReaders readers;
   private final GroupCoordinator kafka;
 
-  public GroupAdminApi(
-      NodeContext node, GroupGate gate, FirstPositions first, GroupReaders readers) {
+  public GroupAdminApi(NodeContext node, GroupGate gate, GroupReaders readers) {
     this.readers = readers;
-    this.first = first;
     this.node = node;
     this.gate = gate;
     this.kafka = gate.coordinator().kafka();
@@ -122,11 +119,7 @@ public final class GroupAdminApi {
             results -> {
               results.stream()
                   .filter(result -> result.errorCode() == Errors.NONE.code())
-                  .forEach(
-                      result -> {
-                        first.deleted(result.groupId());
-                        readers.deleted(result.groupId());
-                      });
+                  .forEach(result -> readers.deleted(result.groupId()));
               var response = new DeleteGroupsResponseData();
               // A result can be in only one of Kafka's collections.
               results.forEach(result -> response.results().add(result.duplicate()));

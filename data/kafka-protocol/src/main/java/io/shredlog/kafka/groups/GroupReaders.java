@@ -70,7 +70,8 @@ public final class GroupReaders {
             positions(group, stream)
                 .thenAccept(
                     positions -> {
-                      if (!positions.isEmpty()) {
+                      if (positions.stream()
+                          .anyMatch(one -> one.committedLeaderEpoch() != CommittedOffsets.FIRST)) {
                         readerships.commits(consumer, stream.id(), group);
                       }
                     });

@@ -47,15 +47,12 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
 public final class MembershipApi {
   private final NodeContext node;
   private final GroupGate gate;
-  private final FirstPositions first;
   private final GroupReaders readers;
   private final GroupCoordinator kafka;
   private final ProtocolChanges changes;
 
-  public MembershipApi(
-      NodeContext node, GroupGate gate, FirstPositions first, GroupReaders readers) {
+  public MembershipApi(NodeContext node, GroupGate gate, GroupReaders readers) {
     this.readers = readers;
-    this.first = first;
     this.node = node;
     this.gate = gate;
     this.kafka = gate.coordinator().kafka();
@@ -138,7 +135,6 @@ public final class MembershipApi {
                 .thenApply(
                     reply -> {
                       if (reply.errorCode() == Errors.NONE.code()) {
-                        first.joined(request, data.groupId());
                         readers.joined(
                             request,
                             data.groupId(),

@@ -53,25 +53,20 @@ public final class OffsetsApi {
   private final NodeContext node;
   private final Guard guard;
   private final GroupGate gate;
-  private final FirstPositions first;
   private final GroupReaders readers;
   private final CommittedOffsets book;
   private final GroupAudit audit;
+  private final GroupStarts starts;
   private final GroupCoordinator kafka;
 
   /** Each connection needs its own. */
-  public OffsetsApi(
-      NodeContext node,
-      GroupGate gate,
-      CommittedOffsets book,
-      FirstPositions first,
-      GroupReaders readers) {
+  public OffsetsApi(NodeContext node, GroupGate gate, CommittedOffsets book, GroupReaders readers) {
     this.readers = readers;
-    this.first = first;
     this.node = node;
     this.guard = gate.guard();
     this.book = book;
     this.audit = new GroupAudit(node);
+    this.starts = new GroupStarts(node, gate.coordinator(), book);
     this.gate = gate;
     this.kafka = gate.coordinator().kafka();
   }
@@ -115,18 +110,13 @@ public final class OffsetsApi {
     return book.commitOwn(
             allowed.groupId(),
             () ->
-                first
-                    .resolve(request, allowed)
-                    .thenCompose(
-                        _ ->
-                            audit.commit(
-                                request,
-                                allowed,
-                                () -> storedFor(request, allowed),
-                                () -> kafka.commitOffsets(request, allowed, NO_CACHING))))
+                audit.commit(
+                    request,
+                    allowed,
+                    () -> storedFor(request, allowed),
+                    () -> gate.coordinator().commits().commit(request, allowed)))
         .thenApply(
             committed -> {
-              first.stored(allowed, committed);
               readers.committed(request, allowed, committed);
               return response.merge(committed).build().data();
             });
@@ -198,8 +188,6 @@ public final class OffsetsApi {
               Uuid.ZERO_UUID, name, index, guard.denial(Errors.TOPIC_AUTHORIZATION_FAILED));
         } else if (!Topics.hasPartition(image, name, index)) {
           response.addPartition(Uuid.ZERO_UUID, name, index, Errors.UNKNOWN_TOPIC_OR_PARTITION);
-        } else if (FirstPositions.isNowhere(partition.committedOffset())) {
-          response.addPartition(Uuid.ZERO_UUID, name, index, Errors.NONE);
         } else {
           kept.partitions().add(partition.setCommittedLeaderEpoch(CommittedOffsets.OWN));
         }
@@ -251,7 +239,7 @@ public final class OffsetsApi {
                             : some(request, group)
                                 .thenCompose(this::fromFirstNotice)
                                 .thenCompose(found -> awaitImport(request, found))
-                                .thenCompose(found -> askForFirstPositions(request, found)))
+                                .thenCompose(found -> fromDeclaredStarts(request, found)))
                 .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
   }
@@ -327,10 +315,14 @@ public final class OffsetsApi {
     return after(reached, found);
   }
 
-  /** A full coordinator would refuse the commit, which ends the consumer. */
-  private CompletableFuture<OffsetFetchResponseGroup> askForFirstPositions(
+  private CompletableFuture<OffsetFetchResponseGroup> fromDeclaredStarts(
       Request<?> request, OffsetFetchResponseGroup found) {
-    return after(gate.coordinator().isFull() ? List.of() : first.ask(request, found), found);
+    return after(
+        found.topics().stream()
+            .filter(topic -> guard.allows(request, Grant.READ, topic.name()))
+            .<CompletableFuture<?>>map(topic -> starts.fill(request, found.groupId(), topic))
+            .toList(),
+        found);
   }
 
   private static void requireReached(long position, long end) {

@@ -80,7 +80,17 @@ public final class ConsumerSpeed {
     if (type != null) {
       http.post(
           "consumer/set",
-          Map.of("name", "scoring", "stream", TOPIC, "reads", "open", "types", List.of(type)));
+          Map.of(
+              "name",
+              "scoring",
+              "stream",
+              TOPIC,
+              "reads",
+              "open",
+              "types",
+              List.of(type),
+              "start",
+              "earliest"));
       readers.add(Background.start("scoring", () -> read("scoring", own, done)));
     }
     for (int other = 0; other < others; other++) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
-import io.shredlog.envsim.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -58,7 +57,6 @@ class GroupFailoverTest {
   }
 
   @Test
-  @KnownBug("relays-2")
   void aFilteredKafkajsGroupBeginsWhereItFirstJoinedThoughItsCoordinatorRestarts()
       throws Exception {
     try (LocalCluster cluster = Clusters.start()) {
@@ -74,6 +72,8 @@ class GroupFailoverTest {
               "orders",
               "--reads",
               "sealed",
+              "--start",
+              "latest",
               "--types",
               "refund");
       Account account = Account.on(cluster, "new");

@@ -664,11 +664,24 @@ class ImportFaultsTest extends Importing {
     importTopic("sifted", "--policy", policy);
     awaitCaughtUp("sifted");
     shredlog.run(
-        "consumer", "set", "sieve", "--stream", "sifted", "--reads", "sealed", "--types", "refund");
+        "consumer",
+        "set",
+        "sieve",
+        "--stream",
+        "sifted",
+        "--reads",
+        "sealed",
+        "--start",
+        "latest",
+        "--types",
+        "refund");
     Account sieve = Account.on(cluster, "sieve");
-    try (Program first = StockClient.kafkajsFollowing(sieve, "sifted")) {
+    // Asking under the consumer's own name would store the position.
+    try (Program first = StockClient.kafkajsFollowing(sieve, "sifted");
+        var onlooker = Account.on(cluster, "onlooker").consumer("group.id=sieve")) {
       Program.await(
-          () -> offsetsForAnUnnamedClient("sieve", "sifted").contains(10L), first::errors);
+          () -> onlooker.committed(Set.of(partition)).get(partition) != null, first::errors);
+      assertThat(onlooker.committed(Set.of(partition)).get(partition).offset()).isEqualTo(10);
       assertThat(first.stop()).isEmpty();
     }
     try (var producer = kafka.account("w").producer()) {

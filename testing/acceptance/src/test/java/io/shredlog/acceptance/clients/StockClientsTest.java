@@ -79,6 +79,8 @@ class StockClientsTest extends SharedCluster {
               "mixed",
               "--reads",
               "sealed",
+              "--start",
+              "earliest",
               "--types",
               "refund");
       readers.put(client, track(client.consume(Account.on(cluster, name), "mixed")));
@@ -148,7 +150,17 @@ class StockClientsTest extends SharedCluster {
     shredlog.run("stream", "create", "rare", "--partitions", partitions, "--policy", policy);
     for (String name : List.of("rare-new", "rare-all")) {
       shredlog.run(
-          "consumer", "set", name, "--stream", "rare", "--reads", "sealed", "--types", "refund");
+          "consumer",
+          "set",
+          name,
+          "--stream",
+          "rare",
+          "--reads",
+          "sealed",
+          "--start",
+          name.equals("rare-new") ? "latest" : "earliest",
+          "--types",
+          "refund");
     }
     Account account = Account.on(cluster, "rare-new");
     try (var producer = Account.on(cluster, "w").producer();
@@ -184,7 +196,7 @@ class StockClientsTest extends SharedCluster {
 
   @Test
   void oneThatIsHeldUpBeginsWhereItJoinedUnlessItSeeksToTheEnd() throws Exception {
-    for (String action : List.of("retry", "resume", "seek")) {
+    for (String action : List.of("resume", "seek")) {
       Account account = filteredOnItsOwnStream(action);
       try (var producer = Account.on(cluster, "w").producer();
           var admin = Account.on(cluster, "w").admin()) {
@@ -265,7 +277,17 @@ class StockClientsTest extends SharedCluster {
     Path policy = Orders.policyIn(cluster.scratch());
     shredlog.run("stream", "create", name, "--partitions", 1, "--policy", policy);
     shredlog.run(
-        "consumer", "set", name, "--stream", name, "--reads", "sealed", "--types", "refund");
+        "consumer",
+        "set",
+        name,
+        "--stream",
+        name,
+        "--reads",
+        "sealed",
+        "--start",
+        "latest",
+        "--types",
+        "refund");
     return Account.on(cluster, name);
   }
 

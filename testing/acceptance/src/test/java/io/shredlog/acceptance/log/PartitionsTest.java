@@ -149,6 +149,8 @@ class PartitionsTest {
             "shop",
             "--reads",
             "open",
+            "--start",
+            "earliest",
             "--types",
             "refund",
             "--max-stall",

@@ -71,6 +71,8 @@ class ConsoleTest {
                 "events",
                 "--reads",
                 "open",
+                "--start",
+                "earliest",
                 "--types",
                 HOSTILE_TYPE);
         browser.awaitText("consumers", HOSTILE_TYPE);
@@ -123,7 +125,7 @@ class ConsoleTest {
         IntStream.range(0, 300)
             .mapToObj(
                 i ->
-                    "- {name: service-%d, reads: %s, types: [order, %s], max_stall: 1h}\n"
+                    "- {name: service-%d, reads: %s, types: [order, %s], start: latest, max_stall: 1h}\n"
                         .formatted(i, i % 3 == 0 ? "sealed" : "open", TYPES.get(i % 4)))
             .collect(Collectors.joining("", "stream: events\nconsumers:\n", ""));
     shredlog.run(

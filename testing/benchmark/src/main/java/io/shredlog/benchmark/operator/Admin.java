@@ -60,9 +60,26 @@ public final class Admin {
       String consumer, boolean sealed, List<String> types, @Nullable Duration maxStall) {
     // Until its cutover, a sealed consumer is served the old stream in the clear.
     site.logins().allow(consumer, "read,open", stream);
+    set(consumer, sealed, types, maxStall, "earliest");
+  }
+
+  /** Has a declared, open consumer's group begin at the end, if it lacks a position. */
+  public void startAtTheEnd(String consumer, List<String> types) {
+    set(consumer, false, types, null, "latest");
+  }
+
+  private void set(
+      String consumer,
+      boolean sealed,
+      List<String> types,
+      @Nullable Duration maxStall,
+      String start) {
     var request = new HashMap<String, Object>(Map.of("stream", stream, "name", consumer));
     request.put("reads", sealed ? "sealed" : "open");
     request.put("types", types);
+    if (!types.isEmpty()) {
+      request.put("start", start);
+    }
     if (maxStall != null) {
       request.put("max_stall_millis", maxStall.toMillis());
     }

@@ -48,6 +48,8 @@ public final class RareType implements AutoCloseable {
   private final Site site;
   private final Truth truth;
   private final Http http;
+  private final Admin admin;
+  private final List<String> types;
   private final String name;
   private final SideStream stream;
   private final Background reading;
@@ -60,7 +62,8 @@ public final class RareType implements AutoCloseable {
     this.truth = truth;
     this.http = new Http(site.profile());
     this.name = "inspections-" + Long.toUnsignedString(truth.traffic().seed());
-    var admin = new Admin(site, name);
+    this.types = types;
+    this.admin = new Admin(site, name);
     admin.createSealedStream(1, POLICY);
     admin.declare(READER, false, types);
     this.stream = new SideStream(site, name, truth.transcript());
@@ -94,6 +97,10 @@ public final class RareType implements AutoCloseable {
       if (!got.stream().allMatch(expected::equals)) {
         return broken("got %s instead of offset %d alone".formatted(got, recall));
       }
+    }
+    if (recall == 0) {
+      // From here on, beginning at the start would hide a lost commit.
+      admin.startAtTheEnd(READER, types);
     }
     long end = recall + EVENTS_PER_ROUND;
     http.post("stream/trim", Map.of("stream", name, "partition", 0, "offset", end));

@@ -1,0 +1,177 @@
+package io.shredlog.kafka.groups;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.ConsumerInfo.Start;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.admin.OffsetRoutes.Committed;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import io.shredlog.kafka.Topics;
+import io.shredlog.kafka.wire.Request;
+import io.shredlog.partitions.LogBounds;
+import io.shredlog.partitions.PartitionId;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.ListOffsetsRequest;
+
+/**
+ * Stores where a consumer's group begins, as it is declared, before the consumer is told. A filter
+ * hides the events that would make a client commit, and with no position it would begin at the end
+ * again after each restart or rebalance.
+ */
+final class GroupStarts {
+  private final NodeContext node;
+  private final EmbeddedCoordinator coordinator;
+  private final CommittedOffsets book;
+
+  GroupStarts(NodeContext node, EmbeddedCoordinator coordinator, CommittedOffsets book) {
+    this.node = node;
+    this.coordinator = coordinator;
+    this.book = book;
+  }
+
+  /** Puts such positions into an answer where they are due. If it fails, the client must wait. */
+  CompletableFuture<?> fill(Request<?> request, String group, OffsetFetchResponseTopics topic) {
+    Image image = node.metadata().image();
+    StreamInfo stream = image.get(StreamInfo.TABLE, topic.name());
+    if (stream == null || stream.isOwn()) {
+      return Futures.done();
+    }
+    ConsumerInfo consumer =
+        image.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), request.consumer()));
+    Map<Integer, OffsetFetchResponsePartitions> lacking =
+        topic.partitions().stream()
+            .filter(one -> one.errorCode() == Errors.NONE.code() && one.committedOffset() < 0)
+            .filter(one -> Topics.hasPartition(image, stream.name(), one.partitionIndex()))
+            .collect(Collectors.toMap(one -> one.partitionIndex(), one -> one));
+    if (consumer == null || lacking.isEmpty()) {
+      return Futures.done();
+    }
+    Start start = consumer.habits().start();
+    if (start == null && mustSay(request, consumer, image)) {
+      node.alarms().raise(waiting(group, consumer, stream));
+      return CompletableFuture.failedFuture(Refusal.unavailable("Its start isn't declared."));
+    }
+    node.alarms().clear(waiting(group, consumer, stream));
+    if (start == null) {
+      return Futures.done();
+    }
+    return Futures.all(
+            lacking.values().stream().map(one -> first(group, stream, one, start)).toList())
+        .thenCompose(firsts -> storeIfAbsent(group, stream, firsts))
+        .thenCompose(
+            _ -> coordinator.positions(group, stream, List.copyOf(lacking.keySet()), false))
+        .thenAccept(
+            stored -> {
+              if (stored.stream().anyMatch(one -> one.committedOffset() < 0)) {
+                throw Refusal.unavailable("Its position isn't stored yet.");
+              }
+              stored.forEach(
+                  one ->
+                      Objects.requireNonNull(lacking.get(one.partitionIndex()))
+                          .setCommittedOffset(one.committedOffset())
+                          .setMetadata(one.metadata()));
+            });
+  }
+
+  /**
+   * Declarations from before 0.4.0 have types and no start, and can be given none while a node of
+   * 0.3.0 runs. Until then only nameless clients wait, such as kafkajs, which that release had
+   * commit where it began.
+   */
+  private static boolean mustSay(Request<?> request, ConsumerInfo consumer, Image image) {
+    return !consumer.types().isEmpty()
+        && (Releases.allows(image, Release.V0_4) || request.peer().library().isEmpty());
+  }
+
+  private static Alarm waiting(String group, ConsumerInfo consumer, StreamInfo stream) {
+    String message =
+        ("Group '%s' waits, since it lacks a position in '%s', and consumer '%s' has types but no"
+                + " start. Once every node is upgraded, repeat its `shredlog consumer set` with"
+                + " `--start earliest` or `--start latest`.")
+            .formatted(group, stream.name(), consumer.name());
+    return Alarm.of("group-waiting", message)
+        .onStream(stream.name())
+        .onConsumer(consumer.name())
+        .about(group);
+  }
+
+  /** kafkajs commits -2 when it means to go back to the start. */
+  private CompletableFuture<Committed> first(
+      String group, StreamInfo stream, OffsetFetchResponsePartitions lacking, Start start) {
+    int partition = lacking.partitionIndex();
+    boolean earliest =
+        start == Start.EARLIEST
+            || lacking.committedOffset() == ListOffsetsRequest.EARLIEST_TIMESTAMP;
+    return (earliest
+            ? LogBounds.start(node, stream.group(partition))
+            : LogBounds.end(node, stream.group(partition)))
+        .thenApply(offset -> new Committed(group, stream.name(), partition, offset, ""));
+  }
+
+  private CompletableFuture<?> storeIfAbsent(
+      String group, StreamInfo stream, List<Committed> firsts) {
+    if (coordinator.isFull()) {
+      throw Refusal.unavailable("There is no room for more positions.");
+    }
+    return coordinator
+        .readShard(coordinator.shardOf(group), List::copyOf)
+        .thenApplyAsync(rows -> Committer.allIn(group, rows), node.env().threads().bulk())
+        .thenCompose(
+            members -> {
+              CommitOrder.Watch watch = coordinator.commits().watch(group);
+              return absent(group, stream, firsts)
+                  .thenCompose(absent -> store(watch, absent, members))
+                  .whenComplete((_, _) -> watch.close());
+            });
+  }
+
+  private CompletableFuture<List<Committed>> absent(
+      String group, StreamInfo stream, List<Committed> firsts) {
+    Map<Integer, Committed> byPartition =
+        firsts.stream().collect(Collectors.toMap(Committed::partition, first -> first));
+    return coordinator
+        .positions(group, stream, List.copyOf(byPartition.keySet()), true)
+        .thenApply(
+            now ->
+                now.stream()
+                    .filter(one -> one.committedOffset() < 0)
+                    .map(one -> byPartition.get(one.partitionIndex()))
+                    .toList());
+  }
+
+  /** Tries each member's name in turn, since the rows still list one that has just left. */
+  private CompletableFuture<Errors> store(
+      CommitOrder.Watch watch, List<Committed> firsts, List<Committer> members) {
+    Committer as = members.isEmpty() ? Committer.ADMIN : members.getFirst();
+    return watch
+        .exclusively(
+            committed -> {
+              List<Committed> due =
+                  firsts.stream()
+                      .filter(
+                          one ->
+                              !committed.contains(new PartitionId(one.stream(), one.partition())))
+                      .toList();
+              return due.isEmpty()
+                  ? CompletableFuture.completedFuture(Errors.NONE)
+                  : book.write(due, CommittedOffsets.FIRST, as);
+            })
+        .thenCompose(
+            error ->
+                error == Errors.UNKNOWN_MEMBER_ID && !members.isEmpty()
+                    ? store(watch, firsts, members.subList(1, members.size()))
+                    : CompletableFuture.completedFuture(error));
+  }
+}
