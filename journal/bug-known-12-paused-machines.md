@@ -48,6 +48,10 @@ The test is `ResumedSnapshotTest.itStopsBeforeItVotesIfItsWitnessIsInReach`.
 
 The tests are `PausedMachineTest.norByThatWitnessIfEveryKeeperHasStoppedMeanwhile`, `norIfEveryKeeperHasRestarted` and `aNodeThatIsToldTheTimeByFewerThanHalfOfTheKeepersHasNoLeaseOnKeys`. `whatMustGoOnWithoutTheKeepersNeverWaitsForThem` contradicted the fix, and now allows those 6 s.
 
+That fix had a hole, which the migration's `FaultsTest` showed as a batch that was written and then reported as in doubt. An append checked its lease and began to wait. When the keepers had been unheard for 6 s, the other witness was enough, and the append went ahead on the lease that had just ended. Now whoever began to wait before that moment is refused. The test is `whatBeganUnderALeaseIsNotConfirmedMerelyBecauseThatHasEnded`.
+
+In one pair of runs on four overloaded cores, single appends took 6.1 ms at the median before and 7.1 ms after, and 12.5 and 13.1 ms at the 99th percentile.
+
 The cost: when most keepers vanish or restart together, commits and keyless reads wait once, for up to 6 s. An append waits for two keepers' answers in place of one node's.
 
 **Limits, which the threat model states.**

@@ -183,8 +183,15 @@ public final class Wakefulness {
       awaited = NO_ROUND;
       askSoon();
     }
-    var refusal = Refusal.unavailable("This node can't tell whether it was paused. Try another.");
-    late.forEach(waiter -> waiter.awake.completeExceptionally(refusal));
+    late.forEach(waiter -> answerTo(waiter, false).run());
+  }
+
+  private static Runnable answerTo(Waiter waiter, boolean awake) {
+    return awake
+        ? () -> waiter.awake.complete(null)
+        : () ->
+            waiter.awake.completeExceptionally(
+                Refusal.unavailable("This node can't tell whether it was paused. Try another."));
   }
 
   /**
@@ -264,9 +271,7 @@ public final class Wakefulness {
     for (NodeId witness : whom) {
       env.rpc()
           .call(witness, Rpc.STEADY_TIME, Nothing.NOTHING, ASK_ALL_EVERY)
-          .thenAccept(
-              theirs ->
-                  heard(witness, theirs, round, now).forEach(one -> one.awake.complete(null)));
+          .thenAccept(theirs -> heard(witness, theirs, round, now).forEach(Runnable::run));
     }
   }
 
@@ -275,8 +280,8 @@ public final class Wakefulness {
     keeperSeries.excuse();
   }
 
-  /** Gives those who need wait no longer. */
-  private synchronized List<Waiter> heard(
+  /** Gives the answers to those who need wait no longer. */
+  private synchronized List<Runnable> heard(
       NodeId witness, Rpc.SteadyTime theirs, long round, long asked) {
     long now = env.clock().nanos();
     Reading last = readings.get(witness);
@@ -319,6 +324,13 @@ public final class Wakefulness {
     if (far.isEmpty() || ofKeepers.size() < Math.min(keepersHeard(now).size(), halfOfKeepers())) {
       return List.of();
     }
+    // Without half of the keepers, a lease of theirs that held when a waiter began is not shown.
+    boolean byHalf = ofKeepers.size() >= halfOfKeepers();
+    List<Runnable> ready =
+        waiters.stream()
+            .filter(waiter -> waiter.mark < round)
+            .map(waiter -> answerTo(waiter, byHalf || keeperSeries.isBroken(waiter.sinceNanos)))
+            .toList();
     confirmed = round;
     noteKeepers(now);
     quickest =
@@ -326,7 +338,6 @@ public final class Wakefulness {
                 ofKeepers.stream(),
                 far.stream().limit(ofKeepers.stream().anyMatch(far::contains) ? 0 : 1))
             .toList();
-    List<Waiter> ready = waiters.stream().filter(waiter -> waiter.mark < round).toList();
     waiters.removeIf(waiter -> waiter.mark < round);
     if (round >= awaited) {
       awaited = NO_ROUND;

@@ -248,6 +248,29 @@ class PausedMachineTest {
     log.world.await(log.partitions(1).confirmAwake());
   }
 
+  /** Its caller has checked that lease already, and would act on it. */
+  @Test
+  void whatBeganUnderALeaseIsNotConfirmedMerelyBecauseThatHasEnded() {
+    var log = LogWorld.sealed(1);
+    log.world.runFor(Duration.ofSeconds(3));
+    keepers(log).forEach(SimMachine::kill);
+    log.world.runFor(Duration.ofSeconds(2));
+    log.cluster.startAll();
+
+    var leasedOnceConfirmed = new ArrayList<Boolean>();
+    for (int step = 0; step < 160; step++) {
+      if (log.keys(1).leased()) {
+        var _ =
+            log.partitions(1)
+                .confirmAwake()
+                .thenRun(() -> leasedOnceConfirmed.add(log.keys(1).leased()));
+      }
+      log.world.runFor(Duration.ofMillis(50));
+    }
+
+    assertThat(leasedOnceConfirmed).containsOnly(true);
+  }
+
   private static void stopAllButTwoZones(LogWorld log) {
     log.cluster.machine(3).kill();
     keepers(log).forEach(SimMachine::kill);
