@@ -60,3 +60,5 @@ The cost: when most keepers vanish or restart together, commits and keyless read
 - A resumed process votes while no witness that heard its later counts is in reach. Those counts are all that tells it from a sound follower whose leader has died. To meet one for certain, a vote would need half of the witnesses. Four of a node's six are keepers, so no group could elect without them. Comparing the candidate's clock tells nothing if that has restarted, which is the usual way to have fallen behind.
   No protocol can close this. Take a follower that was paused, and one that acknowledged an entry and was then rewound to the instant before. With the leader dead, every surviving state is the same in both, so whatever elects in the first loses the entry in the second. Kafka loses it too. The expected-failure test, which demanded no election, is gone.
   With a witness in reach, a process that was leading, or had no leader, at its snapshot is believed for up to a second.
+
+**A test that this showed to be wrong.** After every keeper has restarted, a node can now lose its lease between a batch's commit and its answer, and says that the batch may have been written. The migration's `FaultsTest` sent such a batch again with no idempotence, and so stored it twice on two seeds of six. That append is now idempotent, with the same seeds and faults.

@@ -54,7 +54,7 @@ class FaultsTest {
     quayside.call(MigrationRoutes.WRITERS, ORDERS);
     strike(quayside);
     quayside.await(Step.WRITERS);
-    first.addAll(quayside.append(0, Orders.history(2000, 100, 300)));
+    first.addAll(quayside.appendIdempotently(0, Orders.history(2000, 100, 300)));
     quayside.erase(ErasureState.ACCEPTED, "0");
     strike(quayside);
     quayside.beginBackfill(200);

@@ -1,6 +1,7 @@
 package io.shredlog.migration;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -103,6 +104,8 @@ final class Quayside {
 
   /** The routers of nodes that have stopped hearing of changes. */
   private final Map<NodeId, Consumers> frozenRouters = new HashMap<>();
+
+  private long producer;
 
   Quayside(long seed, int partitions) {
     this(
@@ -374,6 +377,39 @@ final class Quayside {
       }
     }
     return placed;
+  }
+
+  /**
+   * For just after a fault, when a batch can time out although it was written. Such a batch is sent
+   * again by the same producer. One that was refused comes from another, so that it would be seen
+   * twice if it had been written after all.
+   */
+  List<Event> appendIdempotently(int partition, List<Event> events) {
+    var placed = new ArrayList<Event>();
+    for (int from = 0; from < events.size(); from += 20) {
+      List<Event> some = events.subList(from, Math.min(from + 20, events.size()));
+      placed.addAll(Orders.at(appendOnce(partition, some), some));
+    }
+    return placed;
+  }
+
+  private long appendOnce(int partition, List<Event> events) {
+    for (boolean inDoubt = false; ; world.runFor(POLL)) {
+      producer += inDoubt ? 0 : 1;
+      var writer =
+          new BatchWriter(Compression.ZSTD)
+              .addAll(EventBatch.of(Orders.at(0, events)))
+              .producer(producer, (short) 0, 0);
+      var batch =
+          new Appender.Batch(new PartitionId(STREAM, partition), ByteBuffer.wrap(writer.toArray()));
+      Appender.Result result =
+          world.await(partitions(leader(partition)).appender().append(List.of(batch))).getFirst();
+      if (result.outcome() == Outcome.OK) {
+        return result.baseOffset();
+      }
+      assertFalse(result.outcome().isFinal(), result.message());
+      inDoubt |= result.outcome() == Outcome.TIMED_OUT;
+    }
   }
 
   /** Loads events that keep their own offsets, as an import does. */
