@@ -53,10 +53,26 @@ class RemadeStreamsTest {
     owner.loseLogNodes();
     heir.restoreAndTakeOver(store, giving(POLICY)).visit("cat");
 
-    assertThat(streamOf(heir).policy()).isEqualTo(POLICY);
+    assertThat(streamOf(heir).policy()).isEqualTo(Policy.given(POLICY).text());
     assertThat(heir.names()).containsExactly("ADA", "null", "CAT");
     heir.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
     assertThat(heir.names()).containsExactly("ADA", "null", "CAT");
+  }
+
+  @Test
+  void aChosenPolicyWithNoVersionSealsAnObjectAtAClearPathAsAnyNewPolicyDoes() {
+    Site owner = Site.owner(11, null);
+    String visit = "{\"type\":\"visit\",\"id\":\"ada\",\"city\":{\"street\":\"Quay\"}}";
+    owner.visit("ben").tryAppend(List.of(visit));
+    owner.backUp(store);
+    remake(owner, Contents.SEALED, POLICY);
+    owner.loseLogNodes();
+
+    Site heir = owner.attached().restoreAndTakeOver(store, giving(POLICY));
+    heir.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+    heir.erase("ada", ErasureState.KEY_DESTROYED);
+
+    assertThat(heir.read().getLast().valueText()).contains("ada").doesNotContain("Quay");
   }
 
   @Test
@@ -97,7 +113,7 @@ class RemadeStreamsTest {
     owner.backUp(store);
     StreamInfo deleted = streamOf(owner);
     remake(owner, Contents.SEALED, POLICY);
-    EarlierNotes.ofNamesake(owner, deleted, POLICY);
+    EarlierNotes.ofNamesake(owner, deleted, Policy.given(POLICY).text());
     owner.loseLogNodes();
     Site heir = owner.attached().restoreAndTakeOver(store, giving(POLICY));
     if (!chosen) {
@@ -166,7 +182,7 @@ class RemadeStreamsTest {
     assertThatThrownBy(() -> heir.restoreAndTakeOver(store)).hasMessageContaining(ASKS);
     heir.restoreAndTakeOver(store, giving(POLICY)).visit("cat");
 
-    assertThat(streamOf(heir).policy()).isEqualTo(POLICY);
+    assertThat(streamOf(heir).policy()).isEqualTo(Policy.given(POLICY).text());
     assertThat(heir.names()).containsExactly("ADA", "null", "CAT");
     heir.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
     assertThat(heir.names()).containsExactly("ADA", "null", "CAT");

@@ -21,6 +21,7 @@ import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Deletions;
+import io.shredlog.sealing.Policy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +44,7 @@ public final class RestoreJob {
   private final Stored backup;
   private final Manifest manifest;
   private final JobHost host;
-  private Map<String, String> policies = Map.of();
+  private final Map<String, String> policies = new TreeMap<>();
   private boolean acceptsUnknownQuarantine;
 
   public RestoreJob(AdminCalls admin, Repository repository, Stored backup, JobHost host) {
@@ -54,9 +55,9 @@ public final class RestoreJob {
     this.host = host;
   }
 
-  /** Gives a takeover the policies that it asks for, by stream name. */
+  /** Gives a takeover the policies that it asks for, by stream name, as a user wrote them. */
   public RestoreJob withPolicies(Map<String, String> byStream) {
-    policies = byStream;
+    byStream.forEach((stream, text) -> policies.put(stream, Policy.given(text).text()));
     return this;
   }
 

@@ -34,7 +34,9 @@ final class NamesakePolicies {
   static void choose(
       Transaction tx, Catalogue catalogue, List<Held> held, Map<String, String> policies) {
     policies.forEach(
-        (name, text) -> {
+        (name, written) -> {
+          Policy policy = Policy.given(written);
+          String text = policy.text();
           Held one =
               held.stream()
                   .filter(any -> any.stream().equals(name) && mayTake(catalogue, any, text))
@@ -44,7 +46,7 @@ final class NamesakePolicies {
                           Refusal.invalid(
                               "This takeover needs no policy for '%s'. Leave that --policy out, and use `shredlog migrate run` afterwards."
                                   .formatted(name)));
-          Policy.parse(text).requireSettled().requireSafeDefaults();
+          policy.requireSettled().requireSafeDefaults();
           tx.put(CHOSEN, one.streamId(), text);
         });
     held.stream()
