@@ -52,7 +52,7 @@ That fix had a hole, which the migration's `FaultsTest` showed as a batch that w
 
 In one pair of runs on four overloaded cores, single appends took 6.1 ms at the median before and 7.1 ms after, and 12.5 and 13.1 ms at the 99th percentile.
 
-The cost: when most keepers vanish or restart together, commits and keyless reads wait once, for up to 6 s. An append waits for two keepers' answers in place of one node's.
+The cost: when most keepers vanish or restart together, commits and keyless reads wait once, for up to 6 s. Appends then stop at once, where they had gone on for the rest of a 5 s lease. So `AppendTest.anAppendThatCommitsAfterTheLeaseHasLapsedIsNotAcknowledged` now drops only the lease's renewals. An append waits for two keepers' answers in place of one node's.
 
 **Limits, which the threat model states.**
 

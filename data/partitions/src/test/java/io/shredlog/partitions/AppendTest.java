@@ -320,7 +320,10 @@ class AppendTest {
   void anAppendThatCommitsAfterTheLeaseHasLapsedIsNotAcknowledged() {
     var log = LogWorld.plaintext(16);
     int leader = log.leader();
-    log.killKeepers();
+    // The keepers still tell the time, without which no append would be taken at all.
+    log.world
+        .network()
+        .intercept((_, _, method, _) -> method.equals("ledger.renew") ? null : Duration.ZERO);
     log.world.runFor(Duration.ofSeconds(4));
     Appender connection = log.appender();
     List<Outcome> unleased = new ArrayList<>();
