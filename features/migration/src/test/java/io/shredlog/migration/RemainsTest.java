@@ -9,9 +9,11 @@ import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.placement.Placements;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimDisk;
@@ -31,6 +33,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The search after an upgrade reads the deleted events that the disks still have. */
 class RemainsTest {
@@ -72,6 +76,44 @@ class RemainsTest {
     quayside.cluster.startAll();
 
     quayside.awaitErasure("4", ErasureState.ERASED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aNodeThatKeepsAMovedReplicaHoldsErasuresUntilItHasDeletedIt(int partitions) {
+    var quayside =
+        new Quayside(
+            153,
+            new Streams.NewStream(STREAM, partitions, StreamInfo.Contents.SEALED, COURIERS, 0, 0));
+    quayside.load(0, 0, 1, List.of(WRONG), true);
+    quayside.world.runFor(Duration.ofSeconds(2));
+    quayside.machine(3).kill();
+    quayside.world.runFor(Duration.ofSeconds(5));
+    trim(quayside, 1);
+    moveToNodes1And2(quayside);
+    inherit(quayside);
+
+    quayside.erase(ErasureState.KEY_DESTROYED, "4");
+    quayside.world.runFor(Duration.ofSeconds(70));
+
+    assertThat(quayside.disksShowing(Orders.secretOf(4))).containsExactly(3);
+    assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+    assertThat(quayside.alarms()).map(Alarm::message).anyMatch(m -> m.contains("on node-3"));
+    quayside.cluster.startAll();
+    quayside.awaitErasure("4", ErasureState.ERASED);
+    assertThat(quayside.disksShowing(Orders.secretOf(4))).isEmpty();
+  }
+
+  private static void moveToNodes1And2(Quayside quayside) {
+    var metadata = quayside.anyNode().metadata();
+    var group = StreamInfo.require(metadata.image(), STREAM).group(0);
+    var nodes = List.of(new NodeId(1), new NodeId(2));
+    quayside.world.await(
+        metadata.update(tx -> Placements.put(tx, Placement.find(tx, group).movedTo(nodes))));
+    quayside.eventually(
+        "the move",
+        Duration.ofMinutes(1),
+        () -> Placement.find(metadata.image(), group).hosts().equals(nodes));
   }
 
   @Test

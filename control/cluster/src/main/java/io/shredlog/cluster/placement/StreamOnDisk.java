@@ -49,9 +49,17 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
     lost(tx, stream).toList().forEach(holding -> holding.listAsCopyOf(tx, stream));
   }
 
+  /** The nodes whose present disks may have replicas of the stream, placed there or not. */
+  public static Stream<NodeId> holders(Rows rows, StreamInfo stream) {
+    return of(rows, stream).filter(holding -> !holding.isLost(rows)).map(StreamOnDisk::node);
+  }
+
   private static Stream<StreamOnDisk> lost(Rows rows, StreamInfo stream) {
-    return rows.withPrefix(TABLE, PlaintextCopy.prefixOf(stream.id())).stream()
-        .filter(holding -> holding.isLost(rows));
+    return of(rows, stream).filter(holding -> holding.isLost(rows));
+  }
+
+  private static Stream<StreamOnDisk> of(Rows rows, StreamInfo stream) {
+    return rows.withPrefix(TABLE, PlaintextCopy.prefixOf(stream.id())).stream();
   }
 
   private boolean isLost(Rows rows) {

@@ -1,6 +1,7 @@
 package io.shredlog.migration.audit;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Placement;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
@@ -16,6 +17,7 @@ import io.shredlog.partitions.PartitionFiles;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.StoredPage;
+import io.shredlog.raft.GroupId;
 import io.shredlog.sealing.Misplacement;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -37,7 +39,7 @@ public final class RemainsSearch {
   /** What was found. If nothing was and it is not done, ask for the rest. */
   public record Answer(boolean found, boolean done, Query rest) {}
 
-  /** Asks any replica. */
+  /** Asks any node that has had part of the stream. One of 0.3.0 refuses unless it is a replica. */
   public static final Method<Query, Answer> ASK =
       Method.of("migration.remains", Method.Lane.BULK, Query.class, Answer.class);
 
@@ -91,9 +93,25 @@ public final class RemainsSearch {
             (_, query) ->
                 bulk.compose(
                     () ->
-                        new RemainsSearch(
-                                node, keys, histories.require(query.search().group()), query)
-                            .run()));
+                        isPlacedElsewhere(node, query.search().group())
+                            ? confirmDeletion(node, query)
+                            : new RemainsSearch(
+                                    node, keys, histories.require(query.search().group()), query)
+                                .run()));
+  }
+
+  private static boolean isPlacedElsewhere(NodeContext node, GroupId group) {
+    Placement placement = Placement.find(node.metadata().image(), group);
+    return placement != null && !placement.hosts().contains(node.self().id());
+  }
+
+  /** A replica that has left a node is deleted there without being opened, so it is waited out. */
+  private static CompletableFuture<Answer> confirmDeletion(NodeContext node, Query query) {
+    if (node.groups().stored().contains(query.search().group())) {
+      throw Refusal.unavailable("The node has yet to delete a replica that has left it.");
+    }
+    node.groups().logs().purgeDropped();
+    return CompletableFuture.completedFuture(new Answer(false, true, query));
   }
 
   private CompletableFuture<Answer> run() {

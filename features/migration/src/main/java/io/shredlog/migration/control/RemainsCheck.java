@@ -5,6 +5,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
@@ -20,10 +21,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 
 /**
- * Has every replica of a partition run a {@link RemainsSearch}. It waits for one that is away,
- * since a search that fails begins again with the whole stream. Runs on the loop.
+ * Has every node that may have a replica of a partition run a {@link RemainsSearch}. It waits for
+ * one that is away, since a search that fails begins again with the whole stream. Runs on the loop.
  *
  * @param wanted whether the search that this is part of goes on
  * @param answered is told of each answer
@@ -80,8 +82,14 @@ record RemainsCheck(
         .exceptionallyCompose(_ -> loop.sleep(REST).thenApply(_ -> true));
   }
 
+  /** A node that was away when its replica moved still has it, and nothing records which. */
   private List<NodeId> hosts() {
-    Placement placement = Placement.find(node.metadata().image(), search.group());
-    return placement == null ? List.of() : placement.hosts();
+    Image image = node.metadata().image();
+    Placement placement = Placement.find(image, search.group());
+    return placement == null
+        ? List.of()
+        : Stream.concat(placement.hosts().stream(), StreamOnDisk.holders(image, stream))
+            .distinct()
+            .toList();
   }
 }
