@@ -46,6 +46,12 @@ Each row is one run of a local cluster on four cores of an overloaded machine, w
 | The same again | 15 s, 0, 6.0 s | 24 s, 0, 14.6 s |
 | The same, beside a build and tests on those cores | 48 s, 5, 18.9 s | 24 s, 1, 19.0 s |
 | All | 10 s, 0, 0.6 s | 8 s, 0, 0.8 s |
+| Before, again | 19 s, 3, 13.0 s | 27 s, 9, 13.4 s |
+| All, again | 10 s, 0, 1.1 s | 8 s, 0, 1.2 s |
+| Before, a third time | 26 s, 7, 14.6 s | 14 s, 4, 11.1 s |
+| All, a third time | 11 s, 0, 1.4 s | 9 s, 0, 1.4 s |
+
+The whole fix was not tried beside a build, a backfill or 3,000 appends a second.
 
 **Tests.** `LongListTest`, `LongCommandTest`, and `LedgerStateTest.aLongListIsPreparedInSlicesAndThenShowsAtOnceAsOneRequest`. They replace a script that needed four crowded cores.
 

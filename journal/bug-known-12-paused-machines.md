@@ -50,7 +50,7 @@ The tests are `PausedMachineTest.norByThatWitnessIfEveryKeeperHasStoppedMeanwhil
 
 That fix had a hole, which the migration's `FaultsTest` showed as a batch that was written and then reported as in doubt. An append checked its lease and began to wait. When the keepers had been unheard for 6 s, the other witness was enough, and the append went ahead on the lease that had just ended. Now whoever began to wait before that moment is refused. The test is `whatBeganUnderALeaseIsNotConfirmedMerelyBecauseThatHasEnded`.
 
-In one pair of runs on four overloaded cores, single appends took 6.1 ms at the median before and 7.1 ms after, and 12.5 and 13.1 ms at the 99th percentile.
+In three pairs of runs on four cores of an overloaded machine, single appends took 6.1, 3.2 and 3.7 ms at the median before, and 7.1, 3.8 and 4.6 ms after. The later build had other fixes too, so the whole sixth to quarter may not be this one's.
 
 The cost: when most keepers vanish or restart together, commits and keyless reads wait once, for up to 6 s. Appends then stop at once, where they had gone on for the rest of a 5 s lease. So `AppendTest.anAppendThatCommitsAfterTheLeaseHasLapsedIsNotAcknowledged` now drops only the lease's renewals. An append waits for two keepers' answers in place of one node's.
 
