@@ -56,6 +56,9 @@ entities:
 """;
   static final String COURIERS = BUYERS + "      - {id: $.courier, owns: [$.phone]}\n";
 
+  private static final String QUARANTINING =
+      COURIERS.replace("[$.phone]", "[$.van, $.phone]") + "version: 1\nunattributed: quarantine\n";
+  private static final String WITHOUT_PHONES = QUARANTINING.replace(", $.phone", "");
   private static final EventDeletion.Trim TRIM_FIRST = new EventDeletion.Trim(STREAM, 0, 1, null);
 
   static Event delivered(int buyer, int courier) {
@@ -111,6 +114,18 @@ entities:
         .contains(Orders.secretOf(1), Orders.secretOf(4))
         .doesNotContain(Orders.secretOf(2), Orders.secretOf(3));
     quayside.awaitEndOf("erasure-held-by-amendment");
+  }
+
+  @Test
+  void aQuarantinedFieldThatItGivesToSomeoneInTheEventIsMaskedOnceTheyAreErased() {
+    var quayside = RemainsTest.sealed(117, WITHOUT_PHONES);
+    quayside.append(0, List.of(delivered(1, 2), delivered(3, 4)));
+
+    quayside.amend(QUARANTINING).erase(ErasureState.KEY_DESTROYED, "2", "3");
+
+    assertThat(served(quayside, "app"))
+        .contains(Orders.secretOf(1), Orders.secretOf(4))
+        .doesNotContain(Orders.secretOf(2), Orders.secretOf(3));
   }
 
   @Test

@@ -21,7 +21,7 @@ public final class Amendment {
    * @param reattribution why one of them may have a value that its owner's erasure won't reach, if
    *     so
    * @param retypes whether one may now have another type than it was stored with
-   * @param namesMore whether one that was quarantined may now name someone whom it did not
+   * @param namesMore whether one that was quarantined may now name someone whom it did not, or give them more
    * @param improves whether sealing one again may keep a value that would go with someone's erasure
    */
   public record Effect(
@@ -43,6 +43,13 @@ public final class Amendment {
     }
   }
 
+  /** What may be under the quarantine key. Only version 1 puts an undeclared field there. */
+  private enum Quarantined {
+    NOTHING,
+    EVENTS,
+    FIELDS_TOO
+  }
+
   private static final Place.IdSource[] NO_IDS = {};
 
   private final Entity earlier;
@@ -52,6 +59,7 @@ public final class Amendment {
   private final List<String> forbidden = new ArrayList<>();
 
   private boolean makesClear;
+  private boolean makesOwned;
 
   private Amendment(Entity earlier, Entity later) {
     this.earlier = earlier;
@@ -101,6 +109,8 @@ public final class Amendment {
         quarantined
             && later.readsFraming()
             && (!earlier.readsFraming() || earlier.counting() != later.counting());
+    Quarantined ifAny = earlier.version() == 1 ? Quarantined.FIELDS_TOO : Quarantined.EVENTS;
+    Quarantined kept = quarantined ? ifAny : Quarantined.NOTHING;
     var effect = new Effect(null, newlyRead, newlyRead, false);
     boolean typedWithoutValue =
         later.typePaths().stream()
@@ -112,14 +122,14 @@ public final class Amendment {
       boolean wasTaken = !before.name().equals(CompiledPolicy.UNKNOWN_TYPE);
       boolean added = !before.name().equals(after.name());
       if (wasTaken) {
-        effect = effect.and(new Amendment(before, after).onWholeEvents(quarantined));
+        effect = effect.and(new Amendment(before, after).onWholeEvents(kept));
       } else if (quarantined) {
-        effect = effect.and(new Amendment(before, after).onKeysAndHeaders(true));
+        effect = effect.and(new Amendment(before, after).onKeysAndHeaders(Quarantined.EVENTS));
       }
       if (typedWithoutValue
           && (!wasTaken || rulesAllWithoutValue(earlier))
           && !rulesAllWithoutValue(later)) {
-        effect = effect.and(new Amendment(earlier.noValue(), after).onKeysAndHeaders(quarantined));
+        effect = effect.and(new Amendment(earlier.noValue(), after).onKeysAndHeaders(kept));
       }
       effect =
           effect.and(
@@ -127,19 +137,19 @@ public final class Amendment {
                   null, added && (wasTaken || quarantined || typedWithoutValue), false, false));
     }
     return effect.and(
-        new Amendment(earlier.noValue(), later.noValue()).onKeysAndHeaders(quarantined));
+        new Amendment(earlier.noValue(), later.noValue()).onKeysAndHeaders(kept));
   }
 
   private static boolean rulesAllWithoutValue(CompiledPolicy policy) {
     return policy.version() == 1 && policy.listsNoValue();
   }
 
-  private Effect onWholeEvents(boolean quarantined) {
+  private Effect onWholeEvents(Quarantined quarantined) {
     compareValues();
     return onKeysAndHeaders(quarantined);
   }
 
-  private Effect onKeysAndHeaders(boolean quarantined) {
+  private Effect onKeysAndHeaders(Quarantined quarantined) {
     compareAllButValues();
     List<PersonRule> changed =
         later.roles().stream().filter(role -> !earlier.roles().contains(role)).toList();
@@ -157,7 +167,10 @@ public final class Amendment {
           "in %s it finds a person at %s, whose fields may have been sealed as another's"
               .formatted(later.name(), changed.getFirst().ids().getLast());
     }
-    return new Effect(reattribution, false, quarantined && !changed.isEmpty(), makesClear);
+    boolean namesMore =
+        (quarantined != Quarantined.NOTHING && !changed.isEmpty())
+            || (quarantined == Quarantined.FIELDS_TOO && makesOwned);
+    return new Effect(reattribution, false, namesMore, makesClear);
   }
 
   /** A further id for an event's only person is read only where nobody was named before. */
@@ -241,6 +254,7 @@ public final class Amendment {
 
   private void compare(Rule before, Rule after, String path) {
     makesClear |= before.isUndeclared() && after.isClear();
+    makesOwned |= before.isUndeclared() && isOwned(after);
     boolean same =
         (isOwned(before) && isOwned(after))
             ? later.roles().get(after.role()).continues(earlier.roles().get(before.role()))
