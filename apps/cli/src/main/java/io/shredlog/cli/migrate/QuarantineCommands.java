@@ -58,7 +58,7 @@ final class QuarantineCommands {
               List.of("PARTITION", "OFFSET", "TIME", "PEOPLE NAMED"),
               listing.events(),
               e -> List.of(e.partition(), String.valueOf(e.offset()), e.time(), e.peopleNamed()))
-          + "%,d name nobody, and %,d have damage that may hide someone."
+          + "%,d name nobody, and %,d have damage that may hide someone or values that are nobody's."
               .formatted(listing.nameless(), listing.mayHideSomeone());
     }
   }
