@@ -21,7 +21,8 @@ public final class Amendment {
    * @param reattribution why one of them may have a value that its owner's erasure won't reach, if
    *     so
    * @param retypes whether one may now have another type than it was stored with
-   * @param namesMore whether one that was quarantined may now name someone whom it did not, or give them more
+   * @param namesMore whether one that was quarantined may now name someone whom it did not, or give
+   *     them more
    * @param improves whether sealing one again may keep a value that would go with someone's erasure
    */
   public record Effect(
@@ -136,8 +137,7 @@ public final class Amendment {
               new Effect(
                   null, added && (wasTaken || quarantined || typedWithoutValue), false, false));
     }
-    return effect.and(
-        new Amendment(earlier.noValue(), later.noValue()).onKeysAndHeaders(kept));
+    return effect.and(new Amendment(earlier.noValue(), later.noValue()).onKeysAndHeaders(kept));
   }
 
   private static boolean rulesAllWithoutValue(CompiledPolicy policy) {
