@@ -4,7 +4,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.health.HealthCalls.Report;
+import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
@@ -69,13 +74,16 @@ class ReleasesTest {
     leaveBehind(KEEPER);
 
     assertThat(switched()).isFalse();
-    Image image = cluster.context(1).metadata().image();
-    assertThatThrownBy(() -> Releases.require(image, Release.CURRENT, "This"))
+    NodeContext node = cluster.context(1);
+    world.await(node.streams().create(new NewStream("s", 1, Contents.PLAINTEXT, null, 0, 0)));
+    var habits = new Declaration("app", "s", Reads.OPEN, null, null, null, true, null);
+    assertThatThrownBy(() -> world.await(node.admin().call("tester", ConsumerRoutes.SET, habits)))
         .hasMessageContaining("Upgrade these first: keeper-4.");
 
     cluster.startAll();
     world.runFor(ofSeconds(5));
     assertThat(switched()).isTrue();
+    world.await(node.admin().call("tester", ConsumerRoutes.SET, habits));
   }
 
   @Test
