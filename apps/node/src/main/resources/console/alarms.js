@@ -1,5 +1,5 @@
 import { call } from "./api.js";
-import { count, element, matches, table } from "./view.js";
+import { count, element, matches, prose, table } from "./view.js";
 
 const ALARMS_OF_A_KIND = 2;
 
@@ -22,7 +22,7 @@ export async function alarmList() {
     .flatMap((all) =>
       all
         .slice(0, kinds.length > 1 ? ALARMS_OF_A_KIND : undefined)
-        .map((alarm, i) => [element("td", "bad kind", alarm.kind, all.length > 1 ? ` (${i + 1} of ${count(all.length)})` : ""), alarm.message]),
+        .map((alarm, i) => [element("td", "bad kind", alarm.kind, all.length > 1 ? ` (${i + 1} of ${count(all.length)})` : ""), element("td", "", ...prose(alarm.message))]),
     );
   return table(["Kind", "Message"], rows, alarms.length > 0 ? "No alarms match." : "No alarms.");
 }

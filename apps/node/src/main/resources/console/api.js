@@ -1,7 +1,9 @@
 const PATIENCE_MS = 30_000;
 
 /** The node gave no answer at all. */
-export class Silence extends Error {}
+export class Silence extends Error {
+  message = "The node that serves this page does not answer.";
+}
 
 /** The node answered, and said no. */
 export class Refusal extends Error {
@@ -33,7 +35,7 @@ export async function call(operation, request = {}, patience = PATIENCE_MS) {
     });
     body = await response.json();
   } catch {
-    throw new Silence("The node that serves this page does not answer.");
+    throw new Silence();
   }
   // The node that was tried last is one of several, and its number means nothing on this page.
   if (!response.ok) throw new Refusal(response.status, body.message.replace(/Node \d+ can't be reached\. /, ""));

@@ -5,8 +5,8 @@ import { Refusal, Silence, abandonCalls, call } from "./api.js";
 import { consumers } from "./consumers.js";
 import { erasures, forgetErasures, pages } from "./erasures.js";
 import { findings, migration } from "./migration.js";
-import { lastDown, nodes, showHealth } from "./nodes.js";
-import { byId, clock, element, patch, stream } from "./view.js";
+import { forgetNodes, lastDown, nodes, showHealth } from "./nodes.js";
+import { byId, clock, element, patch, prose, stream, streams } from "./view.js";
 
 const REFRESH_MS = 2000;
 const STALE_MS = 7000;
@@ -35,7 +35,7 @@ function newSession() {
 let session = newSession();
 
 /** @param {() => Promise<Node[]>} build */
-const ofStream = (build) => async () => (stream() ? build() : [element("p", "quiet", session.noStream)]);
+const ofStream = (build) => async () => (stream() ? build() : [element("p", "quiet", ...prose(session.noStream))]);
 
 /** @type {Record<string, {grants: string[], build: () => Promise<Node[]>, about?: () => unknown}>} */
 const PANELS = {
@@ -44,11 +44,13 @@ const PANELS = {
   findings: { grants: ["admin"], build: ofStream(findings), about: stream },
   consumers: { grants: ["admin"], build: ofStream(consumers), about: stream },
   erasures: { grants: ["erase"], build: () => erasures(() => draw("erasures")), about: () => [byId("erasures-filter").value, pages] },
-  nodes: { grants: ["admin"], build: nodes },
+  nodes: { grants: ["admin"], build: () => nodes(session.identity?.node) },
 };
 
 const granted = (/** @type {string[]} */ ...grants) => grants.some((grant) => session.identity?.grants.includes(grant));
 const section = (/** @type {string} */ name) => /** @type {HTMLElement} */ (byId(name).parentElement);
+
+const unknown = (/** @type {Error} */ error) => element("p", "warn", ...prose(`Unknown. ${error.message}`));
 
 async function listStreams() {
   const asking = session;
@@ -56,12 +58,14 @@ async function listStreams() {
   asking.listing = true;
   try {
     /** @type {any[]} */
-    const streams = await call("stream/list");
+    const listed = await call("stream/list");
+    streams.clear();
+    listed.forEach((s) => streams.set(s.name, s));
     const select = /** @type {HTMLSelectElement} */ (document.getElementById("stream"));
-    const names = streams.map((s) => s.name).sort((a, b) => Number(/^shredlog-/.test(a)) - Number(/^shredlog-/.test(b)));
+    const names = listed.map((s) => s.name).sort((a, b) => Number(/^shredlog-/.test(a)) - Number(/^shredlog-/.test(b)));
     asking.noStream = "There are no streams.";
     if (names.join() !== [...select.options].map((option) => option.value).join()) {
-      const chosen = [stream(), sessionStorage.stream, streams.find((s) => s.migrating)?.name, names[0]].find((name) => names.includes(name));
+      const chosen = [stream(), sessionStorage.stream, listed.find((s) => s.migrating)?.name, names[0]].find((name) => names.includes(name));
       select.replaceChildren(...names.map((name) => new Option(name, name, false, name === chosen)));
       drawAll();
     }
@@ -81,7 +85,7 @@ async function draw(name) {
   const content = await panel.build().catch((error) => {
     if (error instanceof Silence) return null;
     if (name === "nodes" && asking === session) showHealth("warn", "The cluster's state is unknown");
-    return [element("p", "warn", `Unknown. ${error.message}`)];
+    return [unknown(error)];
   });
   if (asking !== session || asking.open.get(name) !== request) return;
   asking.open.delete(name);
@@ -121,6 +125,7 @@ function showStaleness() {
   patch(byId("stale"), element("div", "", ...(silent ? banner : [])));
   for (const name of Object.keys(PANELS)) {
     const at = drawnAt.get(name);
+    if (silent && at === undefined) patch(byId(name), element("div", "", unknown(new Silence())));
     const stale = at !== undefined && (silent || old(at));
     section(name).classList.toggle("stale", stale);
     section(name).dataset.since = stale ? clock(at) : "";
@@ -171,7 +176,8 @@ function forget() {
   abandonCalls();
   session = newSession();
   forgetAlarms();
-  lastDown.clear();
+  forgetNodes();
+  streams.clear();
   forgetErasures();
   document.body.classList.remove("in");
   empty(...Object.keys(PANELS));
@@ -190,7 +196,7 @@ function signOut(why) {
 byId("sign-in").onsubmit = (event) => {
   event.preventDefault();
   const token = byId("token").value.trim();
-  signOut("");
+  signOut(token ? "" : "Enter your token. Spaces are no part of it.");
   sessionStorage.token = token;
   refresh();
 };

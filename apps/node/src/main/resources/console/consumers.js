@@ -1,10 +1,11 @@
 import { alarms } from "./alarms.js";
 import { call } from "./api.js";
-import { MOST_ROWS, count, duration, element, matches, stream, table, tile } from "./view.js";
+import { MOST_ROWS, count, duration, element, matches, some, stream, streams, table, tile } from "./view.js";
 
 /** Clients commit every 5 s by default, so younger events are not late. */
 const LATE_SECONDS = 10;
-const MOST_NAMED = 5;
+/** The type of events that the policy lacks, and of all that were read before there was one. */
+const UNTYPED = "unknown_type";
 
 /** How one consumer stands with one entity type, and any alarm about the two or about the whole type.
  * @param {any} consumer @param {string} type @param {import("./alarms.js").Alarm | undefined} alarm
@@ -31,8 +32,7 @@ function standing(consumer, type, alarm, whole, unknown) {
 /** Names those that the search leaves. @param {string} what @param {string[]} all */
 function naming(what, all) {
   const names = all.filter((name) => matches("consumers", name));
-  const more = names.length > MOST_NAMED ? ` and ${count(names.length - MOST_NAMED)} more` : "";
-  return names.length > 0 ? ` ${what} ${names.slice(0, MOST_NAMED).join(", ")}${more}.` : "";
+  return names.length > 0 ? ` ${what} ${some(names)}.` : "";
 }
 
 export async function consumers() {
@@ -44,13 +44,17 @@ export async function consumers() {
   if (known.length === 0) return [element("p", "quiet", "No consumers.")];
   const lagOf = new Map(lags.consumers.map((lag) => [lag.consumer, lag]));
   const unknown = new Set(lags.unknown);
-  const seen = lags.consumers.flatMap((lag) => lag.types).map((lag) => lag.entity_type);
-  const types = [...new Set([...seen, ...known.flatMap((c) => c.types)])].sort();
   const partial = lags.unreachable.length > 0;
   const place = (/** @type {unknown[]} */ ...names) => JSON.stringify(names);
   // A finding names a type too, but no consumer is the worse for it.
   const felt = alarms.filter((a) => a.stream === stream() && a.kind !== "finding");
   const alarmAt = new Map(felt.map((a) => [place(a.consumer, a.entity_type), a]));
+  const seen = lags.consumers.flatMap((lag) => lag.types);
+  const untypedMatter = seen.every((lag) => lag.entity_type === UNTYPED) || felt.some((a) => a.entity_type === UNTYPED);
+  const shown = seen.filter((lag) => lag.entity_type !== UNTYPED || lag.waiting > 0 || untypedMatter);
+  const types = [...new Set([...shown.map((lag) => lag.entity_type), ...known.flatMap((c) => c.types)])].sort();
+  const about = streams.get(stream());
+  const moving = about?.contents === "plaintext" || about?.migrating || known.some((c) => c.moved);
   const all = known
     .map((consumer) => {
       const whole = lagOf.get(consumer.name);
@@ -72,7 +76,7 @@ export async function consumers() {
     .map(({ consumer, cells, uncounted }) => [
       uncounted > 0 ? element("td", "warn", `${consumer.name} (${count(uncounted)} offsets behind)`) : consumer.name,
       consumer.declared ? consumer.reads : element("td", "warn", "undeclared"),
-      consumer.moved ? "yes" : "no",
+      ...(moving ? [consumer.moved ? "yes" : "no"] : []),
       ...cells.map((cell) => Object.assign(element("td", cell.style, cell.text), { title: cell.detail })),
     ]);
   const troubled = all.filter((row) => row.trouble > 0).length;
@@ -80,6 +84,6 @@ export async function consumers() {
   const key = partial
     ? `The lag is unknown: no leader answers for ${count(lags.unreachable.length)} of the stream's partitions.`
     : `${count(troubled)} of ${count(all.length)} are behind or have an alarm, and come first.${missing} Below: events waiting · age of the oldest.`;
-  const headings = ["Consumer", "Reads", "Moved", ...types];
+  const headings = ["Consumer", "Reads", ...(moving ? ["Moved"] : []), ...types];
   return [element("div", "map", ...map), element("p", partial || unknown.size > 0 ? "warn" : "quiet", key), element("div", "scroll", ...table(headings, rows, "No consumers match."))];
 }

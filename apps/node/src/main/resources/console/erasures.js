@@ -1,8 +1,10 @@
 import { Refusal, call } from "./api.js";
-import { byId, count, element, table } from "./view.js";
+import { byId, count, element, prose, table } from "./view.js";
 
 /** Where each page after the first begins, up to the one shown. @type {number[]} */
 export const pages = [];
+
+const time = (/** @type {string} */ iso) => iso.replace("T", " ").slice(0, 19);
 
 /** A refresh keeps an equal button, handler and all, so the key must tell one action from another.
  * @param {string} label @param {unknown} key @param {() => void} action */
@@ -47,50 +49,105 @@ function row({ request, waiting_for, repeat = false }) {
   return [
     request.ref ?? "-",
     count(request.people) + (repeat ? ", asked for before" : ""),
-    request.accepted_at.replace("T", " ").slice(0, 19),
+    time(request.accepted_at),
     element("td", `kind ${request.state === "erased" ? "good" : "warn"}`, request.state),
     request.state === "accepted" ? "" : receiptButton(request, repeat),
-    element("td", "", ...waiting_for.map((reason) => element("div", "", reason))),
+    element("td", "", ...waiting_for.map((reason) => element("div", "", ...prose(reason)))),
   ];
 }
 
 /** @param {any} held */
 function heldRow(held) {
-  return [held.ref ?? "-", count(held.people), "-", element("td", "kind warn", "held"), "", `the release of legal hold ${held.holds.join(", ")}`];
+  return [held.ref ?? "-", held.people ? count(held.people) : "-", "-", element("td", "kind warn", "held"), "", `the release of legal hold ${held.holds.join(", ")}`];
 }
 
-/** Takes the text for a person's id. It is never repeated on the page. @param {string} id */
+/** On a phone a row is a card, in which each cell shows its own heading.
+ * @param {string[]} headings @param {import("./view.js").Content[][]} rows */
+function listing(headings, rows) {
+  if (rows.length === 0) return [];
+  const labelled = rows.map((cells) =>
+    cells.map((content, i) => {
+      const cell = content instanceof HTMLTableCellElement ? content : element("td", "", content);
+      if (headings[i] && cell.textContent) cell.dataset.label = headings[i];
+      return cell;
+    }),
+  );
+  return [element("div", "scroll", ...table(headings, labelled, ""))];
+}
+
+const requests = (/** @type {import("./view.js").Content[][]} */ rows) => listing(["Reference", "People", "Accepted (UTC)", "State", "", "Waits for"], rows);
+
+/** What is known of one person, and their own requests. @typedef {{note: string, matches: any[], held: any[]}} Own */
+
+/** @type {Own} */
+const NOBODY = { note: "", matches: [], held: [] };
+
+/** @type {Record<string, string>} */
+const STANDINGS = {
+  accepted: "The erasure of the person with this id is accepted, and their key has yet to be destroyed.",
+  "key-destroyed": "The key of the person with this id is destroyed, but plaintext may remain.",
+  erased: "The person with this id is erased.",
+};
+
+/** Takes the text for a person's id. It is never repeated on the page. @param {string} id @returns {Promise<Own>} */
 async function person(id) {
   const shown = await call("erasure/show", { ids: [id] }).catch((error) =>
     error instanceof Refusal && error.status === 400 ? null : Promise.reject(error),
   );
   const found = shown?.people[0];
-  if (!found || (found.state === "none" && !found.held)) return { note: "", matches: [] };
-  if (found.state === "none" || found.state === "held") {
-    const holds = (await call("hold/show", { ids: [id] })).refs.join(", ");
-    const note =
-      found.state === "held"
-        ? `The erasure of the person with this id is held, and waits for the release of a legal hold: ${holds}.`
-        : `The person with this id is under a legal hold, and nobody has asked to erase them. Held by: ${holds}.`;
-    return { note, matches: [] };
+  if (found?.state === "none" && found.also_means) {
+    const meant = await person(found.also_means.id);
+    return { ...meant, note: `Nobody has asked to erase an id that is this very text, as typed, but it also names a number or an id without quotes. ${meant.note}` };
   }
+  if (!found || (found.state === "none" && !found.held)) return NOBODY;
+  if (found.state === "none" || found.state === "held") return heldPerson(id, found.state === "held");
   const { erasures } = await call("erasure/search", { before: found.position + 1 });
-  return { note: `The erasure of the person with this id is at ${found.state}. Its request comes first.`, matches: erasures.slice(0, 1) };
+  return { note: STANDINGS[found.state], matches: erasures.slice(0, 1), held: [] };
+}
+
+/** @param {any} a @param {any} b */
+const sameRequest = (a, b) => a.ref === b.ref && a.requested_by === b.requested_by;
+
+/** @param {string} id @param {boolean} asked whether anyone has asked to erase them @returns {Promise<Own>} */
+async function heldPerson(id, asked) {
+  const { refs, requests: waiting } = await call("hold/show", { ids: [id] });
+  if (!asked) return { ...NOBODY, note: `The person with this id is under a legal hold, and nobody has asked to erase them. Held by: ${refs.join(", ")}.` };
+  const { held } = await call("erasure/search");
+  const own = (waiting ?? []).flatMap((/** @type {any} */ request) => held.filter((/** @type {any} */ one) => sameRequest(one, request)));
+  return {
+    note: `The erasure of the person with this id is held, and waits for the release of a legal hold: ${refs.join(", ")}.`,
+    matches: [],
+    held: (own.length > 0 ? own : [{ ref: "unknown" }]).map((/** @type {any} */ one) => ({ ...one, holds: refs })),
+  };
+}
+
+/** The legal holds whose reference has that text. @param {string} text */
+async function holds(text) {
+  /** @type {any[]} */
+  const all = await call("hold/list");
+  const rows = all
+    .filter((hold) => hold.ref.toLowerCase().includes(text.toLowerCase()))
+    .map((hold) => [hold.ref, count(hold.people), count(hold.erasures_waiting), time(hold.since)]);
+  return listing(["Legal hold", "People", "Erasures waiting", "Since (UTC)"], rows);
 }
 
 /** @param {() => void} redraw */
 export async function erasures(redraw) {
   const text = byId("erasures-filter").value.trim();
-  const [page, own] = await Promise.all([
+  const searching = text !== "" && pages.length === 0;
+  const [page, own, matters] = await Promise.all([
     call("erasure/search", { text, before: pages.at(-1) }),
-    text && pages.length === 0 ? person(text) : { note: "", matches: [] },
+    searching ? person(text) : NOBODY,
+    searching ? holds(text) : [],
   ]).catch((error) => {
     if (/Group ledger/.test(error.message)) error.message = "The keepers don't answer. Erasures that were accepted will finish when they are back.";
     throw error;
   });
-  const others = page.erasures.filter((/** @type {any} */ match) => match.request.first_position !== own.matches[0]?.request.first_position);
-  const repeats = page.repeats.map((/** @type {any} */ match) => row({ ...match, repeat: true }));
-  const rows = [...own.matches.map(row), ...page.held.map(heldRow), ...repeats, ...others.map(row)];
+  const others = [
+    ...page.held.filter((/** @type {any} */ held) => !own.held.some((one) => sameRequest(one, held))).map(heldRow),
+    ...page.repeats.map((/** @type {any} */ match) => row({ ...match, repeat: true })),
+    ...page.erasures.filter((/** @type {any} */ match) => match.request.first_position !== own.matches[0]?.request.first_position).map(row),
+  ];
   const turn = (/** @type {() => unknown} */ change) => () => {
     change();
     redraw();
@@ -99,9 +156,15 @@ export async function erasures(redraw) {
     pages.length > 0 ? button("Newer", pages.length, turn(() => pages.pop())) : "",
     page.next ? button("Older", page.next, turn(() => pages.at(-1) !== page.next && pages.push(page.next))) : "",
   ];
+  const ifAnId = own.note ? ", and may be other people's." : searching ? ". If you meant a person's id, nobody has asked to erase it." : ".";
   const whenEmpty = page.next ? "No reference matches so far. Older requests remain to be searched." : text ? "No request has such a reference, or a person with this id." : "No erasures.";
-  const listed = own.note && rows.length === 0 ? [] : table(["Reference", "People", "Accepted (UTC)", "State", "", "Waits for"], rows, whenEmpty);
-  const byReferenceOnly = text && !own.note && rows.length > 0 && pages.length === 0;
-  const note = byReferenceOnly ? "Nobody has asked to erase a person with this id. These requests match only by their reference." : own.note;
-  return [element("p", "", note), element("div", "scroll", ...listed), element("p", "paging", ...paging)];
+  const aboutOthers = others.length === 0 ? (own.note ? "" : whenEmpty) : text && `These requests match only by their reference${ifAnId}`;
+  return [
+    element("p", "", own.note),
+    ...requests([...own.matches.map(row), ...own.held.map(heldRow)]),
+    element("p", others.length > 0 ? "" : "quiet", aboutOthers),
+    ...requests(others),
+    ...matters,
+    element("p", "paging", ...paging),
+  ];
 }

@@ -1,6 +1,6 @@
 import { alarms } from "./alarms.js";
 import { call } from "./api.js";
-import { byId, count, element, matches, patch, table, tile } from "./view.js";
+import { byId, count, element, matches, patch, some, streams, table, tile } from "./view.js";
 
 const MOST_TILES = 2000;
 /** @type {Record<string, string>} */
@@ -8,6 +8,24 @@ const STYLES = { up: "good", down: "bad", unknown: "quiet" };
 
 /** The nodes that were down when the cluster last said. @type {Set<string>} */
 export const lastDown = new Set();
+
+/** The streams whose backfill an erasure waits for. @type {string[]} */
+let backfills = [];
+let askingBackfills = false;
+
+export function forgetNodes() {
+  lastDown.clear();
+  backfills = [];
+}
+
+/** It needs the keepers, so nothing waits for its answer. */
+async function askBackfills() {
+  if (askingBackfills) return;
+  askingBackfills = true;
+  const migrating = [...streams.values()].some((stream) => stream.migrating);
+  backfills = migrating ? (await call("copy/backfills").catch(() => ({ streams: [] }))).streams : [];
+  askingBackfills = false;
+}
 
 /** What the state of the groups means for users, each as a style and a sentence.
  * @param {{nodes: any[], groups: any[]}} status @returns {Record<string, string[]>} */
@@ -38,6 +56,7 @@ function effects({ nodes, groups }) {
       (keepersDown > 1 && ["warn", "are masked on read, but may wait at accepted for the keepers that are down"]) ||
       (thin("partition") && ["warn", "go on, but wait at key-destroyed if a node that is down holds plaintext"]) ||
       (alarms.some((alarm) => /^erasure-(blocked|held-by)/.test(alarm.kind)) && ["warn", "go on, but can't finish: see the alarms"]) ||
+      (backfills.length > 0 && ["warn", `go on, but wait up to an hour for the backfill of ${some(backfills)}. A pause frees them`]) ||
       going(thin("ledger", "key-shard")),
   };
 }
@@ -49,19 +68,23 @@ export function showHealth(style, summary, meaning = []) {
   patch(byId("effects"), element("div", "", ...meaning));
 }
 
-export async function nodes() {
+/** @param {string | undefined} serving the node that serves this page */
+export async function nodes(serving) {
+  askBackfills();
   /** @type {{healthy: boolean, ready: boolean, nodes: any[], groups: any[]}} */
   const status = await call("cluster/status");
   const having = (/** @type {string} */ state) => status.nodes.filter((node) => node.state === state).length;
   const all = status.nodes.length;
+  const alone = having("unknown") === all;
+  // No controller may know of it, but it has just answered.
+  status.nodes.filter((node) => node.name === serving && node.state === "unknown").forEach((node) => (node.state = "up"));
   for (const { name, state } of status.nodes) {
     if (state === "down") lastDown.add(name);
     else if (state === "up") lastDown.delete(name);
   }
-  const summary =
-    having("unknown") === all
-      ? `The state of all ${all} nodes is unknown`
-      : `${having("up")} of ${all} nodes up${having("unknown") ? `, ${having("unknown")} unknown` : ""}`;
+  const summary = alone
+    ? `${serving} is up, and the state of the other ${all - 1} is unknown`
+    : `${having("up")} of ${all} nodes up${having("unknown") ? `, ${having("unknown")} unknown` : ""}`;
   showHealth(
     status.healthy ? "good" : status.ready ? "warn" : "bad",
     summary + (status.ready ? "" : "; a group has no leader"),
@@ -77,7 +100,7 @@ export async function nodes() {
       node.zone,
       node.roles.join(", "),
       `${node.leads} of ${node.replicas}`,
-      node.state === "up" ? `${(node.free_bytes / 1e9).toFixed(1)} GB` : "-",
+      node.state === "up" && node.total_bytes > 0 ? `${(node.free_bytes / 1e9).toFixed(1)} GB` : "-",
     ]);
   return [element("div", "tiles", ...tiles), ...table(["Node", "State", "Zone", "Roles", "Leads", "Free"], rows, "No nodes match.")];
 }

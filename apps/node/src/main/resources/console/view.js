@@ -1,12 +1,15 @@
 // Names come from users, so they reach the page as text nodes, never as HTML.
 
 export const MOST_ROWS = 400;
+const MOST_NAMED = 5;
 
 /** @typedef {Node | string} Content */
 
 export const byId = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ (document.getElementById(id));
 export const count = (/** @type {number} */ n) => Math.round(n).toLocaleString("en");
 export const stream = () => byId("stream").value;
+/** The streams as last listed, by name. @type {Map<string, {contents: string, migrating: boolean}>} */
+export const streams = new Map();
 export const clock = (/** @type {number} */ millis) => `${new Date(millis).toISOString().slice(11, 19)} UTC`;
 
 /** Whether a panel's filter lets a text through. @param {string} panel @param {string} text */
@@ -20,6 +23,16 @@ export function element(tag, style, ...content) {
   made.className = style;
   made.append(...content);
   return made;
+}
+
+/** A node's message, with the commands that it quotes set as code. @param {string} message @returns {Content[]} */
+export function prose(message) {
+  return message.split(/(?<=^|[\s(])`([^`]+)`(?!\w)/).map((part, i) => (i % 2 ? element("code", "", part) : part));
+}
+
+/** The first few names, and how many more there are. @param {string[]} names */
+export function some(names) {
+  return names.slice(0, MOST_NAMED).join(", ") + (names.length > MOST_NAMED ? ` and ${count(names.length - MOST_NAMED)} more` : "");
 }
 
 /** @param {number} seconds */

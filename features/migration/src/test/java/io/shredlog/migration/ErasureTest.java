@@ -15,8 +15,10 @@ import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Disk;
+import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
+import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
@@ -329,6 +331,23 @@ class ErasureTest {
       found.next().forEach(left::push);
     }
     return values;
+  }
+
+  @Test
+  void anErasureThatWaitsForABackfillSaysSoUntilThatIsPaused() {
+    var quayside = new Quayside(23, 1);
+    quayside.append(0, Orders.history(0, 2000, 50));
+    quayside.readers(Orders.POLICY).writers().beginBackfill(1).erase(KEY_DESTROYED, "7");
+    assertEquals(
+        List.of("orders"), quayside.call(CopyHandler.BACKFILLS, Nothing.NOTHING).streams());
+
+    var shown = quayside.call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(List.of("7")));
+    assertEquals(3, shown.waitingFor().stream().filter(w -> w.contains("migrate pause")).count());
+
+    quayside.call(MigrationRoutes.PAUSE, ORDERS);
+    quayside.awaitErasure("7", ERASED);
+    quayside.call(MigrationRoutes.RESUME, ORDERS);
+    assertEquals(List.of(), quayside.call(CopyHandler.BACKFILLS, Nothing.NOTHING).streams());
   }
 
   @Test

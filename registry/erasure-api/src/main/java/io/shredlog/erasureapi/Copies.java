@@ -2,17 +2,19 @@ package io.shredlog.erasureapi;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.LinkedHashMap;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the list of plaintext copies, which stand between key-destroyed and erased. */
@@ -57,43 +59,82 @@ final class Copies {
 
   /** All that keeps a position from erased, in words. */
   static List<String> waitingFor(Rows rows, Progress progress, long position) {
-    return waitingFor(rows, progress, position, PlaintextCopy::id);
+    return waitingFor(rows, progress, position, copies -> oneByOne(rows, copies));
   }
 
-  /** The same, with one line for all the disks that hold a stream. */
+  /** The same, with one line for each cause, which names its streams. */
   static List<String> waitingForInBrief(Rows rows, Progress progress, long position) {
-    return waitingFor(
-        rows,
-        progress,
-        position,
-        copy -> copy.kind().equals(PlaintextCopy.DISK) ? "disks of " + copy.streamId() : copy.id());
+    return waitingFor(rows, progress, position, copies -> byCause(rows, copies));
   }
 
   private static List<String> waitingFor(
-      Rows rows, Progress progress, long position, Function<PlaintextCopy, String> line) {
+      Rows rows,
+      Progress progress,
+      long position,
+      Function<List<PlaintextCopy>, List<String>> wording) {
     if (position <= progress.erased()) {
       return List.of();
     }
     var reasons = new ArrayList<>(progress.waitingFor());
-    Collection<List<PlaintextCopy>> lines =
-        all(rows, progress).stream()
-            .filter(copy -> copy.holdsUp(position))
-            .collect(Collectors.groupingBy(line, LinkedHashMap::new, Collectors.toList()))
-            .values();
-    lines.stream()
-        .limit(MOST_REASONS)
-        .map(
-            alike ->
-                reason(rows, alike.getFirst())
-                    + (alike.size() > 1 ? ", and on " + (alike.size() - 1) + " more" : ""))
-        .forEach(reasons::add);
-    int more = lines.stream().skip(MOST_REASONS).mapToInt(List::size).sum();
-    if (more > 0) {
-      reasons.add(more + " more copies; see `shredlog copy list`");
-    }
+    reasons.addAll(
+        wording.apply(all(rows, progress).stream().filter(c -> c.holdsUp(position)).toList()));
     return reasons.isEmpty()
         ? List.of("the controller, to confirm that no plaintext is left")
         : reasons;
+  }
+
+  private static List<String> oneByOne(Rows rows, List<PlaintextCopy> copies) {
+    var lines = new ArrayList<String>();
+    copies.stream().limit(MOST_REASONS).forEach(copy -> lines.add(reason(rows, copy)));
+    if (copies.size() > MOST_REASONS) {
+      lines.add(copies.size() - MOST_REASONS + " more copies; see `shredlog copy list`");
+    }
+    return lines;
+  }
+
+  private static List<String> byCause(Rows rows, List<PlaintextCopy> copies) {
+    var disks = new EnumMap<DiskWait, List<PlaintextCopy>>(DiskWait.class);
+    var kinds = new TreeMap<String, List<PlaintextCopy>>();
+    for (PlaintextCopy copy : copies) {
+      StreamInfo stream = streamOf(rows, copy);
+      if (stream != null && copy.kind().equals(PlaintextCopy.DISK)) {
+        disks.computeIfAbsent(DiskWait.of(rows, stream), _ -> new ArrayList<>()).add(copy);
+      } else {
+        kinds.computeIfAbsent(copy.kind(), _ -> new ArrayList<>()).add(copy);
+      }
+    }
+    var lines = new ArrayList<String>();
+    disks.forEach((wait, alike) -> lines.add(aboutDisks(rows, wait, alike)));
+    kinds.values().forEach(alike -> lines.add(aboutKind(rows, alike)));
+    return lines;
+  }
+
+  /** A scrub is each node's own work, so its line names those that have yet to do it. */
+  private static String aboutDisks(Rows rows, DiskWait wait, List<PlaintextCopy> disks) {
+    String where =
+        wait == DiskWait.SCRUB
+            ? " on " + names(disks, c -> c.node() == null ? null : NodeInfo.nameOf(rows, c.node()))
+            : "";
+    return "plaintext of %s%s: %s"
+        .formatted(names(disks, PlaintextCopy::stream), where, wait.words());
+  }
+
+  private static String aboutKind(Rows rows, List<PlaintextCopy> alike) {
+    if (alike.size() == 1) {
+      return reason(rows, alike.getFirst());
+    }
+    String streams = names(alike, PlaintextCopy::stream);
+    return "%,d copies of the kind %s%s: see `shredlog copy list`"
+        .formatted(
+            alike.size(), alike.getFirst().kind(), streams.isEmpty() ? "" : ", of " + streams);
+  }
+
+  private static String names(
+      List<PlaintextCopy> copies, Function<PlaintextCopy, @Nullable String> name) {
+    List<String> all =
+        copies.stream().map(name).filter(Objects::nonNull).distinct().sorted().toList();
+    return String.join(", ", all.subList(0, Math.min(all.size(), MOST_REASONS)))
+        + (all.size() > MOST_REASONS ? " and " + (all.size() - MOST_REASONS) + " more" : "");
   }
 
   /** Everything that may still hold plaintext of anyone through a position, in words. */
@@ -115,6 +156,21 @@ final class Copies {
         .toList();
   }
 
+  /** The streams whose scrub an erasure needs, and whose backfill goes first. */
+  static List<String> awaitedBackfills(Rows rows, Progress progress) {
+    if (progress.erased() >= progress.end()) {
+      return List.of();
+    }
+    return rows.all(PlaintextCopy.TABLE).stream()
+        .filter(copy -> copy.kind().equals(PlaintextCopy.DISK) && copy.holdsUp(progress.end()))
+        .flatMap(copy -> Stream.ofNullable(streamOf(rows, copy)))
+        .filter(stream -> DiskWait.of(rows, stream) == DiskWait.BACKFILL)
+        .map(StreamInfo::name)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /**
    * Whether a scrub or a migration will clean this copy. One that needs an operator says so itself.
    */
@@ -124,15 +180,10 @@ final class Copies {
 
   static String reason(Rows rows, PlaintextCopy copy) {
     StreamInfo stream = streamOf(rows, copy);
-    String why = "";
-    if (stream != null && stream.policy() == null) {
-      why = "; the stream has no policy";
-    } else if (stream != null && stream.migrating() && copy.kind().equals(PlaintextCopy.DISK)) {
-      why =
-          stream.oldestGeneration() == 0
-              ? "; scrubbed from `migrate writers` on"
-              : "; until `migrate retire`";
-    }
+    String why =
+        stream != null && (stream.policy() == null || copy.kind().equals(PlaintextCopy.DISK))
+            ? "; " + DiskWait.of(rows, stream).words()
+            : "";
     return "%s (%s %s%s)".formatted(copy.description(), copy.kind(), copy.id(), why);
   }
 

@@ -13,6 +13,7 @@ import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,13 @@ public final class CopyHandler {
   public static final Route<Filter, Copy[]> LIST =
       Route.query(
           "copy/list", "List where plaintext may remain.", Grant.ERASE, Filter.class, Copy[].class);
+  public static final Route<Nothing, Backfills> BACKFILLS =
+      Route.query(
+          "copy/backfills",
+          "Name the streams whose running backfill an erasure waits for.",
+          Grant.ADMIN,
+          Nothing.class,
+          Backfills.class);
   public static final Route<WriteOff, Nothing> WRITE_OFF =
       Route.action(
           "copy/write-off",
@@ -46,6 +54,8 @@ public final class CopyHandler {
       boolean blocking,
       @Nullable String writtenOff) {}
 
+  public record Backfills(List<String> streams) {}
+
   public record WriteOff(String id, @Nullable String reason) {}
 
   private final Metadata metadata;
@@ -58,6 +68,12 @@ public final class CopyHandler {
 
   public void serve(AdminApi admin) {
     admin.serve(LIST, (_, filter) -> list(Boolean.TRUE.equals(filter.all())));
+    admin.serve(
+        BACKFILLS,
+        (_, _) ->
+            ledger
+                .progress()
+                .thenApply(now -> new Backfills(Copies.awaitedBackfills(metadata.image(), now))));
     admin.serve(WRITE_OFF, this::writeOff);
   }
 

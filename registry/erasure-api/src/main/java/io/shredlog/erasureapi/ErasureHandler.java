@@ -1,10 +1,13 @@
 package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.Words;
 import io.shredlog.env.Workers;
 import io.shredlog.erasureapi.ErasureRoutes.Accepted;
+import io.shredlog.erasureapi.ErasureRoutes.HeldRequest;
 import io.shredlog.erasureapi.ErasureRoutes.Person;
 import io.shredlog.erasureapi.ErasureRoutes.Preview;
 import io.shredlog.erasureapi.ErasureRoutes.Reached;
@@ -60,18 +63,42 @@ public final class ErasureHandler {
         .serve(
             ErasureRoutes.HOLD_SHOW,
             (_, request) ->
-                people.name(request.ids()).thenCombine(holds.latest(), ErasureHandler::holdsOn));
+                people
+                    .name(request.ids())
+                    .thenCompose(
+                        named ->
+                            holds
+                                .latest()
+                                .thenCombine(
+                                    heldRequests(named),
+                                    (held, asked) ->
+                                        new ErasureRoutes.HoldRefs(holdsOn(named, held), asked))));
     var search = new ErasureSearch(node, ledger);
     node.admin().serve(ErasureSearch.SEARCH, (_, query) -> search.search(query));
   }
 
-  private static ErasureRoutes.HoldRefs holdsOn(Named named, LegalHolds.Held held) {
-    return new ErasureRoutes.HoldRefs(
-        named.ids().toList().stream()
-            .flatMap(id -> held.people().getOrDefault(id, List.of()).stream())
-            .distinct()
-            .sorted()
-            .toList());
+  private static List<String> holdsOn(Named named, LegalHolds.Held held) {
+    return named.ids().toList().stream()
+        .flatMap(id -> held.people().getOrDefault(id, List.of()).stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  // Borrowed keepers may have an earlier release than this cluster, and then refuse the call.
+  private CompletableFuture<@Nullable List<HeldRequest>> heldRequests(Named named) {
+    if (named.count() > 1 || !Releases.allows(node.metadata().image(), Release.V0_4)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    return ledger
+        .call(LedgerQueries.ASKERS, new LedgerQueries.Ids(named.ids()))
+        .handle(
+            (reply, error) ->
+                error != null
+                    ? null
+                    : reply.askers().stream()
+                        .map(asker -> new HeldRequest(asker.ref(), asker.principal()))
+                        .toList());
   }
 
   private CompletableFuture<Accepted> erase(String principal, ErasureRoutes.Erase request) {
@@ -187,12 +214,30 @@ public final class ErasureHandler {
       boolean unknown =
           !hasKey && named.formsOf(p).anyMatch(form -> has[form] == KeyInspector.UNKNOWN);
       shown.add(
-          new Person(ids.get(p), state, unknown ? null : hasKey, named.held(p, found), position));
+          new Person(
+              ids.get(p),
+              state,
+              unknown ? null : hasKey,
+              named.held(p, found),
+              position,
+              alsoMeans(named, p, found)));
     }
     long last = shown.stream().mapToLong(Person::position).reduce(0, Math::max);
     boolean anyHeld = shown.stream().anyMatch(person -> person.state() == ErasureState.HELD);
     return new ErasureRoutes.Shown(
         shown, withHolds(waitingFor(last, found.progress()), anyHeld), found.version());
+  }
+
+  /** Erasing 17 leaves alone whoever has the text 17.0 for an id, so each has a state. */
+  private static ErasureRoutes.@Nullable Meaning alsoMeans(Named named, int person, Found found) {
+    ErasureState last = found.progress().stateOf(found.positions()[named.starts()[person + 1] - 1]);
+    if (last.compareTo(named.state(person, found)) <= 0) {
+      return null;
+    }
+    String id = named.textsOf(person).getLast();
+    return id.equals(People.parse(named.typed().get(person)).text())
+        ? null
+        : new ErasureRoutes.Meaning(id, last);
   }
 
   private CompletableFuture<ErasureRoutes.Listed> list(ErasureRoutes.Page page) {

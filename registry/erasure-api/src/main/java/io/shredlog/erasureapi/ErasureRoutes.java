@@ -170,9 +170,22 @@ public final class ErasureRoutes {
    *
    * @param hasKey whether the registry can unwrap a key for them, tombstones aside; absent while a
    *     key shard does not answer
+   * @param alsoMeans {@code 17} for {@code 17.0}, if that has got further than the text as typed
    */
   public record Person(
-      String id, ErasureState state, @Nullable Boolean hasKey, boolean held, long position) {}
+      String id,
+      ErasureState state,
+      @Nullable Boolean hasKey,
+      boolean held,
+      long position,
+      @Nullable Meaning alsoMeans) {
+    public Person(
+        String id, ErasureState state, @Nullable Boolean hasKey, boolean held, long position) {
+      this(id, state, hasKey, held, position, null);
+    }
+  }
+
+  public record Meaning(String id, ErasureState state) {}
 
   /** Requests after a position, perhaps only those with a reference. */
   public record Page(@Nullable Long after, @Nullable String ref) {}
@@ -221,8 +234,15 @@ public final class ErasureRoutes {
     }
   }
 
-  /** The references of the holds on any of them. */
-  public record HoldRefs(List<String> refs) {}
+  /**
+   * The references of the holds on any of them.
+   *
+   * @param requests if one person is asked about, the first 100 requests to erase them that wait;
+   *     absent until every node has release 0.4.0
+   */
+  public record HoldRefs(List<String> refs, @Nullable List<HeldRequest> requests) {}
+
+  public record HeldRequest(@Nullable String ref, String requestedBy) {}
 
   public record HoldFilter(@Nullable String ref) {}
 

@@ -203,6 +203,25 @@ class HeldPeopleTest {
   }
 
   @Test
+  void aHeldPersonsRequestsAreToldFromThoseOfOthersUnderTheSameHold() {
+    hold("case-1", "bea", "7");
+    erase("T-1", "Bea");
+    erase("T-2", "bea");
+    erase("T-3", "7");
+    erase("T-4", "bea", "7");
+
+    assertThat(requestsFor("Bea")).containsExactly("T-1");
+    assertThat(requestsFor("bea")).containsExactlyInAnyOrder("T-2", "T-4");
+    assertThat(requestsFor("7")).containsExactly("T-3", "T-4");
+    assertThat(requestsFor("8")).isEmpty();
+  }
+
+  private List<String> requestsFor(String id) {
+    var shown = registry.call(ErasureRoutes.HOLD_SHOW, new ErasureRoutes.Ids(List.of(id)));
+    return shown.requests().stream().map(ErasureRoutes.HeldRequest::ref).toList();
+  }
+
+  @Test
   void aHoldIsTooLateIfTheKeyOfAnyStreamIsGone() {
     registry.erase(ERASED, "Cy", "17");
     assertThat(hold("case-1", "cy")).isEqualTo(new HoldsChanged(1, 0, 0, List.of()));

@@ -2,6 +2,7 @@ package io.shredlog.cli.erasure;
 
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.Text;
+import io.shredlog.env.Words;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.ErasureRoutes.Person;
 import io.shredlog.erasureapi.ErasureRoutes.Shown;
@@ -30,6 +31,7 @@ final class StateCommands {
         @Nullable Boolean hasKey,
         boolean held,
         long position,
+        ErasureRoutes.@Nullable Meaning alsoMeans,
         List<String> waitingFor) {}
 
     @Mixin private IdOptions people = new IdOptions();
@@ -53,6 +55,7 @@ final class StateCommands {
                   first.hasKey(),
                   first.held(),
                   first.position(),
+                  first.alsoMeans(),
                   waitingFor)
               : new Shown(shown, waitingFor, null),
           () ->
@@ -65,9 +68,18 @@ final class StateCommands {
                               person.state(),
                               Objects.<Object>requireNonNullElse(person.hasKey(), "unknown"),
                               person.held()))
+                  + shown.stream().map(Show::otherMeaning).collect(Collectors.joining())
                   + waitingFor.stream()
                       .map(reason -> "Waiting for " + reason + "\n")
                       .collect(Collectors.joining()));
+    }
+
+    private static String otherMeaning(Person person) {
+      ErasureRoutes.Meaning other = person.alsoMeans();
+      return other == null
+          ? ""
+          : "%s also means %s, whose state is %s.\n"
+              .formatted(person.id(), other.id(), Words.of(other.state()));
     }
   }
 

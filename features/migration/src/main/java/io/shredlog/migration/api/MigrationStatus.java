@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * @param quarantined events that the policy cannot attribute, and keeps anyway
  * @param mismatches how many differences stand, counting each entity type of each range
  * @param maxRate the operator's limit on the backfill in events a second, if there is one
+ * @param eventsAtOnce under a limit, about how many events the ranges that are sealed side by side
+ *     hold. The counts rise only as a range ends, so they may lag by that much.
  * @param partitionsSilent how many gave no answer, if any; the counts of events leave them out
  * @param waitingFor what the step still needs, in sentences
  */
@@ -35,6 +37,7 @@ public record MigrationStatus(
     int consumersTotal,
     int consumersMoved,
     @Nullable Long maxRate,
+    @Nullable Long eventsAtOnce,
     @Nullable Integer partitionsSilent,
     List<String> waitingFor) {
 
@@ -52,7 +55,7 @@ public record MigrationStatus(
   /** The status of a stream that has never been migrated. */
   public static MigrationStatus none(String stream) {
     return new MigrationStatus(
-        stream, Step.NONE, State.DONE, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, List.of());
+        stream, Step.NONE, State.DONE, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, null, null, null, List.of());
   }
 
   /** Whether that step is done. */

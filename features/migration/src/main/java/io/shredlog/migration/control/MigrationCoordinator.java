@@ -3,6 +3,7 @@ package io.shredlog.migration.control;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.ScrubTurn;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -189,6 +190,7 @@ public final class MigrationCoordinator {
               tx.delete(ScrubFloor.TABLE, streamId);
               tx.delete(ScrubReach.TABLE, streamId);
               tx.delete(ScrubStart.TABLE, streamId);
+              ScrubTurn.set(tx, streamId, null);
               tx.delete(MisplacedValues.TABLE, streamId);
             });
   }

@@ -9,6 +9,7 @@ import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.migration.api.Mismatch;
 import io.shredlog.migration.api.Opened;
+import io.shredlog.migration.model.Hosts;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.PartitionProgress;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A migration's orders beside what its partitions and replicas say, and what follows from the two.
@@ -93,8 +95,20 @@ record MigrationState(
         consumers.size(),
         (int) consumers.stream().filter(consumer -> consumer.moved(stream)).count(),
         migration.orders().maxRate() == 0 ? null : migration.orders().maxRate(),
+        eventsAtOnce(),
         silent.isEmpty() ? null : silent.size(),
         waitingFor);
+  }
+
+  private @Nullable Long eventsAtOnce() {
+    long limit = migration.orders().maxRate();
+    long ranges = sum(PartitionProgress::rangesUnverified);
+    if (limit == 0 || ranges == 0) {
+      return null;
+    }
+    long hosts = Math.max(1, Hosts.of(rows, stream).size());
+    long left = sum(p -> p.eventsTotal() - p.eventsVerified());
+    return hosts * Migration.Orders.sealersAt(limit / hosts) * Math.ceilDiv(left, ranges);
   }
 
   private State state(boolean hasObstacles) {
@@ -170,15 +184,12 @@ record MigrationState(
     }
     switch (migration.stage()) {
       case ATTACHING ->
-          add(pending, count(p -> p.policyVersion() < version), "partitions to attach the policy");
-      case MARKING -> add(pending, count(p -> p.round() < 0), "partitions to commit their marker");
+          add(pending, count(p -> p.policyVersion() < version), "partition", "attach the policy");
+      case MARKING -> add(pending, count(p -> p.round() < 0), "partition", "commit a marker");
       case ATTACHED, MARKED, BACKFILLING, VERIFIED, RETIRED -> {}
-      case MOVING -> add(pending, Steps.unmoved(rows, stream).size(), "consumers to be cut over");
+      case MOVING -> add(pending, Steps.unmoved(rows, stream).size(), "consumer", "be cut over");
       case CHECKING -> {
-        add(
-            pending,
-            sum(PartitionProgress::rangesUnconfirmed),
-            "ranges to have their keys confirmed");
+        add(pending, sum(PartitionProgress::rangesUnconfirmed), "range", "have keys confirmed");
         pending.addAll(unready);
       }
       case DELETING ->
@@ -191,13 +202,14 @@ record MigrationState(
   }
 
   private void addUnverified(List<String> pending) {
-    add(pending, count(p -> !isCurrent(p)), "partitions to take up the latest orders");
-    add(pending, sum(PartitionProgress::rangesUnverified), "ranges to be sealed and verified");
+    add(pending, count(p -> !isCurrent(p)), "partition", "take up the latest orders");
+    add(pending, sum(PartitionProgress::rangesUnverified), "range", "be sealed and verified");
   }
 
-  private static void add(List<String> pending, long count, String what) {
+  private static void add(List<String> pending, long count, String noun, String what) {
     if (count > 0) {
-      pending.add("Waiting for %,d %s.".formatted(count, what));
+      pending.add(
+          "Waiting for %,d %s to %s.".formatted(count, count == 1 ? noun : noun + "s", what));
     }
   }
 

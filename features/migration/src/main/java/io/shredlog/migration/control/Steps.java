@@ -8,6 +8,7 @@ import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.RestoreGuard;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.ScrubTurn;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.placement.Placements;
@@ -527,6 +528,9 @@ final class Steps {
   private void save(Migration migration, String what) {
     // Added nodes do more for a backfill by sealing its ranges than by copying its plaintext.
     KeptInPlace.set(tx, stream.id(), migration.backfilling() && migration.orders().maxRate() == 0);
+    boolean scrubbed =
+        migration.generation() == 1 && migration.stage().isWithin(Stage.MARKED, Stage.DELETING);
+    ScrubTurn.set(tx, stream.id(), scrubbed ? new ScrubTurn(migration.backfilling()) : null);
     tx.put(
         Migration.TABLE, stream.id(), migration.noting(new Migration.Entry(epochMillis, by, what)));
   }

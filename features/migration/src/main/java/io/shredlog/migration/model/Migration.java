@@ -38,6 +38,14 @@ public record Migration(
    */
   public record Orders(
       boolean paused, long maxRate, int round, int discardBefore, @Nullable Integer lastRedo) {
+    /** Well under what one core seals in a second. */
+    private static final long EVENTS_PER_SEALER = 50_000;
+
+    /** How many ranges are worth sealing at once on a node with that share of the limit. */
+    public static long sealersAt(long eventsPerSecond) {
+      return 2 + eventsPerSecond / EVENTS_PER_SEALER;
+    }
+
     public Orders pausing(boolean pause) {
       return new Orders(pause, maxRate, round, discardBefore, lastRedo);
     }

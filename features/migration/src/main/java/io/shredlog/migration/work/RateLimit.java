@@ -17,9 +17,6 @@ final class RateLimit {
   private static final Duration TICK = Duration.ofMillis(20);
   private static final double TICKS_PER_SECOND = Duration.ofSeconds(1).dividedBy(TICK);
 
-  /** Well under what one core seals in a second. */
-  private static final long EVENTS_PER_SEALER = 50_000;
-
   private record Waiter(long events, CompletableFuture<Void> admitted) {}
 
   private final NodeContext node;
@@ -39,7 +36,7 @@ final class RateLimit {
   /** How many ranges are worth sealing at once. */
   long mostSealers() {
     double share = share();
-    return share == 0 ? Long.MAX_VALUE : 2 + (long) share / EVENTS_PER_SEALER;
+    return share == 0 ? Long.MAX_VALUE : Migration.Orders.sealersAt((long) share);
   }
 
   /** Corrects what was admitted, once the true count is known. It may be negative. */

@@ -58,6 +58,7 @@ public final class LedgerMachine implements StateMachine<Outcome> {
 
     serve(LedgerQueries.HELD, LedgerRpcHandler::held);
     serve(LedgerQueries.HOLD_SUMMARY, LedgerRpcHandler::holdSummary);
+    serve(LedgerQueries.ASKERS, LedgerRpcHandler::askers);
     serve(LedgerQueries.VERSION, LedgerRpcHandler::version);
     serve(LedgerQueries.REFERENCE, LedgerRpcHandler::reference);
     serve(LedgerQueries.REPEATS, LedgerRpcHandler::repeats);

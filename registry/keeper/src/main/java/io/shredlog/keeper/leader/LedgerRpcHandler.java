@@ -260,6 +260,10 @@ final class LedgerRpcHandler {
     return confirmed(() -> new HoldPages(holds, term.number()).summary(after));
   }
 
+  CompletableFuture<LedgerQueries.Askers> askers(LedgerQueries.Ids person) {
+    return confirmed(() -> new LedgerQueries.Askers(holds.askersOf(person.ids().toList())));
+  }
+
   CompletableFuture<Long> version(Nothing unused) {
     return confirmed(state.erasures()::version);
   }

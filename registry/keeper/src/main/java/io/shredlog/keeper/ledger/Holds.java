@@ -24,6 +24,8 @@ public final class Holds {
   private static final int WAITING_BYTES = 500;
   private static final int WAITING_ID_BYTES = 100;
 
+  private static final int MOST_ASKERS = 100;
+
   /**
    * A legal hold on one key id.
    *
@@ -109,6 +111,25 @@ public final class Holds {
   public boolean isAskedFor(KeyId id) {
     HeldId entry = held.get(id);
     return (entry != null && entry.kept != null) || asked.containsKey(id);
+  }
+
+  /**
+   * Whose requests for a person hang on these ids. The last is the person's exact id, which a
+   * request for another spelling lacks.
+   */
+  public List<Asker> askersOf(List<KeyId> person) {
+    KeyId exact = person.getLast();
+    return entriesOf(person)
+        .flatMap(
+            entry ->
+                Stream.concat(
+                    Stream.ofNullable(entry.id.equals(exact) ? entry.kept : null),
+                    entry.requests().stream()
+                        .filter(request -> request.ids.toList().contains(exact))
+                        .map(Waiting::asker)))
+        .distinct()
+        .limit(MOST_ASKERS)
+        .toList();
   }
 
   /** Whether any request with that reference is kept. */

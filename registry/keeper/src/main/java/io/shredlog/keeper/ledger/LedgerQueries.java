@@ -29,6 +29,11 @@ public final class LedgerQueries {
       Method.of("ledger.held", LIVE, HoldsAfter.class, HeldPage.class);
   public static final Method<HoldsAfter, SummaryPage> HOLD_SUMMARY =
       Method.of("ledger.hold-summary", LIVE, HoldsAfter.class, SummaryPage.class);
+
+  /** Who asked to erase one held person, whose ids are given. It needs release 0.4.0. */
+  public static final Method<Ids, Askers> ASKERS =
+      Method.of("ledger.askers", LIVE, Ids.class, Askers.class);
+
   public static final Method<Nothing, Long> VERSION =
       Method.of("ledger.version", CONTROL, Nothing.class, Long.class);
   public static final Method<LedgerCalls.Named, Reference> REFERENCE =
@@ -73,6 +78,8 @@ public final class LedgerQueries {
   }
 
   public record Ids(KeyIds ids) {}
+
+  public record Askers(List<Holds.Asker> askers) {}
 
   /** For each id, its tombstone's position or one of the constants; and the ledger's version. */
   public record Found(long[] positions, Progress progress, long version) {

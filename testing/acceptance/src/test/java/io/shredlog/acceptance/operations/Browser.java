@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import org.openqa.selenium.By;
+import org.openqa.selenium.Keys;
 import org.openqa.selenium.OutputType;
 import org.openqa.selenium.chrome.ChromeDriver;
 import org.openqa.selenium.chrome.ChromeDriverService;
@@ -60,6 +61,15 @@ final class Browser implements AutoCloseable {
 
   void signIn(String token) {
     driver.findElement(By.id("token")).sendKeys(token + "\n");
+  }
+
+  void type(String id, String text) {
+    driver.findElement(By.id(id)).sendKeys(Keys.chord(Keys.CONTROL, "a"), text);
+  }
+
+  void choose(String stream) {
+    awaitText("stream", stream);
+    driver.findElement(By.cssSelector("#stream [value=" + stream + "]")).click();
   }
 
   String text(String id) {

@@ -29,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.openqa.selenium.By;
-import org.openqa.selenium.Keys;
 
 /** An operator's and a privacy officer's jobs in the console. The faults come last. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -104,8 +103,8 @@ class ConsoleJobsTest {
   @Order(2)
   void aRequestIsFoundByAPersonsIdAndItsReceiptVerifies() {
     signInAs(officer);
-    type("erasures-filter", "17");
-    browser.awaitText("erasures", "person with this id is at erased");
+    browser.type("erasures-filter", "17");
+    browser.awaitText("erasures", "person with this id is erased");
     assertThat(browser.text("erasures")).containsPattern("Waits forTICKET-one1");
 
     press("Receipt");
@@ -123,18 +122,18 @@ class ConsoleJobsTest {
   @Order(3)
   void partOfAReferenceAndAHeldRequestAreFoundAndNoIdIsKept() {
     signInAs(officer);
-    type("erasures-filter", "ket-T");
+    browser.type("erasures-filter", "ket-T");
     browser.awaitText("erasures", "TICKET-two");
     assertThat(browser.text("erasures"))
         .contains("TICKET-three", "match only by their reference")
         .doesNotContain("TICKET-one");
     for (String text : List.of("kept", "case-")) {
-      type("erasures-filter", text);
+      browser.type("erasures-filter", text);
       browser.awaitText("erasures", "TICKET-kept1-heldthe release of legal hold " + HOLD);
     }
     assertThat(browser.driver.findElements(By.tagName("img"))).isEmpty();
 
-    type("erasures-filter", "canary-held");
+    browser.type("erasures-filter", "canary-held");
     browser.awaitText("erasures", "this id is held, and waits for the release of a legal hold");
     String kept =
         "return JSON.stringify([location, sessionStorage, localStorage, document.cookie,"
@@ -148,7 +147,7 @@ class ConsoleJobsTest {
   @Order(3)
   void aHeldPersonWhoIsFoundByTheirIdIsShownWithTheHold() {
     signInAs(officer);
-    type("erasures-filter", "canary-held");
+    browser.type("erasures-filter", "canary-held");
     browser.awaitText("erasures", "this id is held");
 
     assertThat(browser.text("erasures")).contains(HOLD);
@@ -160,7 +159,7 @@ class ConsoleJobsTest {
     erase("AGAIN-erased", List.of("canary-2"), "erased");
     erase("AGAIN-waiting", List.of("canary-held"), "accepted");
     signInAs(officer);
-    type("erasures-filter", "again");
+    browser.type("erasures-filter", "again");
     browser.awaitText("erasures", "AGAIN-erased1, asked for before");
     assertThat(browser.text("erasures")).contains("AGAIN-waiting1-held");
 
@@ -188,14 +187,14 @@ class ConsoleJobsTest {
   @Order(4)
   void noConsumerHasMovedBeforeAMigrationAndAReloadKeepsTheStream() throws IOException {
     signInAs(admin);
-    choose("later");
+    browser.choose("later");
     browser.driver.navigate().refresh();
     browser.awaitText("consumers", "Billingopennomailopenno");
     assertThat(cluster.shredlog().run("consumer", "list", "--stream", "later").out())
         .containsPattern("Billing.* no\n");
 
-    type("consumers-filter", "bILL");
-    type("nodes-filter", "KEEPER");
+    browser.type("consumers-filter", "bILL");
+    browser.type("nodes-filter", "KEEPER");
     Time.within(
         PATIENCE,
         () -> !browser.text("consumers").contains("mail") && !visible().contains("node-1"));
@@ -216,7 +215,7 @@ class ConsoleJobsTest {
         .shredlog()
         .run("migrate", "run", "events", "--policy", policy, "--yes", "--until", "writers");
     signInAs(admin);
-    choose("events");
+    browser.choose("events");
     http.post("migrate/backfill", Map.of("stream", "events", "max_rate", 400));
     browser.awaitText("migration", "backfill: running");
     assertThat(browser.text("migration")).contains("at most 400events a second");
@@ -246,12 +245,11 @@ class ConsoleJobsTest {
     produce("other", "a\n");
     erase("TICKET-late", List.of("u5"), "key-destroyed");
     signInAs(admin);
-    type("erasures-filter", "late");
+    browser.type("erasures-filter", "late");
     browser.awaitText("erasures", "key-destroyedInterim receipt");
     assertThat(browser.text("erasures"))
-        .containsPattern("Interim receiptstream '\\w+' on disk")
-        .containsPattern("stream 'events' on disk[^']*and on 2 more")
-        .containsPattern("stream 'other' on disk[^']*and on 2 more");
+        .contains("Interim receiptplaintext of other: the stream has no policy")
+        .contains("plaintext of events on node-1, node-2, node-3: until it is scrubbed");
 
     Map<String, Object> phone =
         Map.of("width", 360, "height", 2000, "deviceScaleFactor", 1, "mobile", true);
@@ -297,6 +295,8 @@ class ConsoleJobsTest {
       assertThat(browser.text("health")).contains("unknown since");
       assertThat(browser.driver.findElement(By.linkText("node-2")).getDomAttribute("href"))
           .startsWith(cluster.profile().adminUrls().get(1));
+      browser.type("erasures-filter", "late");
+      browser.awaitText("erasures", "Unknown. The node that serves this page does not answer.");
       browser.screenshot("console-stale");
 
       // The frozen node holds the refusal back.
@@ -355,11 +355,13 @@ class ConsoleJobsTest {
   void withTwoOfThreeLogNodesDeadUnknownIsShownAsUnknown() throws IOException {
     cluster.nodes().get(1).kill();
     browser.driver.navigate().refresh();
-    browser.awaitText("health", "The state of all 7 nodes is unknown");
+    browser.awaitText("health", "node-1 is up, and the state of the other 6 is unknown");
+    assertThat(browser.text("nodes")).contains("node-1up", "node-2unknown", "node-3unknown");
     browser.awaitText("effects", "Appends wait on");
     browser.awaitText("migration", "Unknown");
     browser.screenshot("console-unknown");
-    assertThat(visible()).doesNotContain("0 of 7", "no streams", "No consumers", "No findings");
+    assertThat(visible())
+        .doesNotContain("0 of 7", "no streams", "No consumers", "No findings", "`");
     assertThat(get(url() + "/v1/alarms", officer)).contains("other nodes' alarms are missing");
   }
 
@@ -429,15 +431,6 @@ class ConsoleJobsTest {
     browser.driver.executeScript(
         "[...document.querySelectorAll('button')].find(b => b.textContent === arguments[0]).click()",
         label);
-  }
-
-  private void type(String id, String text) {
-    browser.driver.findElement(By.id(id)).sendKeys(Keys.chord(Keys.CONTROL, "a"), text);
-  }
-
-  private void choose(String stream) {
-    browser.awaitText("stream", stream);
-    browser.driver.findElement(By.cssSelector("#stream [value=" + stream + "]")).click();
   }
 
   private String visible() {

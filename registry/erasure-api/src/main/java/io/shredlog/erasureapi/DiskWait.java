@@ -1,0 +1,41 @@
+package io.shredlog.erasureapi;
+
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.ScrubTurn;
+import io.shredlog.cluster.StreamInfo;
+
+/** Why a stream's disks are not yet clean of someone. Those that need an operator come first. */
+enum DiskWait {
+  POLICY("the stream has no policy"),
+  WRITERS("scrubbed from `migrate writers` on"),
+  RETIREMENT("until `migrate retire`"),
+  BACKFILL("the scrub waits up to an hour for the backfill, or for `shredlog migrate pause`"),
+  SCRUB("until it is scrubbed or deleted");
+
+  private final String words;
+
+  DiskWait(String words) {
+    this.words = words;
+  }
+
+  String words() {
+    return words;
+  }
+
+  static DiskWait of(Rows rows, StreamInfo stream) {
+    if (stream.policy() == null) {
+      return POLICY;
+    }
+    if (!stream.migrating()) {
+      return SCRUB;
+    }
+    if (stream.oldestGeneration() > 0) {
+      return RETIREMENT;
+    }
+    ScrubTurn turn = rows.get(ScrubTurn.TABLE, stream.id());
+    if (turn == null) {
+      return WRITERS;
+    }
+    return turn.afterBackfill() ? BACKFILL : SCRUB;
+  }
+}
