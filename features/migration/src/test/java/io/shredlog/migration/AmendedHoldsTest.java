@@ -9,6 +9,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.Method;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.migration.api.QuarantineRoutes;
@@ -16,6 +17,7 @@ import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.holds.DeletionCheck;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.quarantine.Quarantines;
+import io.shredlog.raft.GroupId;
 import io.shredlog.records.Event;
 import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
@@ -130,6 +132,30 @@ class AmendedHoldsTest {
     checkDestruction(quayside);
 
     assertThat(Quarantines.listed(quayside.anyNode().metadata().image())).hasSize(1);
+  }
+
+  @Test
+  void aNodeOfTheReleaseBeforeIsNotToldThatASearchWhichStoppedEarlyFoundNobodyHeld() {
+    record Stretch(GroupId group, long before, KeyIds under) {}
+    record Found(boolean finished, List<String> refs) {}
+    Quayside quayside = amendedAfterACall(8, CALLS);
+    String filler = "junk".repeat(50_000);
+    for (int offset = 3; offset < 10; offset++) {
+      quayside.append(0, List.of(Orders.event(offset, filler)));
+    }
+    quayside.append(0, List.of(Orders.event(10, "{\"type\":\"order\",\"buyer\":{\"id\":9},\"sel")));
+    hold(quayside, 9, "CASE-9");
+    var rows = quayside.world.await(quayside.anyNode().metadata().latest());
+    GroupId group = StreamInfo.require(rows, STREAM).groups().getFirst();
+    var keys = KeyIds.of(Quarantines.listed(rows).stream().map(Quarantines::keyOf).toList());
+    var search = Method.of("log.find-held", Method.Lane.BULK, Stretch.class, Found.class);
+    var asked = new Stretch(group, Long.MAX_VALUE, keys);
+    Duration limit = Duration.ofSeconds(15);
+
+    Found found =
+        quayside.world.await(quayside.anyNode().leaders().call(group, search, asked, limit, limit));
+
+    assertThat(found).isNotEqualTo(new Found(true, List.of()));
   }
 
   /** An order, a call by person 5 that is quarantined, and junk. */
