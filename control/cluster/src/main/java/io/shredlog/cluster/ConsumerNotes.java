@@ -4,12 +4,14 @@ import io.shredlog.env.Errand;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Release;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,7 +46,7 @@ public final class ConsumerNotes {
 
   // This node's own notes, since the last renewal and before it.
   private volatile Map<Reader, CompletableFuture<Void>> recent = new ConcurrentHashMap<>();
-  private volatile Map<Reader, CompletableFuture<Void>> older = Map.of();
+  private volatile Map<Reader, CompletableFuture<Void>> older = new ConcurrentHashMap<>();
 
   public ConsumerNotes(Loop loop) {
     this.loop = loop;
@@ -77,6 +79,18 @@ public final class ConsumerNotes {
     CompletableFuture<Void> noted = notes.computeIfAbsent(reader, _ -> begin(reader, notes));
     CompletableFuture<Void> before = older.get(reader);
     return before != null && before.isDone() ? before : noted;
+  }
+
+  /** Whether this node serves anyone by a note of its own. */
+  public boolean remembersAny() {
+    return !recent.isEmpty() || !older.isEmpty();
+  }
+
+  /** Has those readers noted afresh before they are next served. */
+  public void forget(Predicate<Reader> lacked) {
+    for (Map<Reader, CompletableFuture<Void>> notes : List.of(older, recent)) {
+      notes.entrySet().removeIf(note -> note.getValue().isDone() && lacked.test(note.getKey()));
+    }
   }
 
   private CompletableFuture<Void> begin(Reader reader, Map<Reader, CompletableFuture<Void>> notes) {

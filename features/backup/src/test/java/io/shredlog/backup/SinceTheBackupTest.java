@@ -495,6 +495,21 @@ class SinceTheBackupTest {
     assertThat(unconfirmedOnceErased(owner)).isEmpty();
   }
 
+  @Test
+  void andAgainIfItGoesOnReadingThere() {
+    Site owner = Site.owner(39, POLICY).visit("ada");
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+    drill.eventually("it is served", () -> isServed(drill, "trial"));
+    owner.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("trial"));
+    drill.sleep(Duration.ofSeconds(3));
+    assertThat(unconfirmedOnceErased(owner)).isEmpty();
+
+    assertThat(isServed(drill, "trial")).isTrue();
+
+    assertThat(unconfirmedOnceErased(owner)).containsExactly("trial");
+  }
+
   private static boolean isServed(Site site, String consumer) {
     var want = new Fetch.Want(Site.PARTITION, 0, 1 << 20);
     var reader = new Fetch.Reader(consumer, true);

@@ -167,7 +167,8 @@ public final class HoldSearch {
           running
               .handle((_, _) -> lookAgain())
               .thenCompose(_ -> Repeat.on(bulk, () -> step(end)))
-              // Release 0.3.0 knows nothing of `attributed`, and must not take the rest as searched.
+              // Release 0.3.0 knows nothing of `attributed`, and must not take the rest as
+              // searched.
               .thenApply(_ -> new Found(attributed == null, refs, unattributed, offset, attributed))
               // A partition that can't be read may be overridden. One that lacks keys may not.
               .exceptionallyCompose(

@@ -46,11 +46,14 @@ final class LaterRecipients {
   /** A node may note a consumer until the consumer's mark reaches it. */
   private static final Duration TIDY_AFTER = Duration.ofSeconds(2);
 
+  private static final Duration RECHECK_EVERY = Duration.ofSeconds(2);
+
   private final NodeContext node;
   private final Keys keys;
   private final Ledger ledger;
   private final Loop loop;
   private final NotedConsumers consumers;
+  private CompletableFuture<?> rechecking = Futures.done();
   private boolean noting;
   private boolean marking;
   private long seenVersion;
@@ -93,6 +96,19 @@ final class LaterRecipients {
         .notes()
         .noteBy(reader -> node.alarms().watch("note a new consumer, which waits", noteNew(reader)));
     LogDuty.start(node, loop, this::keepNoting);
+    loop.every(RECHECK_EVERY, this::recheckOnADrill);
+  }
+
+  /** A drill's metadata doesn't hear of the owner's purge of a consumer, which deletes its note. */
+  private void recheckOnADrill() {
+    ConsumerNotes notes = node.consumers().notes();
+    if (rechecking.isDone() && keys.leased() && keys.readOnly() && notes.remembersAny()) {
+      rechecking = consumers.served().thenAccept(served -> notes.forget(one -> lacks(served, one)));
+    }
+  }
+
+  private static boolean lacks(Set<String> served, Reader reader) {
+    return reader.sealedStreamId() == null && !served.contains(reader.name());
   }
 
   private CompletableFuture<Void> noteNew(Reader reader) {
