@@ -50,7 +50,7 @@ An idle librdkafka or Python admin client fails once if someone else has made or
 
 **Tests.** `LateRequestsTest.kafkaRequestsThatAProxyHeldUpSpareTheEventsThatWereAppendedMeanwhile` and `aDeletionThatAProxyHasReadWholeMustEchoTheTime`; `IdleAdminTest`, with all four families. The expected-failure test deleted an empty stream, which destroys nothing, and the first of these replaces it. It also takes over the case of Java's client.
 
-**Cost.** A node looks at each replica's end four times a second (`LastAppends`), so an event from just before a silence can count as within it. An idle librdkafka administrator may log a disconnection or two. While the last log node is dead and still listed, its topic calls wait.
+**Cost.** A node looks at each replica's end four times a second (`LastAppends`), so an event from just before a silence can count as within it. An idle librdkafka administrator may log a disconnection or two. This fix caused [gates-1](bug-gates-1-librdkafka-waited-for-a-dead-controller.md) and [gates-2](bug-gates-2-second-try-doubted-too.md).
 
 **Limits.** In each, the node sees just what it sees in a case that must work.
 

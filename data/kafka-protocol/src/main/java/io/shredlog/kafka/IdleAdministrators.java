@@ -6,34 +6,67 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.health.SilentNodes;
 import io.shredlog.env.NodeId;
+import io.shredlog.kafka.wire.IdleRule;
 import io.shredlog.kafka.wire.Peer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Spares librdkafka the refusals of {@link LateChanges}, since it never asks again. It is told that
  * one node is the controller, and that node closes its idle connections. So a deletion comes on a
  * connection that has just been heard, and the client idles on another node, undisturbed.
+ *
+ * <p>It waits for a dead controller without asking who has succeeded it, but does ask on each new
+ * connection. So any node closes an idle one on which it has named a former controller.
+ * Thread-safe.
  */
-public final class IdleAdministrators {
-  private IdleAdministrators() {}
+public final class IdleAdministrators implements IdleRule {
+  private final NodeContext node;
+  private final SilentNodes silentNodes;
+  private volatile Set<NodeId> lastSilent = Set.of();
 
-  /** The last log node, since clients most often begin with the first. None if it is alone. */
-  public static Optional<NodeId> controllerFor(Peer peer, Image image) {
-    List<NodeInfo> nodes = peer.isLibrdkafka() ? NodeInfo.withRole(image, Role.LOG) : List.of();
-    return nodes.size() < 2
-        ? Optional.empty()
-        : nodes.stream().map(NodeInfo::id).max(Comparator.naturalOrder());
+  IdleAdministrators(NodeContext node) {
+    this.node = node;
+    silentNodes = new SilentNodes(node.env().clock(), node.leaders());
   }
 
-  /** Whether this node is to close the peer's connection before it has long been silent. */
-  static boolean isClosedBy(NodeContext node, Peer peer) {
+  /**
+   * The last log node that isn't silent, since clients most often begin with the first. None if it
+   * is alone.
+   */
+  public static Optional<NodeId> controllerFor(Peer peer, Image image, Set<NodeId> silent) {
+    if (!peer.isLibrdkafka()) {
+      return Optional.empty();
+    }
+    List<NodeId> nodes =
+        NodeInfo.withRole(image, Role.LOG).stream()
+            .map(NodeInfo::id)
+            .filter(id -> !silent.contains(id))
+            .toList();
+    return nodes.size() < 2 ? Optional.empty() : nodes.stream().max(Comparator.naturalOrder());
+  }
+
+  @Override
+  public boolean closes(Peer peer, @Nullable Integer namedController) {
     Image image = node.metadata().image();
+    if (!peer.isLibrdkafka() || !mayAdminister(peer, image)) {
+      return false;
+    }
+    var _ = silentNodes.get().thenAccept(silent -> lastSilent = silent);
+    NodeId self = node.self().id();
+    Optional<NodeId> controller = controllerFor(peer, image, lastSilent);
+    return controller.equals(Optional.of(self))
+        || (namedController != null && namedController != controller.orElse(self).value());
+  }
+
+  private static boolean mayAdminister(Peer peer, Image image) {
     Peer.Login login = peer.login();
     User user = login == null ? null : image.get(User.TABLE, login.user());
-    return (login == null || (user != null && user.has(Grant.ADMIN, null)))
-        && controllerFor(peer, image).equals(Optional.of(node.self().id()));
+    return login == null || (user != null && user.has(Grant.ADMIN, null));
   }
 }

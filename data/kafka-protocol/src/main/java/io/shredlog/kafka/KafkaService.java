@@ -126,7 +126,7 @@ public final class KafkaService implements AutoCloseable {
               Limits.standard(),
               count -> filesAllow(node, partitions, count),
               () -> Directions.isCutOff(node),
-              peer -> IdleAdministrators.isClosedBy(node, peer),
+              new IdleAdministrators(node),
               forOneConnection));
     } catch (RuntimeException e) {
       imports.close();

@@ -40,6 +40,7 @@ import org.apache.kafka.common.requests.DeleteGroupsRequest;
 import org.apache.kafka.common.requests.DeleteRecordsRequest;
 import org.apache.kafka.common.requests.DeleteTopicsRequest;
 import org.apache.kafka.common.requests.IncrementalAlterConfigsRequest;
+import org.apache.kafka.common.requests.MetadataRequest;
 import org.apache.kafka.common.requests.OffsetCommitRequest;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
 import org.jspecify.annotations.Nullable;
@@ -121,14 +122,34 @@ final class LateChanges {
 
   /** The same API, which changes nothing for a client that may have given up on its request. */
   <Q extends AbstractRequest> Api<Q> guard(Api<Q> api) {
-    return CHANGES.contains(api.key())
-        ? new Api<>(
-            api.key(),
-            api.minVersion(),
-            api.maxVersion(),
-            api.type(),
-            request -> run(request, () -> api.handler().apply(request)))
-        : api;
+    boolean isChange = CHANGES.contains(api.key());
+    if (!isChange && api.key() != ApiKeys.METADATA) {
+      return api;
+    }
+    return new Api<>(
+        api.key(),
+        api.minVersion(),
+        api.maxVersion(),
+        api.type(),
+        request -> {
+          Supplier<CompletableFuture<Reply>> work = () -> api.handler().apply(request);
+          return isChange ? run(request, work) : outlastDoubt(request, work);
+        });
+  }
+
+  /**
+   * kafka-python asks again only once, at whichever node it has just asked for the controller. If
+   * that question ended a silence too, its answer waits until what follows is no longer doubted.
+   */
+  private CompletableFuture<Reply> outlastDoubt(
+      Request<?> request, Supplier<CompletableFuture<Reply>> work) {
+    return request.sender().silence() != null
+            && request.peer().mayBeKafkaPython()
+            && request.body() instanceof MetadataRequest metadata
+            && metadata.isAllTopics()
+            && guard.allows(request, Grant.ADMIN, null)
+        ? node.env().threads().sharedLoop().sleep(Errands.CLOSING_WAIT).thenCompose(_ -> work.get())
+        : work.get();
   }
 
   private CompletableFuture<Reply> run(

@@ -91,16 +91,16 @@ public final class MetadataApi {
     Set<StreamInfo> streams = choose(request, image, ifMissing, response);
     List<GroupId> groups = streams.stream().flatMap(stream -> stream.groups().stream()).toList();
     CompletableFuture<Set<Lag>> lags = lagging.get();
+    CompletableFuture<Set<NodeId>> unheard = silentNodes.get();
     return node.leaders()
         .locate(groups)
         .thenCombine(
-            deadNodes().thenCombine(lags, (silent, _) -> silent),
+            deadNodes(unheard).thenCombine(lags, (silent, _) -> silent),
             (leaders, silent) -> {
               Set<NodeId> dead = new HashSet<>(silent);
               leaders.values().forEach(leader -> dead.remove(leader.node()));
               listBrokers(image, dead, response);
-              IdleAdministrators.controllerFor(request.peer(), image)
-                  .filter(named -> !dead.contains(named))
+              IdleAdministrators.controllerFor(request.peer(), image, unheard.resultNow())
                   .ifPresent(named -> response.setControllerId(named.value()));
               streams.forEach(
                   stream ->
@@ -117,24 +117,22 @@ public final class MetadataApi {
    * Tools ask every listed node for its groups, and fail if one is dead. A node that the controller
    * can't hear may yet coordinate groups, and then must be asked.
    */
-  private CompletableFuture<Set<NodeId>> deadNodes() {
-    return silentNodes
-        .get()
-        .thenCompose(
-            silent -> {
-              if (silent.isEmpty()) {
-                return CompletableFuture.completedFuture(silent);
-              }
-              return node.leaders()
-                  .locate(Directions.groupShards(node))
-                  .thenApply(
-                      coordinators -> {
-                        Set<NodeId> dead = new HashSet<>(silent);
-                        dead.remove(node.self().id());
-                        coordinators.values().forEach(leader -> dead.remove(leader.node()));
-                        return dead;
-                      });
-            });
+  private CompletableFuture<Set<NodeId>> deadNodes(CompletableFuture<Set<NodeId>> unheard) {
+    return unheard.thenCompose(
+        silent -> {
+          if (silent.isEmpty()) {
+            return CompletableFuture.completedFuture(silent);
+          }
+          return node.leaders()
+              .locate(Directions.groupShards(node))
+              .thenApply(
+                  coordinators -> {
+                    Set<NodeId> dead = new HashSet<>(silent);
+                    dead.remove(node.self().id());
+                    coordinators.values().forEach(leader -> dead.remove(leader.node()));
+                    return dead;
+                  });
+        });
   }
 
   private static void listBrokers(Image image, Set<NodeId> dead, MetadataResponseData response) {

@@ -24,7 +24,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +45,7 @@ public final class KafkaServer implements AutoCloseable {
   private final Limits limits;
   private final IntPredicate filesAllow;
   private final Supplier<CompletableFuture<Boolean>> cutOff;
-  private final Predicate<Peer> closedWhenIdle;
+  private final IdleRule closedWhenIdle;
   private final ListenerResources resources;
   private final AtomicInteger connections = new AtomicInteger();
   private final ChannelGroup clients = new DefaultChannelGroup(GlobalEventExecutor.INSTANCE);
@@ -71,7 +70,7 @@ public final class KafkaServer implements AutoCloseable {
       Limits limits,
       IntPredicate filesAllow,
       Supplier<CompletableFuture<Boolean>> cutOff,
-      Predicate<Peer> closedWhenIdle,
+      IdleRule closedWhenIdle,
       Function<ReplyMemory, List<Api<?>>> apis) {
     if (security == null && (address.isUnresolved() || !address.getAddress().isLoopbackAddress())) {
       throw Refusal.invalid(

@@ -22,6 +22,11 @@ public record Peer(InetAddress address, @Nullable Login login, String library) {
     return library.equals("apache-kafka-java");
   }
 
+  /** Whether the client is kafka-python, or gives no name, as its older releases don't. */
+  public boolean mayBeKafkaPython() {
+    return library.isEmpty() || library.equals("kafka-python");
+  }
+
   /**
    * Whether the client is librdkafka, under a name that its bindings or its best-known users give.
    */

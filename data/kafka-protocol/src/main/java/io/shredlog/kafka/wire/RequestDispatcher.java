@@ -14,11 +14,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
@@ -57,18 +57,19 @@ final class RequestDispatcher {
   private final Map<ApiKeys, Api<?>> apis = new EnumMap<>(ApiKeys.class);
   private final InetAddress address;
   private final Supplier<CompletableFuture<Boolean>> cutOff;
-  private final Predicate<Peer> closedWhenIdle;
+  private final IdleRule closedWhenIdle;
   private final @Nullable ScramLogin login;
   private @Nullable String clientId;
   private String library = "";
   private boolean producesOrConsumes;
+  private volatile @Nullable Integer namedController;
 
   RequestDispatcher(
       List<Api<?>> served,
       InetAddress address,
       @Nullable Passwords passwords,
       Supplier<CompletableFuture<Boolean>> cutOff,
-      Predicate<Peer> closedWhenIdle) {
+      IdleRule closedWhenIdle) {
     this.cutOff = cutOff;
     this.closedWhenIdle = closedWhenIdle;
     served.forEach(api -> apis.put(api.key(), api));
@@ -94,7 +95,7 @@ final class RequestDispatcher {
 
   /** Whether the connection must end before it has long been silent. */
   boolean mayNotIdle() {
-    return !producesOrConsumes && loggedIn() && closedWhenIdle.test(peer());
+    return !producesOrConsumes && loggedIn() && closedWhenIdle.closes(peer(), namedController);
   }
 
   private Peer peer() {
@@ -144,7 +145,19 @@ final class RequestDispatcher {
     producesOrConsumes |= OF_PRODUCERS_AND_CONSUMERS.contains(key);
     Peer peer = peer();
     var body = Messages.decode(header, frame);
-    return new Call(header, sender -> api.handle(new Request<>(header, body, peer, sender)));
+    return new Call(
+        header,
+        sender -> {
+          var reply = api.handle(new Request<>(header, body, peer, sender));
+          return key == ApiKeys.METADATA ? reply.thenApply(this::noteController) : reply;
+        });
+  }
+
+  private Reply noteController(Reply reply) {
+    if (reply instanceof Reply.Plain(MetadataResponseData metadata)) {
+      namedController = metadata.controllerId();
+    }
+    return reply;
   }
 
   private Reply logIn(ApiMessage step, short version) {

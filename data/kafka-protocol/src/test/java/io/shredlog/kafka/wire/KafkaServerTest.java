@@ -301,7 +301,7 @@ class KafkaServerTest {
                     Limits.standard(),
                     _ -> true,
                     KafkaServerTest::neverCutOff,
-                    _ -> false,
+                    (_, _) -> false,
                     _ -> List.of()))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining("only with TLS");
@@ -319,7 +319,7 @@ class KafkaServerTest {
                     Limits.standard(),
                     _ -> true,
                     KafkaServerTest::neverCutOff,
-                    _ -> false,
+                    (_, _) -> false,
                     _ -> List.of()))
         .isInstanceOf(Refusal.class)
         .hasMessageContaining(":" + server.address().getPort());
@@ -337,7 +337,7 @@ class KafkaServerTest {
             limits,
             count -> count <= spareFiles,
             KafkaServerTest::neverCutOff,
-            _ -> false,
+            (_, _) -> false,
             _ -> apis);
     open.add(server);
     return connect();

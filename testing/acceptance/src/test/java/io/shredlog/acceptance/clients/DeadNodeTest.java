@@ -38,6 +38,26 @@ class DeadNodeTest extends SharedCluster {
     awaitBrokers(3);
   }
 
+  @Test
+  void librdkafkaGoesOnWithoutTheNodeThatItWasToldIsTheController() {
+    var account = Account.on(cluster, "admin");
+    String script = Program.CLIENTS.resolve("admin_without_controller.py").toString();
+    List<String> command = List.of("/usr/bin/python3", script, "meanwhile");
+    var admin = new Program(account.scratch(), command, account.environment(), List.of());
+    programs.add(admin);
+
+    cluster.nodeServing(Integer.parseInt(admin.awaitLines(1).getFirst())).kill();
+    try {
+      admin.signal("USR1");
+
+      admin.succeed();
+      assertThat(cluster.shredlog().json("stream", "list").toString()).contains("meanwhile");
+    } finally {
+      cluster.restart();
+      awaitBrokers(3);
+    }
+  }
+
   private static String tool(String name, String arguments) {
     return Program.tool(
         cluster.scratch(), name, arguments + " --bootstrap-server " + cluster.bootstrap());

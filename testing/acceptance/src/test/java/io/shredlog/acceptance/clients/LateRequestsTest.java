@@ -33,6 +33,7 @@ import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPar
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsTopic;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData.DeleteTopicState;
+import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
@@ -325,6 +326,33 @@ class LateRequestsTest extends SharedCluster {
       for (Wire wire : late) {
         wire.close();
       }
+    }
+  }
+
+  @Test
+  void aDeletionThatAwaitedTheControllersNameIsInTimeButOneThatCameWithTheQuestionIsNot()
+      throws Exception {
+    List<String> names = List.of("awaited", "pipelined");
+    names.forEach(LateRequestsTest::create);
+    var question = new MetadataRequestData().setTopics(null);
+    try (var producer = Account.on(cluster, "again").producer();
+        var waiting = wire();
+        var held = wire()) {
+      Time.sleep(Duration.ofSeconds(1));
+      for (String stream : names) {
+        producer.send(new ProducerRecord<>(stream, "new")).get();
+      }
+      Time.sleep(LONG_SILENCE);
+
+      held.send(held.encode(question, 5));
+      held.send(held.encode(deletionOf("pipelined"), 4));
+      assertThat(waiting.call(question, 5)).isPresent();
+
+      assertThat(errorsOf(waiting, deletionOf("awaited"), 4)).containsExactly(Errors.NONE);
+      held.receive(question, 5);
+      assertThat(held.receive(deletionOf("pipelined"), 4).errorCounts())
+          .containsOnlyKeys(Errors.NOT_CONTROLLER);
+      assertThat(streams()).contains("pipelined").doesNotContain("awaited");
     }
   }
 

@@ -1,0 +1,14 @@
+"""Usage: NAME. Asks the first node who the controller is, and prints its port. On SIGUSR1 it makes the topic NAME, at one try."""
+import os
+import signal
+import sys
+
+from confluent_kafka.admin import AdminClient, NewTopic
+
+name = sys.argv[1]
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGUSR1])
+admin = AdminClient({"bootstrap.servers": os.environ["BOOTSTRAP"].split(",")[0]})
+cluster = admin.list_topics(timeout=60)
+print(cluster.brokers[cluster.controller_id].port, flush=True)
+signal.sigwait([signal.SIGUSR1])
+admin.create_topics([NewTopic(name, 1)], operation_timeout=30)[name].result()
