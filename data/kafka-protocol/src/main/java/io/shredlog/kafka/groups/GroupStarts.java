@@ -15,6 +15,7 @@ import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.partitions.LogBounds;
 import io.shredlog.partitions.PartitionId;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -60,8 +61,12 @@ final class GroupStarts {
     }
     Start start = consumer.habits().start();
     if (start == null && mustSay(request, consumer, image)) {
-      node.alarms().raise(waiting(group, consumer, stream));
-      return CompletableFuture.failedFuture(Refusal.unavailable("Its start isn't declared."));
+      return noteEnds(group, stream, lacking.values())
+          .handle(
+              (_, _) -> {
+                node.alarms().raise(waiting(group, consumer, stream));
+                throw Refusal.unavailable("Its start isn't declared.");
+              });
     }
     node.alarms().clear(waiting(group, consumer, stream));
     if (start == null) {
@@ -107,6 +112,34 @@ final class GroupStarts {
         .about(group);
   }
 
+  /**
+   * Stores where partitions end as a group begins to wait, so that {@code latest} skips nothing that
+   * comes meanwhile. Such a row has no offset, so it is no position to anyone else.
+   */
+  private CompletableFuture<?> noteEnds(
+      String group, StreamInfo stream, Collection<OffsetFetchResponsePartitions> lacking) {
+    List<Integer> due =
+        lacking.stream()
+            .filter(one -> one.committedOffset() == Committed.NONE && !hasNotedEnd(one))
+            .map(OffsetFetchResponsePartitions::partitionIndex)
+            .toList();
+    if (due.isEmpty() || !Releases.allows(node.metadata().image(), Release.V0_4)) {
+      return Futures.done();
+    }
+    return Futures.all(due.stream().map(partition -> endNote(group, stream, partition)).toList())
+        .thenCompose(notes -> storeIfAbsent(group, stream, notes));
+  }
+
+  private CompletableFuture<Committed> endNote(String group, StreamInfo stream, int partition) {
+    return LogBounds.end(node, stream.group(partition))
+        .thenApply(
+            end -> new Committed(group, stream.name(), partition, Committed.NONE, end.toString()));
+  }
+
+  private static boolean hasNotedEnd(OffsetFetchResponsePartitions lacking) {
+    return lacking.committedLeaderEpoch() == CommittedOffsets.FIRST;
+  }
+
   /** kafkajs commits -2 when it means to go back to the start. */
   private CompletableFuture<Committed> first(
       String group, StreamInfo stream, OffsetFetchResponsePartitions lacking, Start start) {
@@ -114,10 +147,14 @@ final class GroupStarts {
     boolean earliest =
         start == Start.EARLIEST
             || lacking.committedOffset() == ListOffsetsRequest.EARLIEST_TIMESTAMP;
-    return (earliest
-            ? LogBounds.start(node, stream.group(partition))
-            : LogBounds.end(node, stream.group(partition)))
+    return (earliest ? LogBounds.start(node, stream.group(partition)) : latest(stream, lacking))
         .thenApply(offset -> new Committed(group, stream.name(), partition, offset, ""));
+  }
+
+  private CompletableFuture<Long> latest(StreamInfo stream, OffsetFetchResponsePartitions lacking) {
+    return hasNotedEnd(lacking)
+        ? CompletableFuture.completedFuture(Long.valueOf(lacking.metadata()))
+        : LogBounds.end(node, stream.group(lacking.partitionIndex()));
   }
 
   private CompletableFuture<?> storeIfAbsent(

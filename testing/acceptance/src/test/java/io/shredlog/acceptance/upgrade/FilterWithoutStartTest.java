@@ -14,7 +14,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Release 0.3.0 let a consumer have types without saying where its group begins. */
 class FilterWithoutStartTest {
@@ -23,8 +24,10 @@ class FilterWithoutStartTest {
   private static final String REFUND = "{\"type\":\"refund\"}\n";
   private static final String SET = "consumer set refunds --stream s --reads open --types refund";
 
-  @Test
-  void itsNewGroupWaitsAfterTheUpgradeUntilItIsGivenOne() throws IOException, InterruptedException {
+  /** One refund comes before the group first asks, and one while it waits. */
+  @ParameterizedTest
+  @CsvSource({"earliest, 0", "latest, 1"})
+  void itsNewGroupWaitsAfterTheUpgradeUntilItIsGivenOne(String start, int first) throws IOException, InterruptedException {
     try (var cluster = LocalCluster.start(EarlierRelease.require("0.3.0").launcher(), List.of())) {
       Path policy = Folders.write(cluster.scratch().resolve("policy.yaml"), POLICY);
       Path event = Folders.write(cluster.scratch().resolve("event"), REFUND);
@@ -42,7 +45,7 @@ class FilterWithoutStartTest {
 
       Path out = cluster.scratch().resolve("out");
       Process reader =
-          new ProcessBuilder((kcat + " -X client.id=refunds -c 1 -G refunds s").split(" "))
+          new ProcessBuilder((kcat + " -E -X client.id=refunds -c 1 -f %o:%s -G refunds s").split(" "))
               .redirectOutput(out.toFile())
               .redirectError(ProcessBuilder.Redirect.DISCARD)
               .start();
@@ -50,11 +53,14 @@ class FilterWithoutStartTest {
         Time.within(PATIENCE, () -> shredlog.run("alarms").out().contains("group-waiting"));
         assertThat(shredlog.run("alarms").out()).contains("Group 'refunds' waits", "--start");
         assertThat(shredlog.attempt((Object[]) SET.split(" ")).text()).contains("--start earliest");
+        Shredlog.execute((kcat + " -P -t s -l " + event).split(" ")).orThrow();
+        Server.killTogether(cluster.servers());
+        shredlog.run("local", "start", cluster.folder());
 
-        shredlog.run((Object[]) (SET + " --start earliest").split(" "));
+        shredlog.run((Object[]) (SET + " --start " + start).split(" "));
 
         assertThat(reader.waitFor(PATIENCE.toSeconds(), TimeUnit.SECONDS)).isTrue();
-        assertThat(out).content().isEqualTo(REFUND);
+        assertThat(out).content().isEqualTo(first + ":" + REFUND.strip());
       } finally {
         reader.destroyForcibly();
       }
