@@ -11,7 +11,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.concurrent.CompletionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.Node;
@@ -84,6 +88,31 @@ public record Connection(Function<String, Map<String, Object>> settingsByUser, S
           .sorted(Comparator.comparingInt(Connection::leader))
           .map(TopicPartitionInfo::partition)
           .toList();
+    }
+  }
+
+  /**
+   * The commit of the group that has a user's name; -1 without one, or if the cluster is silent. It
+   * asks for all of the group's, since asking for this one would store a declared start.
+   */
+  public long committed(String user, int partition, Duration patience) {
+    var options = new ListConsumerGroupOffsetsOptions().timeoutMs((int) patience.toMillis());
+    var admin = Admin.create(common(user));
+    try {
+      var all = admin.listConsumerGroupOffsets(user, options).partitionsToOffsetAndMetadata();
+      var commit =
+          all.toCompletionStage()
+              .toCompletableFuture()
+              .join()
+              .get(new TopicPartition(stream, partition));
+      return commit == null ? -1 : commit.offset();
+    } catch (CompletionException e) {
+      if (e.getCause() instanceof TimeoutException) {
+        return -1;
+      }
+      throw e;
+    } finally {
+      admin.close(Duration.ZERO);
     }
   }
 

@@ -13,12 +13,7 @@ import io.shredlog.benchmark.operator.Time;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.TimeoutException;
 
 /**
  * A librdkafka consumer wants one type, of which there is one event a round. It then sits through
@@ -118,16 +113,7 @@ public final class RareType implements AutoCloseable {
   }
 
   private long committed() {
-    var partition = new TopicPartition(name, 0);
-    var consumer = new Connection(site.logins(), name).consumer(READER, Map.of("group.id", READER));
-    try {
-      OffsetAndMetadata commit = consumer.committed(Set.of(partition), CALL).get(partition);
-      return commit == null ? -1 : commit.offset();
-    } catch (TimeoutException _) {
-      return -1;
-    } finally {
-      consumer.close(CloseOptions.timeout(Duration.ZERO));
-    }
+    return new Connection(site.logins(), name).committed(READER, 0, CALL);
   }
 
   private void append(long offset) {
