@@ -3,9 +3,12 @@ package io.shredlog.cluster;
 import io.shredlog.env.Errand;
 import io.shredlog.env.Release;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /** Writes {@link Readership} rows in the background, so that no client waits. Thread-safe. */
@@ -27,7 +30,21 @@ public final class Readerships {
     }
   }
 
+  /** The ids of the streams that each group commits on, by one version of the table. */
+  private record Streams(long version, Map<String, Set<String>> byGroup) {
+    static Streams in(Image image) {
+      Map<String, Set<String>> byGroup = new HashMap<>();
+      for (Readership row : image.all(Readership.TABLE)) {
+        for (String group : row.groups()) {
+          byGroup.computeIfAbsent(group, _ -> new TreeSet<>()).add(row.streamId());
+        }
+      }
+      return new Streams(image.versionOf(Readership.TABLE), byGroup);
+    }
+  }
+
   private final NodeContext node;
+  private volatile Streams streams = new Streams(-1, Map.of());
 
   // Guarded by this: how often each has been tried, and whether a try is due or under way.
   private final Map<Sign, Integer> pending = new LinkedHashMap<>();
@@ -45,6 +62,22 @@ public final class Readerships {
   /** Notes that a group's commits on the stream are this consumer's. */
   public void commits(String consumer, String streamId, String group) {
     note(new Sign(streamId, node.consumers().recordedName(consumer), group));
+  }
+
+  /** Notes that a member answers for the others' commits, on the streams that it reads too. */
+  public void isMember(String consumer, String group) {
+    Image image = node.metadata().image();
+    Streams known = streams;
+    if (known.version != image.versionOf(Readership.TABLE)) {
+      known = Streams.in(image);
+      streams = known;
+    }
+    for (String streamId : known.byGroup.getOrDefault(group, Set.of())) {
+      var sign = new Sign(streamId, node.consumers().recordedName(consumer), group);
+      if (image.get(Readership.TABLE, sign.key()) != null) {
+        note(sign);
+      }
+    }
   }
 
   /** Forgets a deleted group. If that fails, it has no commits to mislead with. */

@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
+import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
@@ -79,11 +80,20 @@ public final class GroupReaders {
     }
   }
 
-  /**
-   * The same, for a member of KIP-848, which may subscribe by a pattern. It gives the reply back.
-   */
+  /** One that joined before its group's first commit may have only quiet partitions. */
+  HeartbeatResponseData beat(Request<?> request, String group, HeartbeatResponseData reply) {
+    if (reply.errorCode() == Errors.NONE.code()) {
+      readerships.isMember(request.consumer(), group);
+    }
+    return reply;
+  }
+
+  /** Both, for a member of KIP-848, which may subscribe by a pattern. It gives the reply back. */
   ConsumerGroupHeartbeatResponseData assigned(
       Request<?> request, String group, ConsumerGroupHeartbeatResponseData reply) {
+    if (reply.errorCode() == Errors.NONE.code()) {
+      readerships.isMember(request.consumer(), group);
+    }
     if (reply.assignment() != null) {
       for (var topic : reply.assignment().topicPartitions()) {
         StreamInfo stream = Topics.withId(node.metadata().image(), topic.topicId());

@@ -113,8 +113,8 @@ final class GroupStarts {
   }
 
   /**
-   * Stores where partitions end as a group begins to wait, so that {@code latest} skips nothing that
-   * comes meanwhile. Such a row has no offset, so it is no position to anyone else.
+   * Stores where partitions end as a group begins to wait, so that {@code latest} skips nothing
+   * that comes meanwhile. Such a row has no offset, so it is no position to anyone else.
    */
   private CompletableFuture<?> noteEnds(
       String group, StreamInfo stream, Collection<OffsetFetchResponsePartitions> lacking) {

@@ -189,7 +189,13 @@ public final class MembershipApi {
 
   private CompletableFuture<ApiMessage> heartbeat(Request<HeartbeatRequest> request) {
     var data = request.body().data();
-    return gate.pass(request, data.groupId(), () -> kafka.heartbeat(request, data));
+    return gate.pass(
+        request,
+        data.groupId(),
+        () ->
+            kafka
+                .heartbeat(request, data)
+                .thenApply(reply -> readers.beat(request, data.groupId(), reply)));
   }
 
   private CompletableFuture<ApiMessage> leave(Request<LeaveGroupRequest> request) {

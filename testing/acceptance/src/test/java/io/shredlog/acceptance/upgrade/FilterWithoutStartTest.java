@@ -27,7 +27,8 @@ class FilterWithoutStartTest {
   /** One refund comes before the group first asks, and one while it waits. */
   @ParameterizedTest
   @CsvSource({"earliest, 0", "latest, 1"})
-  void itsNewGroupWaitsAfterTheUpgradeUntilItIsGivenOne(String start, int first) throws IOException, InterruptedException {
+  void itsNewGroupWaitsAfterTheUpgradeUntilItIsGivenOne(String start, int first)
+      throws IOException, InterruptedException {
     try (var cluster = LocalCluster.start(EarlierRelease.require("0.3.0").launcher(), List.of())) {
       Path policy = Folders.write(cluster.scratch().resolve("policy.yaml"), POLICY);
       Path event = Folders.write(cluster.scratch().resolve("event"), REFUND);
@@ -45,7 +46,8 @@ class FilterWithoutStartTest {
 
       Path out = cluster.scratch().resolve("out");
       Process reader =
-          new ProcessBuilder((kcat + " -E -X client.id=refunds -c 1 -f %o:%s -G refunds s").split(" "))
+          new ProcessBuilder(
+                  (kcat + " -E -X client.id=refunds -c 1 -f %o:%s -G refunds s").split(" "))
               .redirectOutput(out.toFile())
               .redirectError(ProcessBuilder.Redirect.DISCARD)
               .start();

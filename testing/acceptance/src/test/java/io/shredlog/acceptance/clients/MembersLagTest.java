@@ -1,0 +1,67 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The lag of a group whose members have client ids of their own. */
+class MembersLagTest extends SharedCluster {
+
+  @ParameterizedTest
+  @ValueSource(strings = {"classic", "consumer"})
+  void oneWithNothingToCommitIsJudgedByItsGroupToo(String protocol) {
+    cluster.shredlog().run("stream", "create", protocol, "--partitions", 2, "--no-personal-data");
+    try (var producer = Account.on(cluster, "w").producer()) {
+      for (int n = 0; n < 20; n++) {
+        var _ = producer.send(new ProducerRecord<>(protocol, n % 2, null, "old"));
+      }
+    }
+    try (var busy = member("busy", protocol);
+        var idle = member("idle", protocol)) {
+      var members = List.of(busy, idle);
+      Program.await(
+          () -> {
+            members.forEach(member -> member.poll(Polls.BRIEFLY));
+            return members.stream().allMatch(member -> member.assignment().size() == 1);
+          },
+          () -> "a partition each");
+      TopicPartition partition = busy.assignment().iterator().next();
+
+      busy.commitSync(Map.of(partition, new OffsetAndMetadata(7)));
+
+      var expected = List.of("busy 3", "idle 3");
+      Program.await(
+          () -> {
+            members.forEach(member -> assertThat(member.poll(Polls.BRIEFLY)).isEmpty());
+            return lags(protocol).equals(expected);
+          },
+          () -> lags(protocol).toString());
+    }
+  }
+
+  private static KafkaConsumer<String, String> member(String name, String protocol) {
+    var member =
+        Account.on(cluster, name)
+            .consumer(
+                "group.id=" + protocol, "group.protocol=" + protocol, "auto.offset.reset=latest");
+    member.subscribe(List.of(protocol));
+    return member;
+  }
+
+  private static List<String> lags(String stream) {
+    List<String> lags = new ArrayList<>();
+    for (var lag :
+        cluster.shredlog().json("consumer", "lag", "--stream", stream).get("consumers")) {
+      lags.add(lag.get("consumer").asString() + " " + lag.get("offsets_behind").asLong());
+    }
+    return lags;
+  }
+}
