@@ -12,8 +12,13 @@ import java.util.stream.Stream;
 
 /** Does what a request to erase says about its ids' other forms, or refuses if it doesn't say. */
 record FormChoice(ErasureRoutes.Erase request, Previews previews, Workers workers) {
-  /** Whom to erase. It is partial if a key shard could not be asked for other forms. */
-  record Chosen(List<String> ids, boolean partial) {}
+  /**
+   * Whom to erase.
+   *
+   * @param partial a key shard could not be asked for other forms
+   * @param early some history was unsealed, so a form may not have had its key
+   */
+  record Chosen(List<String> ids, boolean partial, boolean early) {}
 
   CompletableFuture<Chosen> choose() {
     List<String> ids = request.ids();
@@ -22,8 +27,9 @@ record FormChoice(ErasureRoutes.Erase request, Previews previews, Workers worker
       if (include) {
         throw Refusal.invalid("Set `skip_other_forms` or `include_other_forms`, not both.");
       }
-      return CompletableFuture.completedFuture(new Chosen(ids, false));
+      return CompletableFuture.completedFuture(new Chosen(ids, false, false));
     }
+    boolean early = previews.historyIsUnsealed();
     return search(ids)
         .thenApply(
             forms -> {
@@ -34,13 +40,16 @@ record FormChoice(ErasureRoutes.Erase request, Previews previews, Workers worker
                         .formatted(1 + ids.indexOf(forms.found().getFirst().id())));
               }
               Stream<String> others = forms.found().stream().map(OtherCase::knownAs).distinct();
-              return new Chosen(Stream.concat(ids.stream(), others).toList(), forms.partial());
+              return new Chosen(Stream.concat(ids.stream(), others).toList(), forms.partial(), early);
             });
   }
 
-  /** Once keys have been destroyed the shards answer, so a partial search can be finished. */
+  /** Searches again once the shards answer, or once the history that was waited for is sealed. */
   CompletableFuture<Accepted> finish(Chosen chosen, Accepted accepted) {
-    if (!chosen.partial || !accepted.state().reached(ErasureState.KEY_DESTROYED)) {
+    boolean mayFindMore =
+        (chosen.partial && accepted.state().reached(ErasureState.KEY_DESTROYED))
+            || (chosen.early && accepted.state().reached(ErasureState.ERASED));
+    if (!mayFindMore) {
       return CompletableFuture.completedFuture(
           chosen.partial ? accepted.withKeysUnknown() : accepted);
     }

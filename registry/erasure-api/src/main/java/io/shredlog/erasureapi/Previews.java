@@ -47,7 +47,7 @@ record Previews(NodeContext node, People people, KeyInspector keys) {
         unseen.add(person.id());
       }
     }
-    boolean unsealed = Copies.anyOutstanding(node.metadata().image());
+    boolean unsealed = historyIsUnsealed();
     var counts = new Counts(known, held, erased, unfinished);
     boolean unknown = shown.stream().anyMatch(person -> person.hasKey() == null);
     return otherForms(shown.stream().map(Person::id).toList())
@@ -63,6 +63,11 @@ record Previews(NodeContext node, People people, KeyInspector keys) {
                     others.found,
                     unseen.stream().limit(ErasureRoutes.MOST_NAMED).toList(),
                     unknown || others.partial));
+  }
+
+  /** Whether some ids may have no key yet, so that a search can't find them. */
+  boolean historyIsUnsealed() {
+    return Copies.anyOutstanding(node.metadata().image());
   }
 
   CompletableFuture<Forms> otherForms(List<String> ids) {

@@ -135,12 +135,13 @@ final class EraseCommand extends ClusterCommand {
       accepted = submit(batches);
     }
     report(preview, accepted, await(accepted));
-    if (preview.keysUnknown() && until != ErasureState.ACCEPTED) {
+    if ((preview.keysUnknown() && until != ErasureState.ACCEPTED)
+        || (preview.historyUnsealed() && until == ErasureState.ERASED)) {
       requireNoLateForms(ids);
     }
   }
 
-  /** The key shards have answered by now, or the erasure could not have got so far. */
+  /** By now the key shards have answered, and the ids in the history that was waited for have keys. */
   private void requireNoLateForms(List<String> ids) {
     if (exactCase || otherForms == OtherForms.SKIP) {
       return;
