@@ -127,6 +127,41 @@ class IdEvidenceTest {
   }
 
   @Test
+  void aMadeUpIdIsFoundAfterAPrefixAndANumberBeforeASuffix() {
+    String bio = "'bio':'about %d'";
+    IntFunction<String> token = p -> uuid(p).replace("-", "").substring(8);
+    for (String prefix : List.of("auth0|", "user:", "usr_")) {
+      assertDraftShows(
+          twoTypes(61, bio, p -> text(token.apply(p)), p -> text(prefix + token.apply(p))),
+          TWO_SPELLINGS);
+    }
+    assertDraftShows(twoTypes(61, bio, p -> "" + p, p -> text(p + ":eu")), TWO_SPELLINGS);
+  }
+
+  @Test
+  void idsOfOneNameAndTwoSortsAreFoundThoughNoEventConnectsThem() {
+    assertDraftShows(
+        twoTypes(61, "'bio':'about %d'", p -> "" + p, p -> text(uuid(p))), Sign.TWO_SORTS);
+  }
+
+  @Test
+  void anAcceptedWarningPassesAStrictCheckAndHidesNoOther() {
+    String policy =
+        "{version: 2, entities: {e: {clear: [$.type, $.user_id], people: [{id: $.user_id, owns: [$.bio]}]}}}";
+    IntFunction<String> path = p -> text("users/" + p);
+    List<String> accepted = List.of("wrapped:$.user_id");
+    CheckReport report =
+        assertCheckShows(policy, twoTypes(61, "'bio':'about %d'", path, path), WRAPPED);
+
+    assertThat(report.accepting(accepted).failure(true)).isEmpty();
+    assertThat(report.accepting(List.of("wrapped:$.other")).failure(true)).isPresent();
+    CheckReport mixed = check(policy, twoTypes(61, "'bio':'about %d'", path, p -> "" + p));
+    assertThat(mixed.accepting(accepted).idWarnings())
+        .extracting(IdWarning::sign)
+        .containsExactly(TWO_SPELLINGS);
+  }
+
+  @Test
   void anIdThatNobodyWouldTypeIsFoundByItself() {
     List<IntFunction<String>> forms =
         List.of(
@@ -135,6 +170,7 @@ class IdEvidenceTest {
             p -> "mailto:u" + p + "@example.org",
             p -> "u" + p + "%40example.org",
             p -> "users/" + p,
+            p -> "auth0%7C" + p,
             p -> base64(BigInteger.valueOf(4700 + p).toByteArray()),
             p -> base64(BigInteger.valueOf(100_000 + p).toByteArray()),
             p -> base64(("User:" + (1000 + p)).getBytes(UTF_8)));
@@ -190,6 +226,15 @@ class IdEvidenceTest {
   void anIdWithFewValuesIsFoundThoughNoOtherIsKnown() {
     assertDraftShows(
         many(200, i -> event(null, "{'client_id':'web','ip':'203.0.113.%d'}", i % 90)), FEW_VALUES);
+  }
+
+  @Test
+  void fortyTenantsAreNotGivenTheirVisitorsAddresses() {
+    assertDraftShows(
+        many(
+            3000,
+            i -> event(null, "{'client_id':'t%d','ip':'10.0.%d.%d'}", i % 40, i / 250, i % 250)),
+        FEW_VALUES);
   }
 
   /** Each session has two clicks before its login, and two after. */

@@ -40,7 +40,8 @@ record FormChoice(ErasureRoutes.Erase request, Previews previews, Workers worker
                         .formatted(1 + ids.indexOf(forms.found().getFirst().id())));
               }
               Stream<String> others = forms.found().stream().map(OtherCase::knownAs).distinct();
-              return new Chosen(Stream.concat(ids.stream(), others).toList(), forms.partial(), early);
+              return new Chosen(
+                  Stream.concat(ids.stream(), others).toList(), forms.partial(), early);
             });
   }
 

@@ -163,9 +163,16 @@ class ErasureTest {
 
   @Test
   void aFormThatGetsItsKeyWhileARequestWaitsForHistoryIsReported() {
-    var lost = new PlaintextCopy("x", PlaintextCopy.LOST_DISK, "a disk", null, null, null, null, 0, null);
-    registry.world.await(registry.cluster.context(1).metadata().update(tx -> tx.put(PlaintextCopy.TABLE, "x", lost)));
-    var waiting = registry.ask(ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of("Ada"), null, ERASED));
+    var lost =
+        new PlaintextCopy("x", PlaintextCopy.LOST_DISK, "a disk", null, null, null, null, 0, null);
+    registry.world.await(
+        registry
+            .cluster
+            .context(1)
+            .metadata()
+            .update(tx -> tx.put(PlaintextCopy.TABLE, "x", lost)));
+    var waiting =
+        registry.ask(ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of("Ada"), null, ERASED));
     registry.until("only history is left", () -> registry.stateOf("Ada") == KEY_DESTROYED);
     registry.enrol("ada");
     registry.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff("x", "shredded"));

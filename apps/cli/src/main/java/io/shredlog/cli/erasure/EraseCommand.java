@@ -141,7 +141,9 @@ final class EraseCommand extends ClusterCommand {
     }
   }
 
-  /** By now the key shards have answered, and the ids in the history that was waited for have keys. */
+  /**
+   * By now the key shards have answered, and the ids in the history that was waited for have keys.
+   */
   private void requireNoLateForms(List<String> ids) {
     if (exactCase || otherForms == OtherForms.SKIP) {
       return;

@@ -27,7 +27,11 @@ final class CheckText {
         text);
     report
         .idWarnings()
-        .forEach(warning -> text.append("WARNING: ").append(warning.message()).append("\n\n"));
+        .forEach(
+            warning ->
+                text.append(
+                    "WARNING: %s\n  If your erasures allow for that, add --accept '%s'\n\n"
+                        .formatted(warning.message(), warning.name().replace("'", "'\\''"))));
     if (!report.unsure().isEmpty()) {
       text.append("Guesses to settle before the policy can be attached:\n");
       report.unsure().forEach(guess -> text.append("  ").append(guess).append('\n'));

@@ -122,15 +122,33 @@ public final class PolicyCommands {
         description = "Also fail on a draft's guesses, quarantine, drift, or any warning.")
     boolean strict;
 
+    @Option(
+        names = "--accept",
+        paramLabel = "WARNING",
+        description =
+            "Leave out a warning about an id, by the name that it gives. Repeat it for several.")
+    @Nullable List<String> accepted;
+
     @Override
     protected void run() throws IOException {
-      Policy policy = Policy.given(Documents.text(file), presentPolicy());
-      CheckReport report = PolicyChecker.check(policy, survey(events, policy, List.of()));
+      String text = Documents.text(file);
+      String present = presentPolicy();
+      Policy policy = Policy.given(text, present);
+      CheckReport report = check(policy).accepting(accepted == null ? List.of() : accepted);
+      Policy amendment = Policy.amending(text, present);
+      if (amendment.version() != policy.version() && !check(amendment).hasFatesOf(report)) {
+        throw Refusal.invalid(
+            "The stream's policy is version 1, and the file has no version. `policy apply` would read it as version 1 and `migrate run` as version 2, which treat these events differently. Add `version: 1` or `version: 2`.");
+      }
       print(report, () -> CheckText.of(report));
       Optional<String> failure = report.failure(strict);
       if (failure.isPresent()) {
         throw Refusal.conflict(failure.get());
       }
+    }
+
+    private CheckReport check(Policy policy) {
+      return PolicyChecker.check(policy, survey(events, policy, List.of()));
     }
 
     private @Nullable String presentPolicy() {

@@ -4,6 +4,8 @@ import io.shredlog.policytools.survey.Survey.FindingCount;
 import io.shredlog.schemas.MissingSchemas;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -94,6 +96,40 @@ public record CheckReport(
       boolean required,
       List<String> looksLike,
       @Nullable String goesWith) {}
+
+  /** The report without the warnings about ids that have these {@link IdWarning#name}s. */
+  public CheckReport accepting(List<String> names) {
+    return new CheckReport(
+        events,
+        unattributed,
+        drifted,
+        coverage,
+        quarantines,
+        quarantinesLive,
+        unsure,
+        entities,
+        findings,
+        unknownSchemas,
+        misreadKeys,
+        idWarnings.stream().filter(warning -> !names.contains(warning.name())).toList());
+  }
+
+  /** Whether both leave the same fields clear, and seal the others under the same ids. */
+  public boolean hasFatesOf(CheckReport other) {
+    return fates().equals(other.fates());
+  }
+
+  private Set<String> fates() {
+    return entities.stream()
+        .flatMap(
+            entity ->
+                entity.fields.stream()
+                    .map(
+                        field ->
+                            "%s %s %s %s"
+                                .formatted(entity.type, field.path, field.fate, field.owner)))
+        .collect(Collectors.toSet());
+  }
 
   /** Whether some clear field looks personal. */
   public boolean hasSuspects() {

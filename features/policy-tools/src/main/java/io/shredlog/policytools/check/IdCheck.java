@@ -20,6 +20,9 @@ final class IdCheck {
   private static final int FEW_IDS_BESIDE_MANY = 32;
   private static final int LEAST_DETAILS = 16;
 
+  /** More addresses or numbers than people have on average, however many ids there are. */
+  private static final int TOO_MANY_EACH = 32;
+
   private IdCheck() {}
 
   static List<IdWarning> of(List<Role> all) {
@@ -28,13 +31,15 @@ final class IdCheck {
     for (Role role : roles) {
       for (Series series : role.series) {
         if (isDisguised(series.place.shape())) {
-          warnings.add(new IdWarning(role.type, Sign.WRAPPED, series.place.toString()));
+          warnings.add(new IdWarning(role.type, Sign.WRAPPED, series.place.toString(), ""));
         }
       }
       role.owned.stream()
           .filter(field -> isTooFewFor(role, field, roles))
           .findFirst()
-          .map(field -> new IdWarning(role.type, Sign.FEW_VALUES, role.id() + " for " + field))
+          .map(
+              field ->
+                  new IdWarning(role.type, Sign.FEW_VALUES, role.id().toString(), " for " + field))
           .ifPresent(warnings::add);
     }
     // With a kind, the author has said that a series is erased by itself.
@@ -66,7 +71,8 @@ final class IdCheck {
     if (!tie.wanders() || tie.values() < Math.max(LEAST_DETAILS, 4 * tie.ids())) {
       return false;
     }
-    return (telling && tie.ids() <= FEW_IDS && tie.values() >= FEW_IDS * tie.ids())
+    int tooManyEach = tie.ids() <= FEW_IDS ? FEW_IDS : TOO_MANY_EACH;
+    return (telling && tie.values() >= tooManyEach * tie.ids())
         || roles.stream()
             .filter(other -> other.type.equals(role.type) && other.id().reaches(field))
             .filter(other -> other.people() >= 4 * role.people())

@@ -1,17 +1,22 @@
 package io.shredlog.policytools.check;
 
+import java.util.Locale;
+
 /**
  * A sign that erasing someone by the id that a request names would miss some of their values.
  *
- * @param places the paths that show it, and never a value
+ * @param id the path of the id that it is about
+ * @param beside the other paths that show it, as the message ends, and never a value
  */
-public record IdWarning(String type, Sign sign, String places) {
+public record IdWarning(String type, Sign sign, String id, String beside) {
   /** What the events show. */
   public enum Sign {
     TWO_IDS(
         "The same email addresses or phone numbers come with different ids. This may be a second id for the same person, and erasing by one would miss the other"),
     TWO_SPELLINGS(
         "One id seems to be written in two ways, which name two people, and erasing by one would miss the other"),
+    TWO_SORTS(
+        "Ids of this name are of two sorts, such as numbers and UUIDs. A person may have one of each, and erasing by one would miss the other"),
     SECOND_ID(
         "This names people in some events, and stands beside another id in others. It may be a second id for the same person, and erasing by the other would miss those events"),
     NOT_THEIR_KEY(
@@ -29,6 +34,11 @@ public record IdWarning(String type, Sign sign, String places) {
 
   /** One line for the policy's author. */
   public String message() {
-    return "%s: %s: %s".formatted(type, sign.text, places);
+    return "%s: %s: %s%s".formatted(type, sign.text, id, beside);
+  }
+
+  /** What someone who has looked into it gives to {@code policy check --accept}. */
+  public String name() {
+    return sign.name().toLowerCase(Locale.ROOT).replace('_', '-') + ":" + id;
   }
 }

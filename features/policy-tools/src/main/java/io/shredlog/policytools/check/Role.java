@@ -8,7 +8,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** One entry under an entity's {@code people}, with what the sampled events show of it. */
 final class Role {
@@ -22,6 +24,18 @@ final class Role {
       this.role = role;
       this.place = place;
       this.ids = ids;
+    }
+
+    /** The hash of the sort that nearly all of them have, if they are enough to tell. */
+    Optional<Integer> sort() {
+      return ids.stream()
+          .filter(role.sorts::containsKey)
+          .collect(Collectors.groupingBy(role.sorts::get, Collectors.counting()))
+          .entrySet()
+          .stream()
+          .filter(sort -> sort.getValue() >= Tie.ENOUGH && 10 * sort.getValue() >= 9L * ids.size())
+          .map(Map.Entry::getKey)
+          .findAny();
     }
 
     @Override

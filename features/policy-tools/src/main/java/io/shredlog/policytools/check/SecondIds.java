@@ -73,6 +73,7 @@ final class SecondIds {
           .filter(field -> Signs.couldBeId(field) && role.id().reaches(field))
           .forEach(field -> lookBeside(role, field));
     }
+    compareSorts();
     return List.copyOf(warnings.values());
   }
 
@@ -82,7 +83,8 @@ final class SecondIds {
 
   private void warn(Role role, Field place, Sign sign, String others) {
     warnings.putIfAbsent(
-        sign + " " + place + " " + role.type, new IdWarning(role.type, sign, place + others));
+        sign + " " + place + " " + role.type,
+        new IdWarning(role.type, sign, place.toString(), others));
   }
 
   /** One email address or phone number under two ids. */
@@ -155,6 +157,29 @@ final class SecondIds {
             warn(wrapped.role, wrapped.place, Sign.TWO_SPELLINGS, others);
           }
         });
+  }
+
+  /** Ids of one name that are numbers in some events and UUIDs in others, with no better sign. */
+  private void compareSorts() {
+    var firstOfItsName = new HashMap<List<String>, Series>();
+    List<Series> named =
+        allSeries()
+            .filter(series -> !Signs.stemOf(series.place).isEmpty() && series.sort().isPresent())
+            .toList();
+    for (Series series : named) {
+      Series first = firstOfItsName.computeIfAbsent(Signs.stemOf(series.place), _ -> series);
+      if (!first.sort().equals(series.sort()) && !isWarnedOf(first) && !isWarnedOf(series)) {
+        warn(series.role, series.place, Sign.TWO_SORTS, ", and " + first);
+      }
+    }
+  }
+
+  private boolean isWarnedOf(Series series) {
+    return warnings.values().stream()
+        .anyMatch(
+            given ->
+                given.type().equals(series.role.type)
+                    && given.id().equals(series.place.toString()));
   }
 
   private List<Series> seriesWith(int id) {

@@ -17,12 +17,17 @@ final class IdText {
       Pattern.compile(
           "(?<!\\p{XDigit})(\\p{XDigit}{8})-?(\\p{XDigit}{4})-?(\\p{XDigit}{4})-?(\\p{XDigit}{4})-?(\\p{XDigit}{12})(?!\\p{XDigit})");
   private static final Pattern DIGITS = Pattern.compile("-?\\d+");
-  private static final Pattern LAST_NUMBER = Pattern.compile("(?<!\\d)0*(\\d+?)\\W*+\\z");
+  private static final Pattern LAST_NUMBER =
+      Pattern.compile("(?<!\\d)0*(\\d+?)(\\W++\\p{Alpha}++)?\\W*+\\z");
+
+  /** A made-up id after a prefix, as in {@code auth0|5f7c8ec7c33c}. Its last digits say nothing. */
+  private static final Pattern LAST_TOKEN =
+      Pattern.compile("[\\W_](?=\\p{Alnum}*\\d\\p{Alpha})(\\p{Alnum}{10,}+)\\W*+\\z");
 
   /** What a program's own way of printing an object leaves around an id, or a path to one. */
   private static final Pattern WRAPPING =
       Pattern.compile(
-          "[{}<>\\[\\]\"]|\\w=[^=]|\\w\\(.*\\)\\z|'\\z|^\\h|\\s\\z|(^urn:.*:|\\p{L}/)(\\d+|[\\p{XDigit}-]{32,36})\\z");
+          "[{}<>\\[\\]\"]|\\w=[^=]|\\w%(2F|3A|7C)\\w|\\w\\(.*\\)\\z|'\\z|^\\h|\\s\\z|(^urn:.*:|\\p{L}/)(\\d+|[\\p{XDigit}-]{32,36})\\z");
 
   private static final Pattern BASE64 =
       Pattern.compile("([\\p{Alnum}+/]{4})*+([\\p{Alnum}+/]{2}==|[\\p{Alnum}+/]{3}=)?");
@@ -49,13 +54,17 @@ final class IdText {
     return WRAPPING.matcher(text).find() ? Trait.WRAPPED_ID : null;
   }
 
-  /** The address, UUID or number that it holds, in its plainest form, or else the text itself. */
+  /**
+   * The address, UUID, token or number that it holds, in its plainest form, or else the text
+   * itself.
+   */
   static String coreOf(String text) {
     if (text.length() > LONGEST) {
       return text;
     }
     String decoded = decoded(text);
     String plain = decoded == null ? text.replace("%40", "@") : decoded;
+    Matcher token = LAST_TOKEN.matcher(plain);
     Matcher email = EMAIL.matcher(plain);
     Matcher uuid = UUID.matcher(plain);
     Matcher number = LAST_NUMBER.matcher(plain);
@@ -63,6 +72,8 @@ final class IdText {
       return email.group();
     } else if (uuid.find()) {
       return UUID.matcher(uuid.group()).replaceFirst("$1-$2-$3-$4-$5");
+    } else if (token.find()) {
+      return token.group(1);
     }
     return number.find() ? number.group(1) : plain;
   }
