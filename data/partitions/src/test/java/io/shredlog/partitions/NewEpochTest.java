@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A client that renumbers batches whose answers it lacks stores none of their events twice. */
@@ -77,6 +78,33 @@ class NewEpochTest {
 
     assertThat(log.offer(sent(1, 0, 1)).outcome()).isEqualTo(Outcome.PERHAPS_STORED);
     assertThat(log.offer(sent(2, 0, 1)).outcome()).isEqualTo(Outcome.OK);
+  }
+
+  @Test
+  void anEqualOfWhatItsConnectionHasAcknowledgedIsStored() {
+    var log = LogWorld.sealed(8);
+    Appender connection = log.appender();
+    List<Event> bad = List.of(at(0, 1, "not JSON"));
+
+    assertThat(
+            Stream.of(sent(0, 0, 1), sent(0, 1, 1), sent(0, 2, bad), sent(1, 0, bad), sent(2, 0, 1))
+                .map(one -> log.world.await(send(connection, one)).outcome()))
+        .containsExactly(
+            Outcome.OK, Outcome.OK, Outcome.INVALID_RECORD, Outcome.INVALID_RECORD, Outcome.OK);
+    assertThat(stored(log)).containsExactly(1L, 1L, 1L);
+  }
+
+  @Test
+  void whatAnotherConnectionStoredInBetweenIsStillInDoubt() {
+    var log = LogWorld.sealed(9);
+    Appender connection = log.appender();
+    log.world.await(send(connection, sent(0, 0, 1)));
+    log.offer(sent(0, 1, 2));
+    log.world.await(send(connection, sent(0, 2, 3)));
+
+    assertThat(log.world.await(send(connection, sent(1, 0, 2))).outcome())
+        .isEqualTo(Outcome.PERHAPS_STORED);
+    assertThat(stored(log)).containsExactly(1L, 2L, 3L);
   }
 
   @Test

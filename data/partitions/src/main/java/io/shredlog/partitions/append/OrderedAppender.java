@@ -167,7 +167,7 @@ final class OrderedAppender implements Appender {
             && sequence.idempotent()
             && !batch.renumbers
             && batch.offer().content() instanceof Offer.Ready;
-    List<Origin.Stretch> earlier = suspect ? partition.leftBy(sequence) : List.of();
+    List<Origin.Stretch> earlier = suspect ? inDoubt(batch, partition) : List.of();
     if (earlier.isEmpty() || earlier.equals(compared)) {
       settled.complete(offer(batch, partition));
       return;
@@ -184,6 +184,13 @@ final class OrderedAppender implements Appender {
                           refusal.ifPresent(batch::postpone);
                           screen(batch, partition, earlier, settled);
                         }));
+  }
+
+  /** The batches of an earlier epoch whose answers the producer may lack. */
+  private List<Origin.Stretch> inDoubt(Submission batch, LocalPartition partition) {
+    return partition.leftBy(batch.sequence()).stream()
+        .filter(one -> !trails.hasAcknowledged(Producer.of(batch), one.fromOffset()))
+        .toList();
   }
 
   /** False if a marker or an amendment came first, so that the batch must be prepared again. */

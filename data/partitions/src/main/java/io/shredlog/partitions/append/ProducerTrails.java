@@ -37,6 +37,21 @@ final class ProducerTrails {
    */
   private record Hole(int sequence, @Nullable String streamId, long atNanos) {}
 
+  /**
+   * Batches with consecutive sequences, all acknowledged. The offsets are those of their starts.
+   */
+  private record Run(Sequence last, long firstOffset, long lastOffset) {
+    static Run after(@Nullable Run before, Sequence sequence, long offset) {
+      long first = before != null && before.leadsTo(sequence) ? before.firstOffset : offset;
+      return new Run(sequence, first, offset);
+    }
+
+    private boolean leadsTo(Sequence next) {
+      return last.epoch() == next.epoch()
+          && Sequence.distance(last.first(), next.first()) == last.count();
+    }
+  }
+
   private static final class Trail {
     Sequence last;
     int unanswered;
@@ -47,8 +62,12 @@ final class ProducerTrails {
     /** The earliest. */
     @Nullable Hole hole;
 
-    Trail(Sequence first) {
+    /** The latest, which may be of an earlier epoch. */
+    @Nullable Run run;
+
+    Trail(Sequence first, @Nullable Trail ofEarlierEpoch) {
       last = first;
+      run = ofEarlierEpoch == null ? null : ofEarlierEpoch.run;
     }
   }
 
@@ -82,6 +101,16 @@ final class ProducerTrails {
   }
 
   /**
+   * Whether this connection has acknowledged the producer's batch at an offset. A client that gives
+   * up waiting for an answer closes its connection, so one that goes on here has had that answer.
+   */
+  synchronized boolean hasAcknowledged(Producer producer, long offset) {
+    Trail trail = trails.get(producer);
+    Run run = trail == null ? null : trail.run;
+    return run != null && run.firstOffset() <= offset && offset <= run.lastOffset();
+  }
+
+  /**
    * Notes a batch that has been offered.
    *
    * @param known whether the partition may hold earlier batches of its producer
@@ -95,7 +124,7 @@ final class ProducerTrails {
     }
     Trail before = trailOf(batch);
     CompletableFuture<Boolean> earlier = earlierAcknowledged(before, sequence, known);
-    Trail trail = before == null ? new Trail(sequence) : before;
+    Trail trail = before == null ? new Trail(sequence, trails.get(Producer.of(batch))) : before;
     String streamId = batch.partition == null ? null : batch.partition.streamId();
     trail.last = sequence;
     trail.unanswered++;
@@ -136,6 +165,9 @@ final class ProducerTrails {
       Trail trail, Sequence sequence, @Nullable String streamId, Result result) {
     trail.unanswered--;
     boolean stored = result.outcome() == Outcome.OK;
+    if (stored) {
+      trail.run = Run.after(trail.run, sequence, result.baseOffset());
+    }
     Hole hole = holeOf(trail);
     int past = hole == null ? -1 : Sequence.distance(hole.sequence(), sequence.first());
     boolean elsewhere = hole != null && streamId != null && !streamId.equals(hole.streamId());
