@@ -8,6 +8,7 @@ import static io.shredlog.partitions.LogWorld.batchOf;
 import static io.shredlog.partitions.LogWorld.event;
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
@@ -17,6 +18,7 @@ import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Futures;
+import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.BatchHeader;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -118,6 +120,24 @@ class SkippingTest {
 
     assertThat(log.read("refunds", 1)).map(e -> e.offset()).containsExactly(61L);
     assertThat(log.fetch("refunds", 0).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  void aTrimThatOutlastsItsRequestSaysThatItMayGoOn() {
+    var log = LogWorld.sealed(24);
+    log.append(order("ada"));
+    log.world
+        .network()
+        .intercept(
+            (_, _, method, reply) -> reply && method.equals("log.drop") ? null : Duration.ZERO);
+    var admin = log.cluster.context(log.leader() % 3 + 1).admin();
+    var trim = new EventDeletion.Trim(ORDERS.stream(), 0, 1, null);
+
+    assertThatThrownBy(() -> log.world.await(admin.call("admin", EventDeletion.TRIM, trim)))
+        .hasMessageContaining("may still delete");
+    log.world.network().heal();
+    assertThat(log.world.await(admin.call("admin", EventDeletion.TRIM, trim)).startOffset())
+        .isEqualTo(1);
   }
 
   @Test

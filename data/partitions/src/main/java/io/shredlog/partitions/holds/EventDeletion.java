@@ -42,6 +42,8 @@ public final class EventDeletion {
       Method.of("log.drop", Method.Lane.CONTROL, Stretch.class, Long.class).asChange();
   private static final Duration PER_TRY = Duration.ofSeconds(5);
   private static final Duration LIMIT = Duration.ofSeconds(12);
+  private static final String UNFINISHED =
+      "The trim has not finished in time, and may still delete the events. Run it again until it succeeds. It is slow if a consumer has --types, since it then reads what it deletes. If none has, see `shredlog cluster status`.";
 
   private final NodeContext node;
   private final Partitions partitions;
@@ -86,11 +88,23 @@ public final class EventDeletion {
                         List.of(doomed),
                         Boolean.TRUE.equals(asked.overrideHolds()),
                         "stream trim")
-                    .thenCompose(_ -> node.leaders().call(group, DROP, doomed, PER_TRY, LIMIT))
+                    .thenCompose(_ -> drop(doomed))
                     .thenCompose(
                         start ->
                             save(rows, stream.id(), asked.partition(), doomed.before())
                                 .thenApply(_ -> new Trimmed(start))));
+  }
+
+  /** The leader goes on with a trim that its caller has stopped waiting for. */
+  private CompletableFuture<Long> drop(Stretch doomed) {
+    return node.leaders()
+        .call(doomed.group(), DROP, doomed, PER_TRY, LIMIT)
+        .exceptionallyCompose(
+            error ->
+                CompletableFuture.failedFuture(
+                    Refusal.of(error).kind() == Refusal.Kind.TIMED_OUT
+                        ? Refusal.timedOut(UNFINISHED)
+                        : error));
   }
 
   private CompletableFuture<Void> save(Rows rows, String streamId, int partition, long offset) {
