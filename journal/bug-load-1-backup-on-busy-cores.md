@@ -13,3 +13,5 @@
 **Tests.** `SlowLeaderTest`.
 
 **Cost.** Three timers a chunk. One that nobody fetches stays in memory for 30 s. Until every node has 0.4.0, retries join but the command still gives up after a minute without an answer.
+
+**What the fix broke.** A run of 40 `system` seeds from 220000000 did not end. A chunk also waits while the key registry is out of reach, and the simulated operator, whose faults last as long as its backup, gives up only when the job sleeps. The job now sleeps between asks. A real backup waits up to 15 minutes for keys, and then names both causes.

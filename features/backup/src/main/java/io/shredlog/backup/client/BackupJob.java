@@ -15,6 +15,7 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
 import io.shredlog.keyshards.KeyTables;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -214,6 +215,7 @@ public final class BackupJob {
           if (refusal.kind() != Refusal.Kind.TIMED_OUT) {
             throw refusal;
           }
+          host.sleep(Duration.ofMillis(100));
           host.advance(0); // The leader is still at work, unless another task has failed.
           continue;
         }

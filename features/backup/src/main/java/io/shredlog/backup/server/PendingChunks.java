@@ -71,7 +71,7 @@ final class PendingChunks {
 
   private void begin(Key key, EventsFrom asked, CompletableFuture<Events> read) {
     String tooSlow =
-        "Partition %d of '%s' has taken %d minutes over one chunk. Back up when its leader is less busy."
+        "Partition %d of '%s' has taken %d minutes over one chunk. Its leader is too busy, or can't get keys. See `shredlog alarms`."
             .formatted(key.partition, asked.place().stream().info().name(), LONGEST.toMinutes());
     Timer limit = loop.after(LONGEST, () -> read.completeExceptionally(Refusal.conflict(tooSlow)));
     Futures.forward(Futures.done().thenCompose(_ -> reader.apply(asked)), read);
