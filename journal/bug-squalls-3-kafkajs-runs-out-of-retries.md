@@ -1,0 +1,19 @@
+# squalls-3: kafkajs runs out of retries in an outage of the keepers
+
+**Found by** a tester of the leases (a model), on four cores.
+
+**How it showed.** `ExactlyOnceTest.idempotentProducersOutlastARegistryOutageAndALeadersDeath` failed in four runs of five. Each time kafkajs gave up with `KafkaJSNumberOfRetriesExceeded`, after retriable errors only.
+
+**Cause.** The test's script leaves kafkajs at five retries, whose pauses add up to about 10 s. The outage is 8 s and a restart. So it passes only if the keepers start quickly, or a node holds a request for long.
+
+A script of the same shape started three producers, on two clusters that shared four cores. It ran once.
+
+| started after the keepers' death | 0.3.0 | since [known-12's fix](bug-known-12-paused-machines.md) |
+|---|---|---|
+| 0.5 s | gave up after 21 s | gave up after 19 s |
+| 2 s | gave up after 15 s | gave up after 16 s |
+| 4.5 s | first try held for 3.9 s; succeeded after 19 s | first try refused after 0.4 s; gave up after 8 s |
+
+So 0.3.0 has it too, and the fix may have made it likelier, by refusing sooner. The test itself was not run on 0.3.0.
+
+**Open.** The manual asks a producer to let its client retry, and this script doesn't do so for long. Giving it `retry: { retries: Number.MAX_SAFE_INTEGER }` should mend the test, and the manual should name that setting. That changes a fault test's client, so it needs a second reader, and has not been tried.
