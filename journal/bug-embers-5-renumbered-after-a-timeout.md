@@ -24,3 +24,5 @@ It opens events only from one with the same timestamp. Each stored event causes 
 With append times only bytes can be compared, so an equal event that follows an error may be refused too.
 
 **What is left.** The event is still stored twice if the refusal is itself lost and the epoch rises once more before the batch comes again, or if the first copy has been deleted meanwhile.
+
+What is left has an expected failure in `NewEpochTest`.

@@ -17,3 +17,5 @@ Bytes are one zero byte, since a decimal of no bytes is no number. A few of Debe
 As in Avro, only `shredlog-erased` tells an erased 0 from a real one, so a sink that upserts by a sealed id merges the erased rows.
 
 **Left as it is.** A key that is erased whole has lost its schema, and stays null. So does a field whose blanks would be over 64 times their event's size, and Connect's JSON inside a string, for which `policy check` still warns.
+
+What is left has an expected failure in `ServedBlanksTest`, for the key only.

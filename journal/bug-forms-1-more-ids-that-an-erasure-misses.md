@@ -20,3 +20,5 @@ Ids of one name and kind must be of one sort. An id that owns 32 addresses or nu
 **Cost.** One more pattern for each id in a check. Two populations under one field's name now draw a warning, until one has a `kind`.
 
 **Left.** Streams are not compared. Nor are Salesforce's ids of 15 and 18 letters, a merged account's old and new numbers, or one address in two letter cases. A tenant whose few addresses recur looks like a person.
+
+What is left has an expected failure in `MissedValuesTest`, for two streams only.

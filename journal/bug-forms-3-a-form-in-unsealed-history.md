@@ -15,3 +15,5 @@
 **Cost.** A second search, only for a caller that waits for `erased` while some plaintext copy is outstanding.
 
 **Left.** A caller that stops waiting, or waits with `erasure/wait`, which has no ids, must ask again after the migration.
+
+What is left has an expected failure in `LateFormsTest`.

@@ -23,3 +23,5 @@ Refusing such policies was rejected: they are right on a stream that is never mi
 **Cost.** An operator must assign such a value. A masked event costs two small maps more to scan, and no other event is affected.
 The property test showed that the audit can still report a mismatch, which a redo clears, if the erasure falls between a range's sealing and its audit, and the linked value is empty or is itself a name whose owner is erased too.
 So can a key that is given twice in one Avro or Protobuf map, since its two entries share their paths.
+
+What is left has an expected failure in `MaskedEventsTest`, for an empty value only.

@@ -19,3 +19,5 @@ Leaving the entry out moves the positions that paths go by, which is a new forma
 
 **Cost.** An event with an erased map key and the bytes `08 00` is decoded once more as it is served. In the library it costs a call, unless its erased keys are all text.
 The library mends values, and not record keys. The stored form, which a `sealed` reader gets, has `false` for every sealed key.
+
+What is left has an expected failure in `RecordKeysTest`.

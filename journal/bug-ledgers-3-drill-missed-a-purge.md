@@ -13,3 +13,5 @@
 **What is left.** A consumer whose last fetch on a drill is within about 2 s after the purge is not named. Nor is one that read only while its drill ran 0.3.0, unless that drill takes over: the drill's rows don't tell it from its backup's consumers, which may have been purged since.
 
 **Test.** `SinceTheBackupTest`. **Cost.** One read of the ledger every 2 s from each such node.
+
+What is left has an expected failure in `SinceTheBackupTest`, for the read just after a purge only.

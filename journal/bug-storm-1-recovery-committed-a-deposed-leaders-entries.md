@@ -57,3 +57,5 @@ Every five minutes one node deletes the notes of partitions that are gone, and t
 `partition recover` needs the ledger's leader. A note takes about 150 bytes.
 
 **What is left.** A successor that ran 0.3.0 left no note. And an image that has a replaced event keeps it if the partition has since had more than eight notes and a sweep.
+
+What is left has an expected failure in `DeposedLeaderTest`, for the image only.

@@ -5,6 +5,7 @@ import static io.shredlog.formats.FramedStream.framed;
 import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.DecodableBlanks;
@@ -180,6 +181,19 @@ class MaskedEventsTest {
     var stream = new FramedStream(PAYERS.formatted(unattributed, BOTH_KEYS));
     List<Event> sealed = stream.seal(List.of(PAID), Form.PRODUCED);
     List<Event> scrubbed = stream.erase("1").mask(List.of(PAID), Form.PRODUCED);
+
+    stream.assertPassesAudit(scrubbed, Form.MASKED, sealed);
+    stream.erase("7").assertPassesAudit(scrubbed, Form.MASKED, sealed);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"\"\"", "{}", "[]"})
+  @KnownBug("hunch-131")
+  void soItDoesIfTheLinkedValueIsEmpty(String empty) {
+    var stream = new FramedStream(PAYERS.formatted("quarantine", BOTH_KEYS));
+    var sent = List.of(Event.of(0, null, PAID.valueText().replace("\"of 7\"", empty)));
+    List<Event> sealed = stream.seal(sent, Form.PRODUCED);
+    List<Event> scrubbed = stream.erase("1").mask(sent, Form.PRODUCED);
 
     stream.assertPassesAudit(scrubbed, Form.MASKED, sealed);
     stream.erase("7").assertPassesAudit(scrubbed, Form.MASKED, sealed);

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import java.time.Duration;
 import java.util.List;
@@ -128,6 +129,29 @@ class DeposedLeaderTest {
     log.world.await(log.cluster.context(1).streams().delete("orders"));
     log.world.runFor(ofSeconds(320));
     assertThat(notes()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("storm-1")
+  void anImageLosesItsReplacedEventThoughTheNoteOfThatHasBeenSwept() {
+    logBehindCut();
+    log.cluster.machine(survivor).cutPower();
+    var image = log.cluster.machine(survivor).disk().copy();
+    awaitSuccessor();
+    log.append("in its place");
+    for (int change = 0; change < 10; change++) {
+      handOver();
+      handOver();
+      log.append("later");
+    }
+    log.world.network().heal();
+    log.cluster.startAll();
+    log.world.runFor(ofSeconds(320));
+    log.cluster.machine(survivor).cutPower();
+    log.cluster.machine(survivor).replaceDisk(image);
+    log.world.runFor(ofSeconds(6));
+
+    assertThat(recovered()).noneMatch(event -> event.endsWith("never committed"));
   }
 
   private Set<String> notes() {

@@ -5,6 +5,7 @@ import static io.shredlog.partitions.LogWorld.order;
 import static io.shredlog.partitions.LogWorld.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.AppendTime;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
@@ -147,5 +148,28 @@ class NewEpochTest {
     log.world.await(log.replica(log.leader()).commands().dropBefore(1));
 
     assertThat(log.offer(sent(1, 0, 2)).outcome()).isEqualTo(Outcome.OK);
+  }
+
+  /** Today a partition can't tell this from a program that sends the refused event again. */
+  @Test
+  @KnownBug("embers-5")
+  void aClientThatMissesTheRefusalAndRenumbersAgainStoresNothingTwice() {
+    var log = LogWorld.plaintext(10);
+    log.offer(sent(0, 0, 1));
+    log.offer(sent(1, 0, 1));
+
+    log.offer(sent(2, 0, 1));
+
+    assertThat(stored(log)).containsExactly(1L);
+  }
+
+  @Test
+  @KnownBug("embers-5")
+  void anEventIsKnownThoughItsFirstCopyHasBeenDeleted() {
+    var log = LogWorld.plaintext(11);
+    log.offer(sent(0, 0, 1));
+    log.world.await(log.replica(log.leader()).commands().dropBefore(1));
+
+    assertThat(log.offer(sent(1, 0, 1)).outcome()).isEqualTo(Outcome.PERHAPS_STORED);
   }
 }

@@ -19,6 +19,7 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ReceiptHandler;
 import io.shredlog.keeper.ErasureState;
@@ -506,6 +507,21 @@ class SinceTheBackupTest {
     assertThat(unconfirmedOnceErased(owner)).isEmpty();
 
     assertThat(isServed(drill, "trial")).isTrue();
+
+    assertThat(unconfirmedOnceErased(owner)).containsExactly("trial");
+  }
+
+  @Test
+  @KnownBug("ledgers-3")
+  void andIfItsLastReadThereIsJustAfterThePurge() {
+    Site owner = Site.owner(39, POLICY).visit("ada");
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+    drill.eventually("it is served", () -> isServed(drill, "trial"));
+    owner.call(ConsumerRoutes.PURGED, new ConsumerRoutes.Purged("trial"));
+
+    assertThat(isServed(drill, "trial")).isTrue();
+    drill.sleep(Duration.ofSeconds(5));
 
     assertThat(unconfirmedOnceErased(owner)).containsExactly("trial");
   }

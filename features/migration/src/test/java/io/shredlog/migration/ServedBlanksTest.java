@@ -3,6 +3,7 @@ package io.shredlog.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.records.Event;
 import io.shredlog.schemas.Definition;
@@ -23,6 +24,26 @@ class ServedBlanksTest {
         "{version: 2, entities: {e: {clear: [key, $], people: [{id: key, owns: $.payload}]}}}",
         Event.of(0, "7", row.formatted("Ada")),
         Event.of(0, "7", row.formatted("")).value());
+  }
+
+  @Test
+  @KnownBug("estate-3")
+  void aConnectKeyThatIsErasedWholeIsStillAKey() {
+    var quayside = new Quayside(162, 1);
+    String key = "{\"schema\":{\"type\":\"string\"},\"payload\":\"Ada\"}";
+    quayside.declare("app", Reads.OPEN);
+    quayside
+        .readers("{version: 2, entities: {e: {clear: [$], people: [{id: $.id, owns: key}]}}}")
+        .writers()
+        .append(0, List.of(Event.of(0, key, "{\"id\":7}")));
+
+    quayside.erase(ErasureState.ERASED, "7");
+
+    assertThat(quayside.read("app", 0, 0).getFirst().key())
+        .isNotNull()
+        .asString()
+        .contains("schema")
+        .doesNotContain("Ada");
   }
 
   @Test

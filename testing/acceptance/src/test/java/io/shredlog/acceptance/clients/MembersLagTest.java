@@ -2,6 +2,8 @@ package io.shredlog.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.envsim.KnownBug;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -9,6 +11,7 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,6 +48,32 @@ class MembersLagTest extends SharedCluster {
           },
           () -> lags(protocol).toString());
     }
+  }
+
+  @Test
+  @KnownBug("flocks-4")
+  void oneThatExitsBeforeItsGroupsFirstCommitIsBehindByAllThatItFetched() {
+    cluster.shredlog().run("stream", "create", "brief", "--partitions", 1, "--no-personal-data");
+    try (var producer = Account.on(cluster, "w").producer()) {
+      for (int n = 0; n < 20; n++) {
+        var _ = producer.send(new ProducerRecord<>("brief", "unhandled"));
+      }
+    }
+    try (var member =
+        Account.on(cluster, "early")
+            .consumer("group.id=brief", "auto.offset.reset=earliest", "enable.auto.commit=false")) {
+      member.subscribe(List.of("brief"));
+      Program.await(
+          () -> {
+            member.poll(Polls.BRIEFLY);
+            return !member.assignment().isEmpty()
+                && member.position(new TopicPartition("brief", 0)) == 20;
+          },
+          () -> "every event is fetched");
+      member.poll(Duration.ofSeconds(1));
+    }
+
+    assertThat(lags("brief")).containsExactly("early 20");
   }
 
   private static KafkaConsumer<String, String> member(String name, String protocol) {

@@ -6,10 +6,12 @@ import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -82,6 +84,29 @@ class MissedValuesTest {
     assertThat(check.text()).contains("--accept 'wrapped:$.id'");
     shredlog.run(
         "policy", "check", "paths", "--policy", policy, "--strict", "--accept", "wrapped:$.id");
+  }
+
+  @Test
+  @KnownBug("forms-2")
+  void aCheckWarnsIfAnotherStreamNamesTheSamePeopleByOtherIds() throws Exception {
+    String text = "entities: {e: {clear: [$.id], people: [{id: $.id, owns: [$.email]}]}}\n";
+    var numbered = new Shelf(cluster, "numbered");
+    var random = new Shelf(cluster, "random");
+    Path policy = numbered.file("emails.yaml", text);
+    shredlog.run("stream", "create", "numbered", "--partitions", 1, "--policy", policy);
+    shredlog.run("stream", "create", "random", "--partitions", 1, "--policy", policy);
+    String event = "{'id':'%s','email':'u%d@example.org'}";
+    for (int person = 1; person <= 20; person++) {
+      numbered.append(order(event.formatted(person, person)));
+      var uuid = UUID.nameUUIDFromBytes(new byte[] {(byte) person});
+      random.append(order(event.formatted(uuid, person)));
+    }
+
+    Shredlog.Result check =
+        shredlog.attempt("policy", "check", "random", "--policy", policy, "--strict");
+
+    assertThat(check.exitCode()).as(check.text()).isOne();
+    assertThat(check.text()).contains("numbered");
   }
 
   private static String stateOf(String id) {

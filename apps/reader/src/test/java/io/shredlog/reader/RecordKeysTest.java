@@ -1,0 +1,96 @@
+package io.shredlog.reader;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.env.Clock;
+import io.shredlog.envsim.KnownBug;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.ErasedBranches;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.lending.Lending.Blank;
+import io.shredlog.sealing.lending.Lending.KeyReply;
+import io.shredlog.sealing.lending.Lending.KeyRequest;
+import io.shredlog.sealing.lending.Lending.Renewal;
+import io.shredlog.sealing.lending.Lending.Renewed;
+import io.shredlog.sealing.schema.Schema;
+import io.shredlog.sealing.schema.Type;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** What the library leaves of a record's key can be decoded. */
+class RecordKeysTest {
+  /** A cluster in which everyone has been erased. */
+  private record Emptied(StreamRules rules) implements Lender, Clock {
+    @Override
+    public Renewed renew(Renewal renewal) {
+      return new Renewed(true, new byte[0], renewal.position() < 0, 0, null);
+    }
+
+    @Override
+    public KeyReply keys(KeyRequest request) {
+      byte[] outcomes = new byte[request.ids().length / KeyId.SIZE];
+      Arrays.fill(outcomes, (byte) KeyBatch.Outcome.ERASED.ordinal());
+      return new KeyReply(outcomes, new byte[outcomes.length * KeyBatch.KEY_SIZE], 0, null, null);
+    }
+
+    @Override
+    public Blank blank(Blank stored) {
+      return ErasedBranches.mend(rules, stored);
+    }
+
+    @Override
+    public long nanos() {
+      return 1;
+    }
+
+    @Override
+    public long epochMillis() {
+      return 0;
+    }
+  }
+
+  /** Both keys are erased. In a value, they would read as false and true. */
+  @Test
+  @KnownBug("hunch-136")
+  void anErasedBooleanKeyHidesNoOtherEntry() {
+    Type votes = Type.map(new Type(Type.Kind.BOOLEAN, ""), new Type(Type.Kind.STRING, ""));
+    Type poll =
+        new Type(Type.Kind.RECORD, "Poll").add(new Type.Member("m", votes, 1, Type.Absence.EMPTY));
+    Schema schema = Schema.protobuf(List.of(new Schema.Message(poll, List.of())));
+    var policy =
+        Policy.parse(
+            "{version: 2, entities: {e: {clear: ['key:$', $], people: [{id: 'key:$.m.*', owns: 'key:$.m.*~'}]}}}");
+    var hasher = new PersonHasher(new byte[16]);
+    var cluster =
+        new Emptied(new StreamRules(policy, hasher, hasher.quarantine("s", 0)).with(_ -> schema));
+    byte[] key = HexFormat.of().parseHex("000000000100" + "0a050800120161" + "0a050801120162");
+    var plan = new SealPlan();
+    var keys = new KeyBatch();
+    var sealed = new EventBatch();
+    var sent = EventBatch.of(List.of(new Event(0, 0, key, key, List.of())));
+    plan.scan(cluster.rules, sent, Form.PRODUCED, keys);
+    for (int entry = 0; entry < keys.size(); entry++) {
+      keys.setLive(entry, new byte[KeyBatch.KEY_SIZE], 0);
+    }
+    assertThat(plan.findings()).isEmpty();
+    plan.seal(new Random(1), sealed);
+    var reader = new SealedReader(cluster, cluster, Duration.ofMillis(200), 10, false);
+    reader.renewer().renew();
+
+    Event opened = reader.openEvents(sealed.events()).getFirst();
+
+    assertThat(opened.headerText("shredlog-erased")).contains("key:$.m");
+    assertThat(opened.key()).isEqualTo(key);
+  }
+}
