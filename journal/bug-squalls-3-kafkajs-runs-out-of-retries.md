@@ -16,4 +16,10 @@ A script of the same shape started three producers, on two clusters that shared 
 
 So 0.3.0 has it too, and the fix may have made it likelier, by refusing sooner. The test itself was not run on 0.3.0.
 
-**Open.** The manual asks a producer to let its client retry, and this script doesn't do so for long. Giving it `retry: { retries: Number.MAX_SAFE_INTEGER }` should mend the test, and the manual should name that setting. That changes a fault test's client, so it needs a second reader, and has not been tried.
+**Fix.** A node with no lease holds a refusal back for up to 1.8 s, or until it has one again (`OutagePacing`). Only the answer is delayed, so what is admitted doesn't change. Six tries then span about 20 s.
+
+Giving the test's client unlimited retries was proposed first. That would have mended the test, and no user's program. Holding the request itself until the lease returns would save the retry too, but changes admission.
+
+**Test.** `AppendTest.aProducerWithKafkajssFiveRetriesOutlastsAnOutageOfTwentySeconds`. `ExactlyOnceTest` is unchanged.
+
+**Cost.** Each answer passes one more stage of a future, which was not timed. In an outage a refusal takes 1.8 s longer.

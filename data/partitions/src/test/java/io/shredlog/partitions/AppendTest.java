@@ -187,6 +187,22 @@ class AppendTest {
   }
 
   @Test
+  void aProducerWithKafkajssFiveRetriesOutlastsAnOutageOfTwentySeconds() {
+    var log = LogWorld.sealed(7);
+    log.stopKeepers();
+    log.world.after(Duration.ofSeconds(15), log.cluster::startAll);
+
+    Outcome last = log.offer(batch(7, 0, 0, order("ada"))).outcome();
+    for (int retry = 0; retry < 5 && last != Outcome.OK; retry++) {
+      log.world.runFor(Duration.ofMillis(300 << retry));
+      last = log.offer(batch(7, 0, 0, order("ada"))).outcome();
+    }
+
+    assertThat(last).isEqualTo(Outcome.OK);
+    assertThat(log.values("reader")).containsExactly(order("ada"));
+  }
+
+  @Test
   void anEventAboutAnErasedPersonIsStoredWithoutTheirValues() {
     var log = LogWorld.sealed(8);
     log.append(order("ada"));

@@ -24,6 +24,7 @@ public final class AppendPath {
   final Keys keys;
   final Replicas replicas;
   final Wakefulness wakefulness;
+  final OutagePacing outagePacing;
   final RecentWorst latency = new RecentWorst();
   final Renumberings renumberings = new Renumberings();
 
@@ -36,6 +37,7 @@ public final class AppendPath {
     this.wakefulness = wakefulness;
     env = node.env();
     this.keys = keys;
+    outagePacing = new OutagePacing(env.threads().sharedLoop(), keys);
     memory = new ByteBudget(env.threads().live(), node.memoryBytes() / 32);
     var quarantines = new Quarantines(node, keys);
     this.replicas = replicas;

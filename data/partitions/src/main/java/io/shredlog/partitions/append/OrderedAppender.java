@@ -65,7 +65,8 @@ final class OrderedAppender implements Appender {
               long now = path.env.clock().nanos();
               path.latency.add(now, now - arrivedNanos);
               path.replicas.meter.appendTook(now - arrivedNanos);
-            });
+            })
+        .thenCompose(path.outagePacing::pace);
   }
 
   private boolean takesAppends() {
