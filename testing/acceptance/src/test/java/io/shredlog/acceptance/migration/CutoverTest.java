@@ -151,7 +151,7 @@ class CutoverTest {
     return consumers.stream()
         .map(
             c ->
-                "  - {name: %s, reads: %s, types: %s}\n"
+                "  - {name: %s, reads: %s, types: %s, start: earliest}\n"
                     .formatted(c.name, c.open ? "open" : "sealed", c.types))
         .collect(Collectors.joining("", "stream: " + STREAM + "\nconsumers:\n", ""));
   }
