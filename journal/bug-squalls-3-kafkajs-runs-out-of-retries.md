@@ -18,8 +18,11 @@ So 0.3.0 has it too, and the fix may have made it likelier, by refusing sooner. 
 
 **Fix.** A node with no lease holds a refusal back for up to 1.8 s, or until it has one again (`OutagePacing`). Only the answer is delayed, so what is admitted doesn't change. Six tries then span about 20 s.
 
-Giving the test's client unlimited retries was proposed first. That would have mended the test, and no user's program. Holding the request itself until the lease returns would save the retry too, but changes admission.
+Holding the request itself until the lease returns would save the retry too, but changes admission.
 
-**Test.** `AppendTest.aProducerWithKafkajssFiveRetriesOutlastsAnOutageOfTwentySeconds`. `ExactlyOnceTest` is unchanged.
+**Test.** `AppendTest.aProducerWithKafkajssFiveRetriesOutlastsAnOutageOfTwentySeconds`.
+
+**The test was wrong too.** In a whole run on a busy machine, before this fix, kafkajs spent its last two retries on the killed node, which refused the connection. No server can delay that, so the test also timed how soon five processes start.
+Its other clients retry for minutes, and kafkajs's source means an idempotent producer to retry for ever, but its default is lost in a merge of settings. That test now gives kafkajs the setting, as the manual does. Its faults, and its demand of every event exactly once, are the same.
 
 **Cost.** Each answer passes one more stage of a future, which was not timed. In an outage a refusal takes 1.8 s longer.

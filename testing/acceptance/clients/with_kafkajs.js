@@ -1,4 +1,4 @@
-// Usage: (produce CODEC | consume | follow | assign | reconnect | hold | resume | seek | share) TOPIC. Events are lines, and settings are in the environment.
+// Usage: (produce CODEC | persist CODEC | consume | follow | assign | reconnect | hold | resume | seek | share) TOPIC. Events are lines, and settings are in the environment.
 const fs = require('node:fs')
 const { setTimeout: sleep } = require('node:timers/promises')
 const net = require('node:net')
@@ -17,8 +17,8 @@ const settings = {
 }
 const kafka = new Kafka(settings)
 
-async function produce(codec, topic) {
-  const producer = kafka.producer({ idempotent: true, createPartitioner: Partitioners.DefaultPartitioner })
+async function produce(codec, topic, retry = {}) {
+  const producer = kafka.producer({ idempotent: true, retry, createPartitioner: Partitioners.DefaultPartitioner })
   await producer.connect()
   const lines = fs.readFileSync(0, 'utf8').split('\n').filter(Boolean)
   const messages = lines.map(line => line.split('\t')).map(([key, value]) => ({ key, value }))
@@ -90,6 +90,7 @@ async function seekBesideANewGroup(topic) {
 const [action, ...rest] = process.argv.slice(2)
 const actions = {
   produce,
+  persist: (codec, topic) => produce(codec, topic, { retries: Number.MAX_SAFE_INTEGER }),
   consume,
   follow: topic => consume(topic, false),
   assign: topic => consume(topic, false, { partitionAssigners: [ownAssigner] }),

@@ -35,7 +35,7 @@ class ExactlyOnceTest extends SharedCluster {
             StockClient.KAFKAJS)) {
       List<String> lines = new ArrayList<>();
       IntStream.range(0, 12).forEach(key -> lines.addAll(orders.next(client.id() + key, 2000)));
-      programs.add(client.produce(Account.on(cluster, client.id()), "outage", "gzip", lines));
+      programs.add(client.persist(Account.on(cluster, client.id()), "outage", "gzip", lines));
     }
     Time.sleep(Duration.ofSeconds(8));
     cluster.nodes().get(1).kill();

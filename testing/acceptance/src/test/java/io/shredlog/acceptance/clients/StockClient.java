@@ -51,6 +51,14 @@ enum StockClient {
     return new Program(account.scratch(), command, account.environment(), lines);
   }
 
+  /** The same, for an outage that may outlast the five retries that kafkajs allows by default. */
+  Program persist(Account account, String topic, String codec, List<String> lines) {
+    return this == KAFKAJS
+        ? new Program(
+            account.scratch(), script("persist", codec, topic), account.environment(), lines)
+        : produce(account, topic, codec, lines);
+  }
+
   /** Starts printing each value on a line, as a member of a group. It commits when stopped. */
   Program consume(Account account, String topic) {
     List<String> command =
