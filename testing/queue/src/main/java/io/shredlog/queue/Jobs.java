@@ -16,7 +16,10 @@ import java.util.regex.Pattern;
  * @param properties system properties for the tests
  */
 record Jobs(Path root, Map<String, String> properties) {
-  private static final int SLOTS_FOR_SERVERS = 3;
+  private static final int SLOTS_FOR_SERVERS = 4;
+
+  /** A new JVM's compilers take about as much as its tests. */
+  private static final int SLOTS_IN_PROCESS = 2;
 
   /** What shows that a class's tests share something, so that they must run together. */
   private static final Pattern SHARING =
@@ -72,7 +75,7 @@ record Jobs(Path root, Map<String, String> properties) {
     batch.shares().forEach(share -> words.add(share.format()));
     var command = new ProcessBuilder(words).directory(module.toFile());
     command.environment().put("SHREDLOG_BUILT", "1");
-    int slots = batch.first().startsServers() ? SLOTS_FOR_SERVERS : 1;
+    int slots = batch.first().startsServers() ? SLOTS_FOR_SERVERS : SLOTS_IN_PROCESS;
     return new Job(folder, command, slots, batch.seconds(), batch.shares().size());
   }
 
