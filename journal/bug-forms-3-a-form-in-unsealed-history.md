@@ -17,3 +17,6 @@
 **Left.** A caller that stops waiting, or waits with `erasure/wait`, which has no ids, must ask again after the migration.
 
 What is left has an expected failure in `LateFormsTest`.
+
+**Waiting is not enough either.** A whole run of the tests showed that the second search is a race. The scrub lets an erasure reach `erased` from `migrate writers` on, and only the backfill gives the other form its key.
+The test of the second search now keeps the erasure waiting for a further stream. `MissedValuesTest.soIsOneThatHasNoKeyYetWhenTheScrubEndsTheErasure` is expected to fail. A whole fix has the scrub, or the backfill, report the other forms of erased ids; it has not been tried.

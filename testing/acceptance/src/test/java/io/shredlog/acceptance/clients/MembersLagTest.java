@@ -37,6 +37,8 @@ class MembersLagTest extends SharedCluster {
           },
           () -> "a partition each");
       TopicPartition partition = busy.assignment().iterator().next();
+      // A member that has yet to look its position up would begin at the commit.
+      assertThat(busy.position(partition)).isEqualTo(10);
 
       busy.commitSync(Map.of(partition, new OffsetAndMetadata(7)));
 
