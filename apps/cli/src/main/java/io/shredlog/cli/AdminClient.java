@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.StatusRoutes;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.env.RequestScope;
 import io.shredlog.node.Documents;
 import io.shredlog.node.Documents.Encoding;
 import io.shredlog.node.admin.AdminServer;
@@ -88,7 +88,8 @@ public final class AdminClient {
         return send(route, body, false);
       } catch (Refusal refusal) {
         // The node can't tell that this client is still waiting.
-        boolean undone = refusal.kind() == Refusal.Kind.UNAVAILABLE && Errand.isTooLate(refusal);
+        boolean undone =
+            refusal.kind() == Refusal.Kind.UNAVAILABLE && RequestScope.isTooLate(refusal);
         if (!undone || tries == MOST_TRIES_WHEN_LATE) {
           throw refusal;
         }
@@ -155,7 +156,7 @@ public final class AdminClient {
   private static boolean mayBeCutOff(Route<?, ?> route, Refusal refusal) {
     return refusal.retriable()
         && !(route.changes() && refusal.kind() == Refusal.Kind.TIMED_OUT)
-        && !Errand.isTooLate(refusal);
+        && !RequestScope.isTooLate(refusal);
   }
 
   /** Like {@link #call}, but rides out an outage of up to a minute. It must be safe to repeat. */

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The keys that a reader holds, and its lease on them. Thread-safe.
  *
- * <p>Invariant: no key here has a tombstone at or before {@link #position}. No erasure is
- * key-destroyed while a valid lease is at a position before its tombstone.
+ * <p>Invariant: no key here has an erasure entry at or before {@link #position}. No erasure is
+ * key-destroyed while a valid lease is at a position before its erasure entry.
  */
 final class LeasedKeys {
   private static final long WIPE_AFTER_NANOS = 2 * Lending.LEASE.toNanos();

@@ -52,7 +52,7 @@ class SealedReaderTest {
 
   /** A cluster and a clock that the test drives. */
   private static final class Cluster implements Lender, Clock {
-    final List<KeyId> tombstones = new ArrayList<>();
+    final List<KeyId> erasureEntries = new ArrayList<>();
     final List<String> holders = new ArrayList<>();
     Runnable whileReplyTravels = () -> {};
     long nanos;
@@ -66,11 +66,11 @@ class SealedReaderTest {
     /** Those whose key was lost, and who have a new one. */
     final List<KeyId> rekeyed = new ArrayList<>();
 
-    /** Those for whom the cluster finds neither a key nor a tombstone. */
+    /** Those for whom the cluster finds neither a key nor an erasure entry. */
     final List<KeyId> missing = new ArrayList<>();
 
     void erase(String person) {
-      tombstones.add(HASHER.hash(PersonId.parse(person)));
+      erasureEntries.add(HASHER.hash(PersonId.parse(person)));
     }
 
     @Override
@@ -81,12 +81,13 @@ class SealedReaderTest {
           ByteBuffer.allocate(
               renewal.position() < 0
                   ? 0
-                  : (tombstones.size() - (int) renewal.position()) * KeyId.SIZE);
-      tombstones
-          .subList(tombstones.size() - erased.capacity() / KeyId.SIZE, tombstones.size())
+                  : (erasureEntries.size() - (int) renewal.position()) * KeyId.SIZE);
+      erasureEntries
+          .subList(erasureEntries.size() - erased.capacity() / KeyId.SIZE, erasureEntries.size())
           .forEach(id -> id.write(erased));
       return travel(
-          new Renewed(true, erased.array(), renewal.position() < 0, tombstones.size(), withheld));
+          new Renewed(
+              true, erased.array(), renewal.position() < 0, erasureEntries.size(), withheld));
     }
 
     @Override
@@ -113,7 +114,7 @@ class SealedReaderTest {
           new KeyReply(
               outcomes,
               batch.secretKeys(),
-              tombstones.size(),
+              erasureEntries.size(),
               rekeyed.isEmpty() ? null : true,
               request.askFirstKeys() == null ? null : first));
     }
@@ -131,7 +132,7 @@ class SealedReaderTest {
     void resolve(KeyBatch batch) {
       batch.setKeysWereLost(!rekeyed.isEmpty());
       for (int entry = 0; entry < batch.size(); entry++) {
-        if (tombstones.contains(batch.id(entry))) {
+        if (erasureEntries.contains(batch.id(entry))) {
           batch.setErased(entry, 1);
         } else if (missing.contains(batch.id(entry))) {
           batch.setUnknown(entry);
@@ -404,7 +405,7 @@ class SealedReaderTest {
   }
 
   @Test
-  void tombstoneDropsACachedKey() {
+  void erasureEntryDropsACachedKey() {
     Event sealed = seal(note("a"));
     open(sealed);
     cluster.erase("a");
@@ -428,7 +429,7 @@ class SealedReaderTest {
     Event sealed = seal(note("a"));
     cluster.erase("a");
     reader.renewer().renew();
-    cluster.tombstones.clear();
+    cluster.erasureEntries.clear();
     cluster.whileReplyTravels = () -> cluster.erase("a");
     assertThat(open(sealed).valueText()).doesNotContain("secret");
   }

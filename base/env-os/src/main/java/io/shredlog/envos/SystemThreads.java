@@ -3,8 +3,8 @@ package io.shredlog.envos;
 import io.netty.channel.EventLoop;
 import io.netty.util.ResourceLeakDetector;
 import io.shredlog.env.Env;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Loop;
+import io.shredlog.env.RequestScope;
 import io.shredlog.env.Threads;
 import io.shredlog.env.Timer;
 import io.shredlog.env.Workers;
@@ -117,7 +117,7 @@ public final class SystemThreads implements Threads {
   }
 
   private Runnable guard(Runnable task) {
-    Runnable carried = Errand.carry(task);
+    Runnable carried = RequestScope.carry(task);
     return () -> runGuarded(carried);
   }
 

@@ -43,7 +43,7 @@ public interface Loop extends Workers {
           @Override
           public void run() {
             if (!cancelled.get()) {
-              Errand.apart(task);
+              RequestScope.apart(task);
               after(period, this);
             }
           }

@@ -4,7 +4,7 @@ package io.shredlog.env;
  * A call between nodes. Its name is unique in the cluster.
  *
  * @param changes whether it would do harm by arriving late. It is then sent only while its {@link
- *     Errand} is wanted, and is refused if it arrives after its caller's time limit.
+ *     RequestScope} is wanted, and is refused if it arrives after its caller's time limit.
  */
 public record Method<Q, R>(
     String name, Lane lane, Codec<Q> request, Codec<R> reply, boolean changes) {

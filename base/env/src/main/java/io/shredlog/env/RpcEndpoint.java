@@ -35,13 +35,16 @@ public final class RpcEndpoint implements Rpc {
   private record WireRefusal(Refusal.Kind kind, String message, @Nullable NodeId leader) {}
 
   private record Call<R>(
-      NodeId to, Method<?, R> method, CompletableFuture<R> result, @Nullable Errand errand) {
+      NodeId to,
+      Method<?, R> method,
+      CompletableFuture<R> result,
+      @Nullable RequestScope requestScope) {
     void answer(byte[] body) {
-      Errand.runWithin(errand, () -> result.complete(method.reply().decode(body)));
+      RequestScope.runWithin(requestScope, () -> result.complete(method.reply().decode(body)));
     }
 
     void fail(Refusal refusal) {
-      Errand.runWithin(errand, () -> result.completeExceptionally(refusal));
+      RequestScope.runWithin(requestScope, () -> result.completeExceptionally(refusal));
     }
   }
 
@@ -103,7 +106,7 @@ public final class RpcEndpoint implements Rpc {
                   if (result.isDone() || left <= 0) {
                     throw noAnswerFrom(to);
                   }
-                  Errand.beforeChange();
+                  RequestScope.beforeChange();
                   long due = theirs.nanos() + left - left / 10;
                   return request(to, method, body, Duration.ofNanos(left), due);
                 });
@@ -120,14 +123,14 @@ public final class RpcEndpoint implements Rpc {
     long id = nextId.incrementAndGet();
     var frame = new Frame(Frame.Type.REQUEST, id, method.name(), body, dueNanos);
     var result = new CompletableFuture<R>();
-    calls.put(id, new Call<>(to, method, result, Errand.current()));
+    calls.put(id, new Call<>(to, method, result, RequestScope.current()));
     Timer timer = timers.after(timeout, () -> fail(id, noAnswerFrom(to)));
     result.whenComplete(
         (_, _) -> {
           timer.cancel();
           calls.remove(id);
         });
-    Errand.apart(() -> carrier.carry(to, method.lane(), frame));
+    RequestScope.apart(() -> carrier.carry(to, method.lane(), frame));
     return result;
   }
 

@@ -274,7 +274,7 @@ class FieldOrderTest {
             now.policy(),
             now.hasher(),
             now.quarantineKey(),
-            now.tombstones(),
+            now.erasureEntries(),
             now.schemas(),
             now.assigned(),
             Release.V0_2);

@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
  *
  * <p>{@link #append}, {@link #truncateFrom} and {@link #reset} are called one at a time: the first
  * on the replica's loop, and the others, which may block, on a disk worker. {@link #sync}, {@link
- * #compact} and {@link #read} run on other threads, beside them and each other; there is at most
- * one sync and one compaction at a time.
+ * #dropBefore} and {@link #read} run on other threads, beside them and each other; there is at most
+ * one sync and one drop at a time.
  *
  * <p>Everything in a log that has just been opened is durable. After a crash the log holds every
  * synced change and, of the later ones, some first few: never a hole, nor new entries followed by
@@ -109,11 +109,11 @@ public interface LogStore extends AutoCloseable {
   /**
    * Durably drops entries before this index. It may keep some, as {@link #firstIndex} then shows.
    */
-  void compact(long firstNeeded);
+  void dropBefore(long firstNeeded);
 
-  /** The compaction that a replica asks for, on its loop. It may wait for other logs'. */
-  default CompletableFuture<Void> compact(long firstNeeded, Workers disk) {
-    return disk.run(() -> compact(firstNeeded));
+  /** The drop that a replica asks for, on its loop. It may wait for other logs'. */
+  default CompletableFuture<Void> dropBefore(long firstNeeded, Workers disk) {
+    return disk.run(() -> dropBefore(firstNeeded));
   }
 
   /** Durably and atomically drops every entry; the log then ends at this index and term. */
@@ -150,7 +150,7 @@ public interface LogStore extends AutoCloseable {
     return false;
   }
 
-  /** Mends some of the damage. It may {@link #compact} the log to do without damaged entries. */
+  /** Mends some of the damage. It may {@link #dropBefore} the log to do without damaged entries. */
   default CompletableFuture<Void> mend(long firstNeeded, Peers peers, Workers workers) {
     return Futures.done();
   }

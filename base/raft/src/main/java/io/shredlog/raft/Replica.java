@@ -70,8 +70,8 @@ public interface Replica<R> {
   CompletableFuture<Void> transferLeadership(NodeId to);
 
   /**
-   * Durably snapshots all that is applied, and then compacts the log as far as the snapshot and
-   * {@link StateMachine#keepFrom} allow.
+   * Durably snapshots all that is applied, and then drops the log as far as the snapshot and {@link
+   * StateMachine#keepFrom} allow.
    */
   CompletableFuture<Void> snapshotNow();
 

@@ -104,7 +104,7 @@ class ReplicationTest {
   }
 
   @Test
-  void followerBehindTheCompactedLogGetsSnapshotOfSeveralPieces() {
+  void followerBehindTheLogsStartGetsSnapshotOfSeveralPieces() {
     String large = "x".repeat(5 << 20);
     group.machine(3).kill();
     group.commit(large);

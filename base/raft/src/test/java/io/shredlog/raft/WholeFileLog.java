@@ -9,7 +9,7 @@ import java.util.List;
 
 /** The simplest log store that keeps the contract: each sync replaces one file. */
 final class WholeFileLog implements LogStore {
-  /** The first entry only stands for what was compacted. */
+  /** The first entry only stands for what was dropped. */
   record Stored(List<Entry> entries) {}
 
   private static final StoredFormat<Stored> FORMAT =
@@ -64,7 +64,7 @@ final class WholeFileLog implements LogStore {
   }
 
   @Override
-  public void compact(long firstNeeded) {
+  public void dropBefore(long firstNeeded) {
     entries.subList(0, Math.max(0, position(firstNeeded - 1))).clear();
     sync();
   }

@@ -38,7 +38,7 @@ final class IdReader {
   private final PersonHasher hasher;
   private final CompiledPolicy policy;
   private final boolean upgraded;
-  private final StreamRules.Tombstones tombstones;
+  private final StreamRules.ErasureEntries erasureEntries;
 
   // The text, if it has half a surrogate pair, which its bytes can't be decoded to.
   private @Nullable String halved;
@@ -55,7 +55,7 @@ final class IdReader {
   IdReader(StreamRules rules) {
     this.upgraded = rules.release().covers(Release.V0_3);
     this.hasher = rules.hasher();
-    this.tombstones = rules.tombstones();
+    this.erasureEntries = rules.erasureEntries();
     this.policy = rules.policy().compiled();
   }
 
@@ -248,7 +248,7 @@ final class IdReader {
   }
 
   private boolean isErased(KeyId id) {
-    return tombstones.erasedAt(id.hi(), id.lo()) != 0;
+    return erasureEntries.erasedAt(id.hi(), id.lo()) != 0;
   }
 
   private String decoded() {

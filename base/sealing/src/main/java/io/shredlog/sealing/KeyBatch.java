@@ -17,11 +17,11 @@ public final class KeyBatch {
     PENDING,
     /** Their key is here. */
     LIVE,
-    /** The ledger has their tombstone. */
+    /** The ledger has their erasure entry. */
     ERASED,
-    /** No key and no tombstone. */
+    /** No key and no erasure entry. */
     UNKNOWN,
-    /** No tombstone, and the key was not asked for. Enough for masking. */
+    /** No erasure entry, and the key was not asked for. Enough for masking. */
     NOT_ERASED
   }
 
@@ -169,7 +169,7 @@ public final class KeyBatch {
     firstKeys.set(entry);
   }
 
-  /** The ledger position of an erased person's tombstone. */
+  /** The ledger position of an erased person's erasure entry. */
   public long erasedAt(int entry) {
     return positions[entry];
   }

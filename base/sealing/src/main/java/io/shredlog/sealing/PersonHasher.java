@@ -119,7 +119,7 @@ public final class PersonHasher {
 
   /**
    * Release 0.1.0 read half a surrogate pair as a question mark, and 0.2.0 let a later policy read
-   * a hexadecimal id as a number. A tombstone for this id says that the erasure of an id with
+   * a hexadecimal id as a number. An erasure entry for this id says that the erasure of an id with
    * question marks, or in hexadecimal, came after that, and so meant nobody else.
    */
   KeyId meantExactly(PersonId person) {

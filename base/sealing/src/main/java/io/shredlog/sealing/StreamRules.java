@@ -9,7 +9,7 @@ import java.util.List;
  * All that planning needs to know of a stream.
  *
  * @param quarantineKey from {@link PersonHasher#quarantine}; looked up only if an event needs it
- * @param tombstones asked only about the id that a person had under an earlier spelling
+ * @param erasureEntries asked only about the id that a person had under an earlier spelling
  * @param schemas asked only if the policy {@linkplain Policy#readsFraming reads framing}
  * @param assigned of one partition, so the events planned must have their offsets in it
  * @param release the one that the cluster has switched to. Until then, every node must name people
@@ -19,7 +19,7 @@ public record StreamRules(
     Policy policy,
     PersonHasher hasher,
     KeyId quarantineKey,
-    Tombstones tombstones,
+    ErasureEntries erasureEntries,
     Schemas schemas,
     Assigned assigned,
     Release release) {
@@ -39,12 +39,12 @@ public record StreamRules(
   }
 
   /** Who is erased, as far as this node has heard. */
-  public interface Tombstones {
-    /** The position of a person's tombstone, or 0. */
+  public interface ErasureEntries {
+    /** The position of a person's erasure entry, or 0. */
     long erasedAt(long idHi, long idLo);
   }
 
-  private static final Tombstones NONE = (_, _) -> 0;
+  private static final ErasureEntries NONE = (_, _) -> 0;
 
   public StreamRules {
     schemas = policy.compiled().counting().applyTo(schemas);
@@ -57,8 +57,15 @@ public record StreamRules(
 
   /** With no schemas and no assignments. */
   public StreamRules(
-      Policy policy, PersonHasher hasher, KeyId quarantineKey, Tombstones tombstones) {
-    this(policy, hasher, quarantineKey, tombstones, Schemas.NONE, Assigned.NONE, Release.CURRENT);
+      Policy policy, PersonHasher hasher, KeyId quarantineKey, ErasureEntries erasureEntries) {
+    this(
+        policy,
+        hasher,
+        quarantineKey,
+        erasureEntries,
+        Schemas.NONE,
+        Assigned.NONE,
+        Release.CURRENT);
   }
 
   /** A new reader of keys or of values, which sees framing only if the policy does. */
@@ -76,21 +83,25 @@ public record StreamRules(
 
   /** The same rules, with these schemas. */
   public StreamRules with(Schemas schemas) {
-    return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned, release);
+    return new StreamRules(
+        policy, hasher, quarantineKey, erasureEntries, schemas, assigned, release);
   }
 
   /** The same rules, as they are until the cluster switches past that release. */
   public StreamRules asUnder(Release release) {
-    return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned, release);
+    return new StreamRules(
+        policy, hasher, quarantineKey, erasureEntries, schemas, assigned, release);
   }
 
   /** The same rules, with another quarantine key. */
   public StreamRules quarantiningUnder(KeyId quarantineKey) {
-    return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned, release);
+    return new StreamRules(
+        policy, hasher, quarantineKey, erasureEntries, schemas, assigned, release);
   }
 
   /** The same rules, for a partition with these assignments. */
   public StreamRules assigning(Assigned assigned) {
-    return new StreamRules(policy, hasher, quarantineKey, tombstones, schemas, assigned, release);
+    return new StreamRules(
+        policy, hasher, quarantineKey, erasureEntries, schemas, assigned, release);
   }
 }

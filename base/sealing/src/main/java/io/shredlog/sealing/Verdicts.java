@@ -122,7 +122,7 @@ final class Verdicts {
     } else if (!onlyUnnamed) {
       owners.forEach(found.people()::add);
       assigned.set(event);
-    } else if (found.rules().tombstones().erasedAt(first.hi(), first.lo()) == 0) {
+    } else if (found.rules().erasureEntries().erasedAt(first.hi(), first.lo()) == 0) {
       // A later policy has given those values to someone, and nothing says which they were.
       found.people().add(first);
       assigned.set(event);

@@ -127,7 +127,7 @@ class SpellingTest {
             rules.policy(),
             HASHER,
             rules.quarantineKey(),
-            rules.tombstones(),
+            rules.erasureEntries(),
             rules.schemas(),
             rules.assigned(),
             Release.V0_2),

@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 /** A log's files: their names, where the log starts, and how far it is known to be synced. */
 final class LogFolder {
   /**
-   * Where the log starts. Writing it is what commits a compaction or a reset.
+   * Where the log starts. Writing it is what commits a drop or a reset.
    *
    * @param epoch counts resets; segments of other epochs are leftovers
    */

@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class SegmentLog implements LogStore {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLog.class);
-  private static final long SLOW_COMPACTION_MILLIS = 100;
+  private static final long SLOW_DROP_MILLIS = 100;
 
   private final Env env;
   private final Layout layout;
@@ -409,7 +409,7 @@ public final class SegmentLog implements LogStore {
   }
 
   @Override
-  public void compact(long firstNeeded) {
+  public void dropBefore(long firstNeeded) {
     synchronized (reshaping) {
       Segment first = shape.floor(firstNeeded);
       if (closed || first == null || first.firstIndex() == firstIndex()) {
@@ -434,7 +434,7 @@ public final class SegmentLog implements LogStore {
       folder.deleteBeforeStart();
       deletedBefore = firstIndex;
       long millis = (env.clock().nanos() - began) / 1_000_000;
-      if (millis >= SLOW_COMPACTION_MILLIS) {
+      if (millis >= SLOW_DROP_MILLIS) {
         LOG.info(
             "Timing of {}: deleting {} files took {} ms, of which {} went on syncs beforehand.",
             folderPath,
@@ -446,14 +446,14 @@ public final class SegmentLog implements LogStore {
   }
 
   @Override
-  public CompletableFuture<Void> compact(long firstNeeded, Workers disk) {
+  public CompletableFuture<Void> dropBefore(long firstNeeded, Workers disk) {
     long bytes =
         shape.segments().stream()
             .filter(segment -> segment.nextIndex() <= firstNeeded)
             .mapToLong(segment -> segment.index().end().position())
             .sum();
-    Runnable compaction = () -> compact(firstNeeded);
-    return journal == null || bytes == 0 ? disk.run(compaction) : journal.inTurn(bytes, compaction);
+    Runnable dropping = () -> dropBefore(firstNeeded);
+    return journal == null || bytes == 0 ? disk.run(dropping) : journal.inTurn(bytes, dropping);
   }
 
   /** What was truncated, or is in a file that has ended, must not live on in the journal. */
@@ -539,7 +539,7 @@ public final class SegmentLog implements LogStore {
     return rewrite(index, stamp, 0);
   }
 
-  /** The same, but the log's first file is also compacted, which may leave nothing of it. */
+  /** The same, but the log's first file also loses its head, which may leave nothing of it. */
   @Nullable SegmentRewrite rewrite(long index, long stamp, long firstNeeded) {
     synchronized (reshaping) {
       Segment old;
@@ -596,8 +596,8 @@ public final class SegmentLog implements LogStore {
         env.disk().rename(temporary, fresh.path());
         folder.sync();
       }
-      boolean compacts = fresh.firstIndex() > old.firstIndex();
-      if (compacts) {
+      boolean dropsHead = fresh.firstIndex() > old.firstIndex();
+      if (dropsHead) {
         long first = fresh.firstIndex();
         folder.startAt(new Start(folder.start().epoch(), first, term(first - 1)));
       }
@@ -616,7 +616,7 @@ public final class SegmentLog implements LogStore {
       } else {
         fresh.saveIndexFile();
       }
-      if (compacts) {
+      if (dropsHead) {
         folder.deleteBeforeStart();
         deletedBefore = firstIndex();
       }

@@ -220,13 +220,13 @@ class JournalTest {
   }
 
   @Test
-  void aCompactionTakesTheJournalsCopyToo() {
+  void droppingTheHeadTakesTheJournalsCopyToo() {
     Node node = started();
     node.append(0, "doomed" + ".".repeat(600));
     world.await(node.sync());
     node.append(0, "next file");
     assertThat(journalFilesWith("doomed")).isNotEmpty();
-    node.logs.getFirst().compact(3);
+    node.logs.getFirst().dropBefore(3);
 
     assertThat(journalFilesWith("doomed")).isEmpty();
   }

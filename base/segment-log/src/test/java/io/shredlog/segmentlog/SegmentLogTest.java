@@ -151,7 +151,7 @@ class SegmentLogTest {
             log.sync();
             synced = model.size();
           }
-          case 2 -> log.compact(random.nextInt(synced / 2 + 1));
+          case 2 -> log.dropBefore(random.nextInt(synced / 2 + 1));
           case 3 -> {
             log = afterPowerCut();
             assertThat(log.endsInDamage()).as("seed %d", seed).isFalse();
@@ -272,7 +272,7 @@ class SegmentLogTest {
   void aMissingFileOrADamagedStartIsDamage() {
     SegmentLog first = open();
     fill(first, 1, 100);
-    first.compact(30);
+    first.dropBefore(30);
     machine.kill();
     machine.disk().remove(file(1));
     assertThat(open().endsInDamage()).isTrue();
@@ -311,11 +311,11 @@ class SegmentLogTest {
   }
 
   @Test
-  void compactionAtAMarkerLeavesNothingOfWhatCameBefore() {
+  void droppingTheHeadAtABoundaryLeavesNothingOfWhatCameBefore() {
     SegmentLog log = open();
     fill(log, 1, 30);
     log.append(List.of(entry(1, 31, "old"), entry(2, 32, "!"), entry(2, 33, "new")));
-    log.compact(32);
+    log.dropBefore(32);
 
     assertThat(log.deletedBefore()).isEqualTo(32);
     assertThat(afterPowerCut().term(31)).isEqualTo(1);
@@ -374,7 +374,7 @@ class SegmentLogTest {
     fill(log, 1, 30);
     try (SegmentRewrite rewrite = Objects.requireNonNull(log.rewrite(1, 9))) {
       rewrite.append(log.read(1, rewrite.lastIndex(), 1 << 20));
-      log.compact(30);
+      log.dropBefore(30);
       assertThat(rewrite.commit()).isFalse();
     }
     assertThat(onDisk("old1.")).isFalse();

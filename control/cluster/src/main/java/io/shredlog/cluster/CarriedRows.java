@@ -9,7 +9,7 @@ public interface CarriedRows {
   byte @Nullable [] save(Rows rows, StreamInfo stream);
 
   /** It is done before the stream takes appends, and may be repeated. */
-  void restore(Transaction tx, byte[] saved);
+  void restore(MetadataEdit tx, byte[] saved);
 
   /**
    * As {@link #restore}, for a stream that may have been fed from a source when a release before
@@ -18,5 +18,5 @@ public interface CarriedRows {
    * @param source the description of the source's copy
    * @param startOffsets where each of the backup's partitions starts
    */
-  void restoreUnsaved(Transaction tx, StreamInfo stream, String source, List<Long> startOffsets);
+  void restoreUnsaved(MetadataEdit tx, StreamInfo stream, String source, List<Long> startOffsets);
 }

@@ -15,7 +15,7 @@ public record Closing(String streamId, String token) {
     return equals(rows.get(TABLE, streamId));
   }
 
-  public void lift(Transaction tx) {
+  public void lift(MetadataEdit tx) {
     if (stands(tx)) {
       tx.delete(TABLE, streamId);
     }

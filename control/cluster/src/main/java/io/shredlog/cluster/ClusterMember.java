@@ -17,7 +17,7 @@ import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.metadata.ControllerCalls;
 import io.shredlog.cluster.metadata.ControllerSeat;
 import io.shredlog.cluster.metadata.ImageCache;
-import io.shredlog.cluster.metadata.KeepersWord;
+import io.shredlog.cluster.metadata.KeeperMetadataQuorum;
 import io.shredlog.cluster.metadata.MetadataClient;
 import io.shredlog.cluster.placement.Balancer;
 import io.shredlog.cluster.placement.Capacity;
@@ -140,7 +140,7 @@ public final class ClusterMember {
     List<NodeId> hosts = leaders.keepers().hosts();
     return Placement.find(image(), GroupKind.LEDGER.group(0)) != null || hosts.isEmpty()
         ? Futures.done()
-        : new KeepersWord(env, setup.settings().clusterId())
+        : new KeeperMetadataQuorum(env, setup.settings().clusterId())
             .requireUpgraded(
                 keepers().stream().filter(keeper -> hosts.contains(keeper.id())).toList());
   }
@@ -270,7 +270,7 @@ public final class ClusterMember {
         });
   }
 
-  private CompletableFuture<Void> persist(Consumer<Transaction> changes) {
+  private CompletableFuture<Void> persist(Consumer<MetadataEdit> changes) {
     return metadata
         .update(changes)
         .exceptionallyCompose(

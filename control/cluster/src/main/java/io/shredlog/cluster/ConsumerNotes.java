@@ -1,8 +1,8 @@
 package io.shredlog.cluster;
 
-import io.shredlog.env.Errand;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Release;
+import io.shredlog.env.RequestScope;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -101,12 +101,12 @@ public final class ConsumerNotes {
                 Objects.requireNonNull(writer).apply(reader),
                 _ -> noted.complete(null),
                 _ -> loop.after(RETRY, () -> notes.remove(reader)));
-    Errand.apart(() -> loop.execute(write));
+    RequestScope.apart(() -> loop.execute(write));
     return noted;
   }
 
   /** Marks these readers, which the ledger must have, and no others. */
-  public static void markOnly(Transaction tx, Set<Reader> noted) {
+  public static void markOnly(MetadataEdit tx, Set<Reader> noted) {
     Set<Reader> marked = Set.copyOf(tx.all(MARKS));
     tx.all(MARKS).stream()
         .filter(reader -> !noted.contains(reader))

@@ -18,7 +18,7 @@ public record HoldStamp(String value) {
   }
 
   /** Makes this, which must be drawn at random, the stamp. */
-  public void put(Transaction tx) {
+  public void put(MetadataEdit tx) {
     tx.put(TABLE, KEY, this);
   }
 
@@ -35,7 +35,7 @@ public record HoldStamp(String value) {
   }
 
   /** Records the operator's word that the holds so far cover none of a stream's unknown people. */
-  public void override(Transaction tx, String streamId) {
+  public void override(MetadataEdit tx, String streamId) {
     tx.put(OVERRIDES, streamId, this);
   }
 
@@ -44,7 +44,7 @@ public record HoldStamp(String value) {
     return of(rows).equals(rows.get(OVERRIDES, streamId));
   }
 
-  public static void forgetOverride(Transaction tx, String streamId) {
+  public static void forgetOverride(MetadataEdit tx, String streamId) {
     if (tx.get(OVERRIDES, streamId) != null) {
       tx.delete(OVERRIDES, streamId);
     }

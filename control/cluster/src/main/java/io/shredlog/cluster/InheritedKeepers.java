@@ -26,14 +26,14 @@ public record InheritedKeepers(List<NodeId> hosts, boolean holdMetadata) {
   }
 
   /** None can be replaced before the adoption, so the first list stands. */
-  public static void record(Transaction tx, List<NodeId> hosts) {
+  public static void record(MetadataEdit tx, List<NodeId> hosts) {
     if (tx.get(TABLE, KEY) == null) {
       tx.put(TABLE, KEY, new InheritedKeepers(hosts, false));
     }
   }
 
   /** Most of them have shown that they can keep the metadata. */
-  public static void noteHolding(Transaction tx) {
+  public static void noteHolding(MetadataEdit tx) {
     InheritedKeepers keepers = tx.get(TABLE, KEY);
     if (keepers != null && !keepers.holdMetadata) {
       tx.put(TABLE, KEY, new InheritedKeepers(keepers.hosts, true));

@@ -9,7 +9,7 @@ public record KeptInPlace(String streamId) {
   public static final Table<KeptInPlace> TABLE = new Table<>("kept-in-place", KeptInPlace.class);
 
   /** Sets or lifts the mark. */
-  public static void set(Transaction tx, String streamId, boolean kept) {
+  public static void set(MetadataEdit tx, String streamId, boolean kept) {
     if (kept != (tx.get(TABLE, streamId) != null)) {
       if (kept) {
         tx.put(TABLE, streamId, new KeptInPlace(streamId));

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
  * Says whether one of this node's leases holds. Thread-safe.
  *
  * <p>Invariant: a lease holds only if it was asked for after the first of an unbroken series of
- * readings of other nodes' clocks. So {@link Wakefulness} can see any pause since.
+ * readings of other nodes' clocks. So {@link ClockPauseDetector} can see any pause since.
  */
 public final class LeaseGate {
   /** Readings that come this soon after the first of a series count as first ones too. */

@@ -17,12 +17,12 @@ public record LostOffsets(String streamId, long era) {
   private static final Table<LostOffsets> TABLE = new Table<>("lost-offsets", LostOffsets.class);
 
   /** It must be done before the stream takes appends. */
-  public static void mark(Transaction tx, String streamId) {
+  public static void mark(MetadataEdit tx, String streamId) {
     mark(tx, streamId, 0);
   }
 
   /** The same, where offsets may have been given out in every era before that one. */
-  public static void mark(Transaction tx, String streamId, long era) {
+  public static void mark(MetadataEdit tx, String streamId, long era) {
     LostOffsets before = tx.get(TABLE, streamId);
     if (before == null || before.era < era) {
       tx.put(TABLE, streamId, new LostOffsets(streamId, era));
@@ -30,7 +30,7 @@ public record LostOffsets(String streamId, long era) {
   }
 
   /** Marks a stream that has lost partitions, which may have skipped for a mark or a recovery. */
-  public static void markAfresh(Transaction tx, String streamId) {
+  public static void markAfresh(MetadataEdit tx, String streamId) {
     mark(tx, streamId, skipsFrom(tx, streamId, 0) + SLACK);
   }
 

@@ -42,10 +42,10 @@ public interface Metadata {
    * changes. Fails retriably when the controller stays out of reach for some seconds; after {@code
    * TIMED_OUT} the changes may still happen.
    */
-  <T> CompletableFuture<T> transact(Function<Transaction, T> function);
+  <T> CompletableFuture<T> transact(Function<MetadataEdit, T> function);
 
   /** A {@link #transact} with no result. */
-  default CompletableFuture<Void> update(Consumer<Transaction> changes) {
+  default CompletableFuture<Void> update(Consumer<MetadataEdit> changes) {
     return transact(
             tx -> {
               changes.accept(tx);

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Somewhere that may hold personal data which no erasure reaches by destroying a key. A person is
- * not {@code erased} while any copy {@link #holdsUp} their tombstone.
+ * not {@code erased} while any copy {@link #holdsUp} their erasure entry.
  *
  * <p>The controller adds a {@link #DISK} row for each disk before it can hold a plaintext stream,
  * and turns it into a {@link #LOST_DISK} when its node comes back with another. Whoever cleans or
@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param kind one of the constants here, or another module's, such as {@code backup}
  * @param stream the stream's name, which may have been deleted since
- * @param cleanThrough it holds nothing of people whose tombstones are at or before this position
+ * @param cleanThrough it holds nothing of people whose erasure entries are at or before this
+ *     position
  * @param writtenOff why and by whom it was written off, if it was
  */
 public record PlaintextCopy(
@@ -102,7 +103,7 @@ public record PlaintextCopy(
    * Lists this copy, unless it is outstanding already. A write-off covers only what was there, so
    * that is set aside, where receipts still find it.
    */
-  public void listIn(Transaction tx) {
+  public void listIn(MetadataEdit tx) {
     if (isOutstanding(tx, id)) {
       return;
     }
@@ -120,8 +121,8 @@ public record PlaintextCopy(
         newId, kind, "earlier " + description, stream, streamId, null, null, 0, writtenOff);
   }
 
-  public boolean holdsUp(long tombstonePosition) {
-    return writtenOff == null && cleanThrough < tombstonePosition;
+  public boolean holdsUp(long erasureEntryPosition) {
+    return writtenOff == null && cleanThrough < erasureEntryPosition;
   }
 
   public PlaintextCopy cleanedThrough(long position) {

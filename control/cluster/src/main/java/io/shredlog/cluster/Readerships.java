@@ -1,7 +1,7 @@
 package io.shredlog.cluster;
 
-import io.shredlog.env.Errand;
 import io.shredlog.env.Release;
+import io.shredlog.env.RequestScope;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -88,11 +88,11 @@ public final class Readerships {
             .map(Readership::key)
             .toList();
     if (!keys.isEmpty()) {
-      Errand.apart(() -> node.metadata().update(tx -> drop(tx, keys, group)));
+      RequestScope.apart(() -> node.metadata().update(tx -> drop(tx, keys, group)));
     }
   }
 
-  private static void drop(Transaction tx, List<String> keys, String group) {
+  private static void drop(MetadataEdit tx, List<String> keys, String group) {
     for (String key : keys) {
       Readership row = tx.get(Readership.TABLE, key);
       if (row != null) {
@@ -116,7 +116,7 @@ public final class Readerships {
   private synchronized void writeSoon() {
     if (!writing && !pending.isEmpty()) {
       writing = true;
-      Errand.apart(() -> node.env().threads().sharedLoop().after(DELAY, this::write));
+      RequestScope.apart(() -> node.env().threads().sharedLoop().after(DELAY, this::write));
     }
   }
 
@@ -132,7 +132,7 @@ public final class Readerships {
   }
 
   /** Gives the signs that need no other try. */
-  private static List<Sign> add(Transaction tx, List<Sign> batch) {
+  private static List<Sign> add(MetadataEdit tx, List<Sign> batch) {
     List<Sign> known =
         batch.stream().filter(sign -> tx.get(ConsumerInfo.TABLE, sign.key()) != null).toList();
     for (Sign sign : known) {

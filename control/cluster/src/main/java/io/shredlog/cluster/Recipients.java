@@ -70,7 +70,7 @@ public final class Recipients {
   }
 
   /** Call it once the trail has been read, or for a cluster that has no past. */
-  public static void markWhole(Transaction tx) {
+  public static void markWhole(MetadataEdit tx) {
     if (awaitsTrail(tx)) {
       tx.put(WHOLE, SINCE_FOUNDING, true);
     }
@@ -99,7 +99,7 @@ public final class Recipients {
   }
 
   /** Call it when a consumer is declared anew. */
-  public static void redeclare(Transaction tx, StreamInfo stream, ConsumerInfo next) {
+  public static void redeclare(MetadataEdit tx, StreamInfo stream, ConsumerInfo next) {
     ConsumerInfo before = tx.get(ConsumerInfo.TABLE, next.key());
     if (before != null
         && isOne(tx, stream, before)
@@ -114,7 +114,8 @@ public final class Recipients {
   }
 
   /** Has erasures wait for a consumer that is declared while it can get wrongly sealed records. */
-  public static void awaitPurgeIfSuspect(Transaction tx, StreamInfo stream, ConsumerInfo consumer) {
+  public static void awaitPurgeIfSuspect(
+      MetadataEdit tx, StreamInfo stream, ConsumerInfo consumer) {
     Suspect suspect = tx.get(SUSPECT, stream.id());
     if (suspect != null
         && stream.oldestGeneration() <= suspect.generation
@@ -123,7 +124,7 @@ public final class Recipients {
     }
   }
 
-  private static void rememberIfSealed(Transaction tx, StreamInfo stream, ConsumerInfo consumer) {
+  private static void rememberIfSealed(MetadataEdit tx, StreamInfo stream, ConsumerInfo consumer) {
     if (stream.policy() != null && consumer.declared() && consumer.reads() == Reads.SEALED) {
       tx.put(ONCE_SEALED, consumer.key(), new Former(consumer.name()));
     }
@@ -132,7 +133,7 @@ public final class Recipients {
   /**
    * Counts a consumer that read the stream sealed under an earlier release, or before a takeover.
    */
-  public static void wasSealed(Transaction tx, String streamId, String streamName, String name) {
+  public static void wasSealed(MetadataEdit tx, String streamId, String streamName, String name) {
     String key = ConsumerInfo.keyOf(streamId, name);
     ConsumerInfo now = tx.get(ConsumerInfo.TABLE, key);
     if (now == null || now.reads() != Reads.SEALED) {
@@ -144,7 +145,7 @@ public final class Recipients {
   }
 
   /** Counts a consumer that read the stream open under an earlier release. */
-  public static void wasOpen(Transaction tx, String streamId, String name) {
+  public static void wasOpen(MetadataEdit tx, String streamId, String name) {
     ConsumerInfo now = tx.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(streamId, name));
     if (now == null || now.reads() != Reads.OPEN) {
       tx.put(FORMER, name, new Former(name));
@@ -152,7 +153,7 @@ public final class Recipients {
   }
 
   /** Deletes a consumer's row. What it was given stays with it. */
-  public static void remove(Transaction tx, StreamInfo stream, ConsumerInfo consumer) {
+  public static void remove(MetadataEdit tx, StreamInfo stream, ConsumerInfo consumer) {
     if (isOne(tx, stream, consumer)) {
       tx.put(FORMER, consumer.name(), new Former(consumer.name()));
     }
@@ -163,7 +164,7 @@ public final class Recipients {
   }
 
   /** Deletes the rows of a stream's consumers. What they were given stays with them. */
-  public static void removeAll(Transaction tx, StreamInfo stream) {
+  public static void removeAll(MetadataEdit tx, StreamInfo stream) {
     ConsumerInfo.of(tx, stream).forEach(consumer -> remove(tx, stream, consumer));
     for (Former reader : sourceReaders(tx, stream)) {
       if (stream.mayHoldPersonalData()) {
@@ -198,12 +199,12 @@ public final class Recipients {
   }
 
   /** Takes over those of the cluster that a backup was made of. */
-  public static void inherit(Transaction tx, List<String> names) {
+  public static void inherit(MetadataEdit tx, List<String> names) {
     names.forEach(name -> tx.put(FORMER, name, new Former(name)));
   }
 
   /** Counts the stream's sealed consumers, which may have been served something sealed wrongly. */
-  public static void suspectSealed(Transaction tx, String streamId) {
+  public static void suspectSealed(MetadataEdit tx, String streamId) {
     sealedConsumers(tx, streamId).stream()
         .filter(name -> tx.get(FORMER, name) == null)
         .forEach(name -> tx.put(FORMER, name, new Former(name)));
@@ -213,17 +214,17 @@ public final class Recipients {
    * The same, and has erasures wait until each is {@link #purged}. They were told that destroying a
    * key reaches those records. The stream may have been deleted.
    */
-  public static void awaitPurges(Transaction tx, String streamId, String streamName) {
+  public static void awaitPurges(MetadataEdit tx, String streamId, String streamName) {
     sealedConsumers(tx, streamId).forEach(name -> awaitPurge(tx, streamId, streamName, name));
   }
 
   /** The same, also for those that are declared before the oldest generation is retired. */
-  public static void awaitPurgesOfOldGeneration(Transaction tx, StreamInfo stream) {
+  public static void awaitPurgesOfOldGeneration(MetadataEdit tx, StreamInfo stream) {
     tx.put(SUSPECT, stream.id(), new Suspect(stream.oldestGeneration()));
     awaitPurges(tx, stream.id(), stream.name());
   }
 
-  private static void awaitPurge(Transaction tx, String streamId, String streamName, String name) {
+  private static void awaitPurge(MetadataEdit tx, String streamId, String streamName, String name) {
     tx.put(FORMER, name, new Former(name));
     String description =
         "wrongly sealed records of %s that %s may have kept, until it has deleted them or fetched them afresh, and you run `shredlog consumer purged %<s`"
@@ -248,7 +249,7 @@ public final class Recipients {
     return KEPT + "-" + PlaintextCopy.prefixOf(streamId) + name;
   }
 
-  private static void unlistKept(Transaction tx, String name) {
+  private static void unlistKept(MetadataEdit tx, String name) {
     for (PlaintextCopy copy : tx.withPrefix(PlaintextCopy.TABLE, KEPT + "-")) {
       String streamId = Objects.requireNonNull(copy.streamId());
       if (copy.id().equals(keptId(streamId, name))) {
@@ -264,7 +265,7 @@ public final class Recipients {
   }
 
   /** The operator's word that a consumer has only records of the kind that it is served now. */
-  public static void purged(Transaction tx, String name) {
+  public static void purged(MetadataEdit tx, String name) {
     unlistKept(tx, name);
     tx.delete(FORMER, name);
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {

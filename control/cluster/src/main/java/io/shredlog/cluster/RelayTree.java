@@ -6,8 +6,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's place in the tree down which metadata and tombstones pass. The first log nodes and key
- * shards ask the source, and each passes on to as many more. A parent's id is always the lower.
+ * One node's place in the tree down which metadata and erasure entries pass. The first log nodes
+ * and key shards ask the source, and each passes on to as many more. A parent's id is always the
+ * lower.
  *
  * @param parent whom this node asks; nobody if it asks the source
  * @param top the first nodes, which do

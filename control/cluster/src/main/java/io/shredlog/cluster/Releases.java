@@ -109,7 +109,7 @@ public final class Releases {
   }
 
   /** Records that a node has started on this build. Refuses one that is older than the cluster. */
-  public static void record(Transaction tx, NodeId node, DiskId disk) {
+  public static void record(MetadataEdit tx, NodeId node, DiskId disk) {
     Release inUse = inUse(tx);
     if (!Release.CURRENT.covers(inUse)) {
       throw Release.CURRENT.tooOldFor(inUse);
@@ -124,7 +124,7 @@ public final class Releases {
   }
 
   /** Forgets a node that has been removed. */
-  public static void forget(Transaction tx, NodeId node) {
+  public static void forget(MetadataEdit tx, NodeId node) {
     tx.delete(NODES, node.toString());
   }
 
@@ -134,7 +134,7 @@ public final class Releases {
   }
 
   /** Switches the cluster to this build's release, if every node has recorded it. */
-  public static void switchIfDue(Transaction tx) {
+  public static void switchIfDue(MetadataEdit tx) {
     if (switchIsDue(tx)) {
       tx.put(CLUSTER, IN_USE, Release.CURRENT);
     }

@@ -28,7 +28,7 @@ public final class SavedOffset {
     return saved == null ? 0 : saved.offset;
   }
 
-  public void raise(Transaction tx, String streamId, int partition, long offset) {
+  public void raise(MetadataEdit tx, String streamId, int partition, long offset) {
     Row before = tx.get(table, keyOf(streamId, partition));
     if (StreamInfo.withId(tx, streamId) != null && (before == null || before.offset < offset)) {
       tx.put(table, keyOf(streamId, partition), new Row(partition, offset));
@@ -36,7 +36,7 @@ public final class SavedOffset {
   }
 
   /** For a stream that is deleted. */
-  public static void forget(Transaction tx, String streamId) {
+  public static void forget(MetadataEdit tx, String streamId) {
     for (Table<Row> table : List.of(TRIMMED.table, EXPIRED.table)) {
       tx.withPrefix(table, streamId + "/")
           .forEach(saved -> tx.delete(table, keyOf(streamId, saved.partition)));

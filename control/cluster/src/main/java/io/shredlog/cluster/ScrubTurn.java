@@ -14,7 +14,7 @@ public record ScrubTurn(boolean afterBackfill) {
   public static final Table<ScrubTurn> TABLE = new Table<>("scrub-turns", ScrubTurn.class);
 
   /** Sets or lifts the mark. */
-  public static void set(Transaction tx, String streamId, @Nullable ScrubTurn turn) {
+  public static void set(MetadataEdit tx, String streamId, @Nullable ScrubTurn turn) {
     if (turn != null && Releases.allows(tx, Release.V0_4)) {
       tx.put(TABLE, streamId, turn);
     } else if (tx.get(TABLE, streamId) != null) {

@@ -23,7 +23,7 @@ public record UsedOffsets(String name, long end, long order) {
   private static final Table<Integer> IMPORTED = new Table<>("imported-partitions", Integer.class);
 
   /** Notes that groups bring positions in a stream's partitions, in the empty ones too. */
-  public static void noteImport(Transaction tx, StreamInfo stream) {
+  public static void noteImport(MetadataEdit tx, StreamInfo stream) {
     tx.put(IMPORTED, stream.id(), stream.partitions());
   }
 
@@ -60,7 +60,7 @@ public record UsedOffsets(String name, long end, long order) {
   }
 
   /** Records that streams whose names are lost may have used the offsets below one. */
-  public static void addForEveryName(Transaction tx, long end) {
+  public static void addForEveryName(MetadataEdit tx, long end) {
     tx.put(FLOOR, ALL, end);
   }
 
@@ -71,7 +71,7 @@ public record UsedOffsets(String name, long end, long order) {
   }
 
   /** Records how far a stream had got, in the transaction that deletes it. */
-  public static void add(Transaction tx, String name, long end) {
+  public static void add(MetadataEdit tx, String name, long end) {
     tx.put(TABLE, name, new UsedOffsets(name, Math.max(end, of(tx, name)), ORDER));
   }
 }

@@ -2,9 +2,9 @@ package io.shredlog.schemas;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Refusal;
 import io.shredlog.schemas.SchemaRoutes.Loaded;
 import io.shredlog.schemas.SchemaRoutes.Refused;
@@ -171,7 +171,7 @@ final class Additions {
   }
 
   /** Adds the rows. Gives false, and adds none, if another has taken one of the names meanwhile. */
-  boolean commit(Transaction tx) {
+  boolean commit(MetadataEdit tx) {
     var wanted = new ArrayList<StoredSchema>();
     for (StoredSchema row : fresh.values()) {
       StoredSchema there = tx.get(StoredSchema.TABLE, row.name());

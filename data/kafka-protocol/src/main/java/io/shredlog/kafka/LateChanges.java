@@ -4,11 +4,11 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.admin.Errands;
+import io.shredlog.cluster.admin.RequestScopes;
 import io.shredlog.env.Clock;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
+import io.shredlog.env.RequestScope;
 import io.shredlog.kafka.groups.CommittedOffsets;
 import io.shredlog.kafka.groups.EmbeddedCoordinator;
 import io.shredlog.kafka.wire.Api;
@@ -87,13 +87,13 @@ final class LateChanges {
   private record Position(String group, String topic, int partition) implements Subject {}
 
   /** One request doesn't overtake another that ended the same silence. */
-  private record Change(long atNanos, Errands.@Nullable Silence after) {}
+  private record Change(long atNanos, RequestScopes.@Nullable Silence after) {}
 
   private final NodeContext node;
   private final Guard guard;
   private final EmbeddedCoordinator coordinator;
   private final Clock clock;
-  private final Errands errands;
+  private final RequestScopes requestScopes;
   private final Supplier<CompletableFuture<Void>> awake;
   private final Map<Subject, Change> changes = new ConcurrentHashMap<>();
   private Map<String, List<?>> streams = Map.of();
@@ -110,7 +110,7 @@ final class LateChanges {
     this.node = node;
     this.guard = guard;
     clock = node.env().clock();
-    errands = new Errands(node);
+    requestScopes = new RequestScopes(node);
     coordinator.onTaking(shard -> note(new Shard(shard)));
     offsets.onSetting(group -> note(new Reset(group)));
     Loop loop = node.env().threads().sharedLoop();
@@ -148,13 +148,17 @@ final class LateChanges {
             && request.body() instanceof MetadataRequest metadata
             && metadata.isAllTopics()
             && guard.allows(request, Grant.ADMIN, null)
-        ? node.env().threads().sharedLoop().sleep(Errands.CLOSING_WAIT).thenCompose(_ -> work.get())
+        ? node.env()
+            .threads()
+            .sharedLoop()
+            .sleep(RequestScopes.CLOSING_WAIT)
+            .thenCompose(_ -> work.get())
         : work.get();
   }
 
   private CompletableFuture<Reply> run(
       Request<?> request, Supplier<CompletableFuture<Reply>> work) {
-    Errands.Silence silence = request.sender().silence();
+    RequestScopes.Silence silence = request.sender().silence();
     boolean isCommit = request.body() instanceof OffsetCommitRequest;
     Supplier<CompletableFuture<Reply>> checked =
         () ->
@@ -163,7 +167,7 @@ final class LateChanges {
                 : isOvertaken(request, silence)
                     .thenCompose(overtaken -> overtaken ? askAgain(request) : work.get());
     // Commits must keep their order, and only their shard's true leader can make one.
-    return errands
+    return requestScopes
         .run(
             request.sender(),
             isCommit ? checked : () -> awake.get().thenCompose(_ -> checked.get()))
@@ -178,10 +182,11 @@ final class LateChanges {
     if (request.body() instanceof DeleteTopicsRequest) {
       return CompletableFuture.completedFuture(Reply.of(request.refuse(Errors.NOT_CONTROLLER)));
     }
-    throw Errand.tooLate("The request may be older than a change that it would undo");
+    throw RequestScope.tooLate("The request may be older than a change that it would undo");
   }
 
-  private CompletableFuture<Boolean> isOvertaken(Request<?> request, Errands.Silence silence) {
+  private CompletableFuture<Boolean> isOvertaken(
+      Request<?> request, RequestScopes.Silence silence) {
     List<? extends Subject> subjects = subjectsOf(request.body()).toList();
     if (!(request.body() instanceof DeleteTopicsRequest)
         && subjects.stream().noneMatch(Topic.class::isInstance)) {
@@ -202,7 +207,7 @@ final class LateChanges {
             });
   }
 
-  private boolean anyChanged(List<? extends Subject> subjects, Errands.Silence silence) {
+  private boolean anyChanged(List<? extends Subject> subjects, RequestScopes.Silence silence) {
     return subjects.stream()
         .flatMap(subject -> Stream.ofNullable(changes.get(subject)))
         .anyMatch(
@@ -213,7 +218,7 @@ final class LateChanges {
 
   /** A partition that doesn't answer may have taken events. */
   private CompletableFuture<Boolean> anyAppended(
-      List<GroupId> partitions, Errands.Silence silence) {
+      List<GroupId> partitions, RequestScopes.Silence silence) {
     return Futures.all(
             partitions.stream()
                 .map(

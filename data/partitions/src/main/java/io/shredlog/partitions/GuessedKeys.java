@@ -1,11 +1,11 @@
 package io.shredlog.partitions;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Futures;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.NotedCopies;
@@ -65,7 +65,7 @@ public final class GuessedKeys {
    * Removes the copy if it is settled. A migration's old generation is listed by itself, and so are
    * backups.
    */
-  public static void unlistIfSettled(Transaction tx, String streamId) {
+  public static void unlistIfSettled(MetadataEdit tx, String streamId) {
     PlaintextCopy copy = tx.get(PlaintextCopy.TABLE, idOf(streamId));
     if (copy == null || !isSettled(tx, copy)) {
       return;

@@ -1,7 +1,7 @@
 package io.shredlog.partitions;
 
+import io.shredlog.cluster.ClockPauseDetector;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Wakefulness;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.LedgerEnd;
@@ -32,7 +32,7 @@ public final class LogService implements Partitions {
 
   private final Keys keys;
   private final LedgerEnd ledgerEnd;
-  private final Wakefulness wakefulness;
+  private final ClockPauseDetector pauseDetector;
   private final Replicas replicas;
   private final AppendPath appends;
   private final FetchPath fetches;
@@ -41,9 +41,9 @@ public final class LogService implements Partitions {
     this.keys = keys;
     ledgerEnd = new LedgerEnd(node, node.env().threads().sharedLoop(), keys);
     replicas = new Replicas(node, keys, segmentBytes, producers);
-    wakefulness = new Wakefulness(node, LedgerCalls.LEASE);
-    appends = new AppendPath(node, keys, replicas, wakefulness);
-    fetches = new FetchPath(node, replicas, wakefulness, appends::recentAppendNanos);
+    pauseDetector = new ClockPauseDetector(node, LedgerCalls.LEASE);
+    appends = new AppendPath(node, keys, replicas, pauseDetector);
+    fetches = new FetchPath(node, replicas, pauseDetector, appends::recentAppendNanos);
   }
 
   /** Starts the service. The partitions placed on the node open soon afterwards. */
@@ -92,7 +92,7 @@ public final class LogService implements Partitions {
 
   @Override
   public CompletableFuture<Void> confirmAwake() {
-    return wakefulness.confirm();
+    return pauseDetector.confirm();
   }
 
   @Override
@@ -125,7 +125,7 @@ public final class LogService implements Partitions {
     LocalPartition partition = replicas.find(id);
     return partition == null
         ? CompletableFuture.completedFuture(NO_LEADER)
-        : wakefulness
+        : pauseDetector
             .confirm()
             .handle((_, doubt) -> doubt == null)
             .thenCompose(

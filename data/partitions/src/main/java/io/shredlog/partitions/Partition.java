@@ -55,7 +55,7 @@ public interface Partition {
   /**
    * Reads a generation's stored batches, from the log or from its history, on the bulk workers. The
    * page ends at a batch boundary, after about {@code maxBytes} of stored bytes, and does not cross
-   * a marker. Fails as {@code UNAVAILABLE} while this replica lacks the offset or repairs it. For
+   * a boundary. Fails as {@code UNAVAILABLE} while this replica lacks the offset or repairs it. For
    * work that {@link LargeEvents} runs.
    */
   CompletableFuture<StoredPage> readStored(
@@ -129,7 +129,7 @@ public interface Partition {
   PartitionFiles files();
 
   /**
-   * One file of the log. Replicas cut their files at different places, but always at a marker.
+   * One file of the log. Replicas cut their files at different places, but always at a boundary.
    *
    * @param firstIndex the Raft index that names it
    * @param stamp how far it is scrubbed

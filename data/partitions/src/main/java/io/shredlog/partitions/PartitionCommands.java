@@ -13,7 +13,7 @@ public interface PartitionCommands {
   /** Attaches a policy, unless that version or a later one is attached. Reads are then masked. */
   CompletableFuture<Void> attachPolicy(PartitionState.AttachedPolicy policy);
 
-  /** Commits the generation's marker, whose policy must be attached, and gives its offset S. */
+  /** Commits the generation's boundary, whose policy must be attached, and gives its offset S. */
   CompletableFuture<Long> startSealing(int generation);
 
   /**

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The files of one replica's log, on this disk alone. Thread-safe. */
 public interface PartitionFiles {
-  /** Whether this disk has durably deleted all of its log below the generation's marker. */
+  /** Whether this disk has durably deleted all of its log below the generation's boundary. */
   boolean hasDeletedBefore(int generation);
 
   /** Whether no file of this disk's log has an event, committed or not. */
@@ -34,7 +34,7 @@ public interface PartitionFiles {
   @Nullable Remains remains(long index, int generation, long offset, int largestEventBytes);
 
   /**
-   * Rewrites a segment below the newest marker on this disk alone, atomically and durably, on the
+   * Rewrites a segment below the newest boundary on this disk alone, atomically and durably, on the
    * bulk workers. {@code change} gets its batches a page at a time, and gives for each one either
    * itself or a replacement that covers the same offsets. A damaged segment is repaired only from a
    * peer's copy that is clean through as much.

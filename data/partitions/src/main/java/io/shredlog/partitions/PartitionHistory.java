@@ -6,7 +6,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds each generation's events below its marker, for one replica. Its replicated state changes
+ * Holds each generation's events below its boundary, for one replica. Its replicated state changes
  * only through notes. Every method but the reads and {@link #completeness} is called on the
  * replica's loop.
  */
@@ -26,13 +26,13 @@ public interface PartitionHistory {
   /** Replaces the replicated state. */
   void restore(byte[] snapshot);
 
-  /** A policy, marker or retirement was applied, or a snapshot was restored. */
+  /** A policy, boundary or retirement was applied, or a snapshot was restored. */
   default void changed(PartitionState state) {}
 
   /**
    * About {@code maxBytes} of sealed batches, and at least one offset, from below the generation's
-   * marker. Fails as {@code UNAVAILABLE} while this replica lacks them. Only the workers may block.
-   * See {@link LargeEvents} for the limit.
+   * boundary. Fails as {@code UNAVAILABLE} while this replica lacks them. Only the workers may
+   * block. See {@link LargeEvents} for the limit.
    */
   CompletableFuture<StoredPage> read(
       int generation, long offset, int maxBytes, int largestEventBytes, Workers workers);
@@ -44,7 +44,7 @@ public interface PartitionHistory {
   long offsetNear(int generation, long timestamp);
 
   /**
-   * The generation whose marker every partition is known to have committed. A replica that lacks
+   * The generation whose boundary every partition is known to have committed. A replica that lacks
    * it, as one may after {@code partition recover}, takes no events until it has it again. Any
    * thread may ask, for every batch.
    */

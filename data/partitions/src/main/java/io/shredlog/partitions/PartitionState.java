@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param startOffset the first offset that consumers can read
  * @param endOffset the offset after the last committed event
  * @param policies every policy attached, oldest first
- * @param markers where each generation's sealing began, generation 1 first
+ * @param boundaries where each generation's sealing began, generation 1 first
  * @param oldestGeneration the generations before this one are retired
  * @param expiredOffset retention has left nothing of the oldest generation below this but the
  *     events of people under a legal hold
@@ -22,7 +23,7 @@ public record PartitionState(
     long startOffset,
     long endOffset,
     List<AttachedPolicy> policies,
-    List<Long> markers,
+    @JsonProperty("markers") List<Long> boundaries,
     int oldestGeneration,
     long expiredOffset) {
   /** Release 0.1.0 stored no expired offset. */
@@ -56,18 +57,18 @@ public record PartitionState(
 
   /** The generation that new events are stored in. */
   public int generation() {
-    return markers.size();
+    return boundaries.size();
   }
 
   /** The offset S from which a generation's events are in the log; its history holds the rest. */
-  public long marker(int generation) {
-    return generation == 0 ? 0 : markers.get(generation - 1);
+  public long boundary(int generation) {
+    return generation == 0 ? 0 : boundaries.get(generation - 1);
   }
 
   /** The generation that the log's event at an offset was stored in. */
   public int generationAt(long offset) {
     int generation = generation();
-    while (offset < marker(generation) && generation > 0) {
+    while (offset < boundary(generation) && generation > 0) {
       generation--;
     }
     return generation;
@@ -121,12 +122,12 @@ public record PartitionState(
   /** This state after more events. */
   public PartitionState endingAt(long offset) {
     return new PartitionState(
-        startOffset, offset, policies, markers, oldestGeneration, expiredOffset);
+        startOffset, offset, policies, boundaries, oldestGeneration, expiredOffset);
   }
 
   /** This state after retention. */
   public PartitionState expiring(long start, long expired) {
-    return new PartitionState(start, endOffset, policies, markers, oldestGeneration, expired);
+    return new PartitionState(start, endOffset, policies, boundaries, oldestGeneration, expired);
   }
 
   /** The first offset for which a generation needs its history's files or its own entries. */

@@ -33,7 +33,7 @@ public final class ServedEvents {
    * Makes a comparer.
    *
    * @param policies all that may have sealed or masked an event, the newest last
-   * @param erasedAt the position of a person's tombstone, or 0
+   * @param erasedAt the position of a person's erasure entry, or 0
    */
   public ServedEvents(Supplier<List<StreamRules>> policies, ToLongFunction<KeyId> erasedAt) {
     this.policies = policies;

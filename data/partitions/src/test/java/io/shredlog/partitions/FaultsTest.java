@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** A pipelining producer and a consumer at the tail, across a marker, while nodes fail. */
+/** A pipelining producer and a consumer at the tail, across a boundary, while nodes fail. */
 class FaultsTest {
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(2);
 
@@ -64,8 +64,8 @@ class FaultsTest {
         .isEqualTo(LongStream.range(0, sent).mapToObj(n -> Event.of(n, null, value(n))).toList());
     assertThat(log.read("afterwards", 0)).isEqualTo(consumed);
     assertThat(log.alarms()).noneMatch(alarm -> alarm.kind().startsWith("consumer-"));
-    long marker = log.replica(log.leader()).state().marker(1);
-    LongStream.range(marker, sent)
+    long boundary = log.replica(log.leader()).state().boundary(1);
+    LongStream.range(boundary, sent)
         .forEach(n -> assertThat(log.onAnyDisk("Secret p" + n + ".")).isFalse());
   }
 

@@ -56,7 +56,7 @@ class GenerationsTest {
   }
 
   @Test
-  void appendsThatRaceTheMarkerAreSealedFromItOn() {
+  void appendsThatRaceTheBoundaryAreSealedFromItOn() {
     for (int seed = 0; seed < 5; seed++) {
       var log = LogWorld.plaintext(seed);
       log.attach(1, POLICY);
@@ -69,20 +69,20 @@ class GenerationsTest {
       for (int n = 20; n < 40; n++) {
         sent.add(send(connection, batch(7, 0, n, order("p" + n + "."))));
       }
-      long marker = log.startSealing(1);
+      long boundary = log.startSealing(1);
 
       assertThat(log.world.await(Futures.all(sent)))
           .allMatch(result -> result.outcome() == Outcome.OK);
-      assertThat(marker).isLessThan(40);
+      assertThat(boundary).isLessThan(40);
       for (int n = 0; n < 40; n++) {
-        assertThat(log.onAnyDisk("Secret p" + n + ".")).as("event %d", n).isEqualTo(n < marker);
+        assertThat(log.onAnyDisk("Secret p" + n + ".")).as("event %d", n).isEqualTo(n < boundary);
       }
       assertThat(log.values("reader")).hasSize(40).allMatch(value -> value.contains("Secret"));
     }
   }
 
   @Test
-  void aNodeThatMissedTheMarkerSealsWhenItLeads() {
+  void aNodeThatMissedTheBoundarySealsWhenItLeads() {
     var log = LogWorld.plaintext(2);
     int absent = log.follower();
     log.cluster.machine(absent).cutPower();
@@ -102,7 +102,7 @@ class GenerationsTest {
   }
 
   @Test
-  void aLogThatLostItsMarkerTakesNoPlaintextForASealedStream() {
+  void aLogThatLostItsBoundaryTakesNoPlaintextForASealedStream() {
     var log = LogWorld.plaintext(6);
     log.changeStream(stream -> stream.migratingTo(POLICY).retired());
 
@@ -200,7 +200,7 @@ class GenerationsTest {
   }
 
   @Test
-  void aSecondPolicyMasksWhatTheFirstLeftClearAndSealsItFromItsMarker() {
+  void aSecondPolicyMasksWhatTheFirstLeftClearAndSealsItFromItsBoundary() {
     var log = LogWorld.sealed(5);
     log.append(order("ada"), order("ben"));
     log.attach(2, POLICY.replace(", $.city]", "]").replace("[$.name]", "[$.name, $.city]"));

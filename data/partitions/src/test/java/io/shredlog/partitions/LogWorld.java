@@ -339,7 +339,7 @@ final class LogWorld {
     return world.await(replica(leader()).commands().startSealing(generation));
   }
 
-  /** Seals the plaintext below the first marker into the history. */
+  /** Seals the plaintext below the first boundary into the history. */
   void backfill() {
     int node = leader();
     Partition partition = replica(node);

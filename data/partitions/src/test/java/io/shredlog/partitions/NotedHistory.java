@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
-/** The simplest history: its one note is a batch of every sealed event below the marker. */
+/** The simplest history: its one note is a batch of every sealed event below the boundary. */
 final class NotedHistory implements PartitionHistory {
   /** Whether it breaks an invariant when a batch is checked. */
   boolean broken;

@@ -34,7 +34,7 @@ class PausedMachineTest {
   }
 
   @Test
-  void aLeaderWhoseClockStoodStillWritesNoPlaintextAfterItsSuccessorsMarker() {
+  void aLeaderWhoseClockStoodStillWritesNoPlaintextAfterItsSuccessorsBoundary() {
     var log = LogWorld.plaintext(1);
     log.attach(1, LogWorld.POLICY);
     log.world.runFor(Duration.ofSeconds(5));

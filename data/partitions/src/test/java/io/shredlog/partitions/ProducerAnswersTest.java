@@ -191,7 +191,7 @@ class ProducerAnswersTest {
   }
 
   @Test
-  void aRequestThatMeetsTheMarkerIsNeverBothWrittenAndRefusedForGood() {
+  void aRequestThatMeetsTheBoundaryIsNeverBothWrittenAndRefusedForGood() {
     var log = LogWorld.plaintext(9);
     int leader = log.leader();
     var stream = new Streams.NewStream("other", 6, Contents.NO_PERSONAL_DATA, null, 0, 0);

@@ -50,7 +50,7 @@ class UpkeepTest {
   private static void scrubNames(LogWorld log, int node) {
     Partition replica = log.replica(node);
     log.world.runUntil("it has the marker", () -> replica.state().generation() == 1);
-    for (Partition.Segment segment : replica.files().segmentsBelow(replica.state().marker(1))) {
+    for (Partition.Segment segment : replica.files().segmentsBelow(replica.state().boundary(1))) {
       log.world.await(
           replica
               .files()

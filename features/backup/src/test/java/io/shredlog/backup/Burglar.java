@@ -34,9 +34,9 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 
 /**
- * Someone with files and the product's own decryption code, who heeds no tombstone, lease or index.
- * It takes every event that it can find, and tries whatever follows the event's key id anywhere
- * against every leaf that it can derive.
+ * Someone with files and the product's own decryption code, who heeds no erasure entry, lease or
+ * index. It takes every event that it can find, and tries whatever follows the event's key id
+ * anywhere against every leaf that it can derive.
  */
 final class Burglar {
   private static final byte KAFKA_VERSION = 2;

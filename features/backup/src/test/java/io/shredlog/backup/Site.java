@@ -20,6 +20,7 @@ import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
@@ -29,7 +30,6 @@ import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.recovery.PartitionRecovery;
@@ -309,13 +309,13 @@ final class Site implements AdminCalls, JobHost {
     }
 
     @Override
-    public void restore(Transaction tx, byte[] saved) {
+    public void restore(MetadataEdit tx, byte[] saved) {
       tx.put(TABLE, new String(saved, UTF_8), "stopped");
     }
 
     @Override
     public void restoreUnsaved(
-        Transaction tx, StreamInfo stream, String source, List<Long> startOffsets) {
+        MetadataEdit tx, StreamInfo stream, String source, List<Long> startOffsets) {
       tx.put(TABLE, stream.name(), source + " from " + startOffsets);
     }
   }

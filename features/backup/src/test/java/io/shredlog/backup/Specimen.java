@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.audit.AuditTrail;
@@ -74,7 +74,7 @@ record Specimen(SortedMap<String, byte[]> files) {
     return new Specimen(files);
   }
 
-  private static void addUserAndConsumer(Transaction tx) {
+  private static void addUserAndConsumer(MetadataEdit tx) {
     var scram = new Secrets.Scram(new byte[] {1}, new byte[] {2});
     var verifiers = new Secrets.Verifiers(new byte[] {3}, 4096, scram, scram, "hash");
     tx.put(User.TABLE, "officer", User.administrator("officer", verifiers));

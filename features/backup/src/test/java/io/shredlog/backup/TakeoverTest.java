@@ -270,7 +270,7 @@ class TakeoverTest {
     var state =
         heir.services(heir.leader()).partitions().find(Site.PARTITION).orElseThrow().state();
     assertThat(state.generation()).isEqualTo(1);
-    assertThat(state.marker(1)).isEqualTo(1);
+    assertThat(state.boundary(1)).isEqualTo(1);
     assertThat(heir.names()).containsExactly("ADA", "BEN");
   }
 

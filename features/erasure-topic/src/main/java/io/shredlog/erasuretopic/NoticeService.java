@@ -109,7 +109,7 @@ public final class NoticeService {
 
   private CompletableFuture<?> createAtFirstErasure() {
     return ledger
-        .tombstones(0, 1)
+        .erasureEntries(0, 1)
         .thenCompose(
             first ->
                 first.size() == 0

@@ -6,7 +6,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.erasureapi.Notices;
 import io.shredlog.erasureapi.People;
-import io.shredlog.keeper.Tombstones;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command.Notice;
 import io.shredlog.keeper.ledger.Command.Spelling;
@@ -34,9 +34,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Copies the ledger to the erasure topic. Each event's offset is fixed by its tombstone's position,
- * and a load succeeds only at the log's end, so any leader can resume and nothing is written twice.
- * A tombstone that is no person's, or is case-blind, leaves a gap.
+ * Copies the ledger to the erasure topic. Each event's offset is fixed by its erasure entry's
+ * position, and a load succeeds only at the log's end, so any leader can resume and nothing is
+ * written twice. An erasure entry that is no person's, or is case-blind, leaves a gap.
  */
 final class Publisher {
   private static final int RUNS_AT_ONCE = 1000;
@@ -59,7 +59,7 @@ final class Publisher {
     this.partitions = partitions;
   }
 
-  /** Publishes some of the tombstones after a position, if there are any. */
+  /** Publishes some of the erasure entries after a position, if there are any. */
   CompletableFuture<Void> publishAfter(String streamId, long position) {
     return ledger
         .call(LedgerQueries.STORIES, new LedgerQueries.After(position, RUNS_AT_ONCE, true, true))
@@ -125,44 +125,44 @@ final class Publisher {
       return Futures.done();
     }
     return ledger
-        .tombstones(after, Math.min(end, after + EVENTS_PER_BATCH))
+        .erasureEntries(after, Math.min(end, after + EVENTS_PER_BATCH))
         .thenComposeAsync(
-            tombstones ->
+            erasureEntries ->
                 partitions
                     .appender()
-                    .load(loadOf(streamId, page, tombstones))
+                    .load(loadOf(streamId, page, erasureEntries))
                     .thenCompose(
                         result -> {
                           if (result.outcome() != Outcome.OK) {
                             throw Refusal.unavailable("The erasure topic: " + result.outcome());
                           }
-                          return publish(streamId, page, tombstones.through());
+                          return publish(streamId, page, erasureEntries.through());
                         }),
             workers);
   }
 
   /** Someone who is named like a day may have that day's id, and then their own. */
-  private static boolean isAnnouncedNext(Page page, Tombstones tombstones, int index) {
-    String id = page.ids.get(new KeyId(tombstones.hi(index), tombstones.lo(index)));
+  private static boolean isAnnouncedNext(Page page, ErasureEntries erasureEntries, int index) {
+    String id = page.ids.get(new KeyId(erasureEntries.hi(index), erasureEntries.lo(index)));
     return id != null
         && id.startsWith(PersonHasher.DAY_KIND)
-        && IntStream.range(index + 1, tombstones.size())
-            .mapToObj(next -> new KeyId(tombstones.hi(next), tombstones.lo(next)))
+        && IntStream.range(index + 1, erasureEntries.size())
+            .mapToObj(next -> new KeyId(erasureEntries.hi(next), erasureEntries.lo(next)))
             .filter(key -> !key.caseBlind())
             .limit(1)
             .anyMatch(key -> id.equals(page.ids.get(key)));
   }
 
-  private static Appender.Load loadOf(String streamId, Page page, Tombstones tombstones) {
+  private static Appender.Load loadOf(String streamId, Page page, ErasureEntries erasureEntries) {
     var events = new EventBatch();
-    for (int i = 0; i < tombstones.size(); i++) {
-      long position = tombstones.position(i);
+    for (int i = 0; i < erasureEntries.size(); i++) {
+      long position = erasureEntries.position(i);
       Run run = Objects.requireNonNull(page.runs.ceilingEntry(position)).getValue();
       Notice notice = run.context().notice();
-      var key = new KeyId(tombstones.hi(i), tombstones.lo(i));
+      var key = new KeyId(erasureEntries.hi(i), erasureEntries.lo(i));
       // A run may have only case-blind ids, and a commit must be able to reach its end.
       if (notice != null
-          && ((!key.caseBlind() && !isAnnouncedNext(page, tombstones, i))
+          && ((!key.caseBlind() && !isAnnouncedNext(page, erasureEntries, i))
               || position == run.through())) {
         events.add(Topic.eventOf(position, page.ids.get(key), run, notice.secret()));
       }
@@ -172,6 +172,11 @@ final class Publisher {
             ? List.of()
             : List.of(new BatchWriter(Compression.NONE).addAll(events).endBatch().buffer());
     return new Appender.Load(
-        streamId, Topic.PARTITION, tombstones.after(), batches, tombstones.through(), false);
+        streamId,
+        Topic.PARTITION,
+        erasureEntries.after(),
+        batches,
+        erasureEntries.through(),
+        false);
   }
 }

@@ -3,6 +3,7 @@ package io.shredlog.imports;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Releases;
@@ -10,7 +11,6 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
@@ -150,7 +150,7 @@ final class ImportAdmin {
     return claim;
   }
 
-  private static void follow(Transaction tx, Start start, Import.Address address, String topicId) {
+  private static void follow(MetadataEdit tx, Start start, Import.Address address, String topicId) {
     Import row = require(tx, start.name());
     StreamInfo stream = StreamInfo.require(tx, start.name());
     if (row.finalOffsets() != null) {

@@ -1,10 +1,10 @@
 package io.shredlog.imports;
 
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
@@ -95,7 +95,7 @@ public final class ImportService implements KafkaService.Imports {
     }
   }
 
-  private void forget(Transaction tx, Import row) {
+  private void forget(MetadataEdit tx, Import row) {
     if (row.equals(tx.get(Import.TABLE, row.stream())) && finished(tx, row)) {
       tx.delete(Import.TABLE, row.stream());
       tx.delete(SourceStarts.TABLE, String.valueOf(row.streamId()));

@@ -2,12 +2,12 @@ package io.shredlog.imports;
 
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RequestScope;
 import io.shredlog.partitions.FinalOffsets;
 import java.util.Objects;
 
@@ -70,7 +70,7 @@ final class LoadBarrier implements AutoCloseable {
   }
 
   /** Puts the promoted row in the barrier's place, if both still stand as they were. */
-  void replaceWith(Transaction tx, Import promoted) {
+  void replaceWith(MetadataEdit tx, Import promoted) {
     Import now = Import.of(tx, row.stream());
     if (!promoted.equals(now) && !(row.equals(now) && mark.stands(tx))) {
       throw changed();
@@ -87,7 +87,9 @@ final class LoadBarrier implements AutoCloseable {
   @Override
   public void close() {
     if (mark.stands(node.metadata().image())) {
-      Errand.regardless(() -> node.metadata().update(mark::lift)).exceptionally(_ -> null).join();
+      RequestScope.regardless(() -> node.metadata().update(mark::lift))
+          .exceptionally(_ -> null)
+          .join();
     }
   }
 }

@@ -1,8 +1,8 @@
 package io.shredlog.imports;
 
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import java.util.Collection;
 import java.util.List;
 
@@ -43,7 +43,7 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
     }
   }
 
-  void noteIn(Transaction tx, Collection<String> groups) {
+  void noteIn(MetadataEdit tx, Collection<String> groups) {
     if (row.isStillIn(tx)) {
       groups.forEach(group -> tx.put(table, row.keyOf(group), new Moved(group)));
     }
@@ -57,7 +57,7 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
     }
   }
 
-  static void forget(Transaction tx, Import row) {
+  static void forget(MetadataEdit tx, Import row) {
     for (Table<Moved> table : List.of(COMMITTED, KEEPING)) {
       tx.withPrefix(table, row.keyOf(""))
           .forEach(moved -> tx.delete(table, row.keyOf(moved.group)));

@@ -70,7 +70,7 @@ final class RunComparison {
     return equalByType;
   }
 
-  /** A key shard may have masked our event for a tombstone that this node has yet to get. */
+  /** A key shard may have masked our event for an erasure entry that this node has yet to get. */
   private boolean matchesNext(EventBatch ours, int event) {
     if (served.same(ours, event, theirs, next)) {
       return true;

@@ -1,9 +1,9 @@
 package io.shredlog.imports;
 
 import io.shredlog.cluster.CarriedRows;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.SourceStarts;
@@ -54,13 +54,13 @@ public final class SavedImports implements CarriedRows {
   }
 
   @Override
-  public void restore(Transaction tx, byte[] saved) {
+  public void restore(MetadataEdit tx, byte[] saved) {
     putIfAbsent(tx, CODEC.decode(saved));
   }
 
   @Override
   public void restoreUnsaved(
-      Transaction tx, StreamInfo stream, String source, List<Long> startOffsets) {
+      MetadataEdit tx, StreamInfo stream, String source, List<Long> startOffsets) {
     putIfAbsent(
         tx,
         new Saved(
@@ -86,7 +86,7 @@ public final class SavedImports implements CarriedRows {
         null);
   }
 
-  private static void putIfAbsent(Transaction tx, Saved saved) {
+  private static void putIfAbsent(MetadataEdit tx, Saved saved) {
     Import row = saved.row;
     if (row != null) {
       if (tx.get(Import.TABLE, row.stream()) != null) {

@@ -2,12 +2,12 @@ package io.shredlog.imports;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.partitions.SourceStarts;
 import java.util.HashMap;
 import java.util.List;
@@ -46,7 +46,7 @@ class SavedImportsTest {
           Import.Groups.UNTOLD,
           null);
 
-  private static final class Tables implements Transaction {
+  private static final class Tables implements MetadataEdit {
     private final Map<List<Object>, Object> rows = new HashMap<>();
 
     Tables() {

@@ -140,14 +140,14 @@ public final class LendingHandler {
                     ? CompletableFuture.completedFuture(
                         new Renewed(
                             granted, new byte[0], true, position, packedWithheldFrom(principal)))
-                    : awaitTombstones(position, POLLS)
+                    : awaitErasureEntries(position, POLLS)
                         .thenApply(_ -> renewed(principal, granted, position)));
   }
 
-  private CompletableFuture<Void> awaitTombstones(long position, int pollsLeft) {
+  private CompletableFuture<Void> awaitErasureEntries(long position, int pollsLeft) {
     return keys.ledgerPosition() > position || pollsLeft == 0
         ? Futures.done()
-        : loop.sleep(POLL_EVERY).thenCompose(_ -> awaitTombstones(position, pollsLeft - 1));
+        : loop.sleep(POLL_EVERY).thenCompose(_ -> awaitErasureEntries(position, pollsLeft - 1));
   }
 
   private Renewed renewed(String principal, boolean granted, long from) {
@@ -155,7 +155,7 @@ public final class LendingHandler {
     boolean dropAll = through - from > Lending.MOST_IDS;
     var erased = ByteBuffer.allocate(dropAll ? 0 : (int) (through - from) * KeyId.SIZE);
     for (long position = from + 1; erased.hasRemaining(); position++) {
-      keys.tombstoneAt(position).write(erased);
+      keys.erasureEntryAt(position).write(erased);
     }
     return new Renewed(granted, erased.array(), dropAll, through, packedWithheldFrom(principal));
   }

@@ -244,7 +244,7 @@ class AuditTest {
   }
 
   @Test
-  void anAuditorThatKeepsItsLeaseButLacksATombstoneRaisesNothing() {
+  void anAuditorThatKeepsItsLeaseButLacksAnErasureEntryRaisesNothing() {
     var quayside = new Quayside(19, 1);
     quayside.append(0, Orders.history(0, 1000, 30));
     quayside.readers(Orders.POLICY).writers();

@@ -127,7 +127,7 @@ class ErasureTest {
 
     quayside.machine(1).cutPower();
     quayside.cluster.startAll();
-    quayside.eventually("it has the marker", A_WHILE, () -> hasMarker(quayside));
+    quayside.eventually("it has the marker", A_WHILE, () -> hasBoundary(quayside));
     assertTrue(plaintext(quayside).stream().allMatch(file -> file.stamp().position() == 3));
     assertTrue(hasFilters(quayside));
     quayside.backfill().cutover().retire();
@@ -189,12 +189,12 @@ class ErasureTest {
     return quayside.partitions(1).find(new PartitionId("orders", 0)).orElse(null);
   }
 
-  private static boolean hasMarker(Quayside quayside) {
+  private static boolean hasBoundary(Quayside quayside) {
     return replica(quayside) != null && replica(quayside).state().generation() == 1;
   }
 
   private static List<Partition.Segment> plaintext(Quayside quayside) {
-    return replica(quayside).files().segmentsBelow(replica(quayside).state().marker(1));
+    return replica(quayside).files().segmentsBelow(replica(quayside).state().boundary(1));
   }
 
   private static List<Long> fileIds(Quayside quayside) {
@@ -230,7 +230,7 @@ class ErasureTest {
   }
 
   @Test
-  void aReplicaThatMissedTheMarkerScrubsWhatItIsSentLater() {
+  void aReplicaThatMissedTheBoundaryScrubsWhatItIsSentLater() {
     var quayside = new Quayside(24, 1);
     quayside.append(0, Orders.history(0, 200, 50));
     quayside.machine(3).kill();

@@ -201,7 +201,7 @@ class FaultsTest {
   }
 
   @Test
-  void aLeaderWhoseSuccessorMayHaveCommittedTheMarkerWritesNoPlaintext() {
+  void aLeaderWhoseSuccessorMayHaveCommittedTheBoundaryWritesNoPlaintext() {
     var quayside = new Quayside(49, 1).readers(Orders.POLICY);
     int old = quayside.leader(0);
     var id = new PartitionId(Quayside.STREAM, 0);

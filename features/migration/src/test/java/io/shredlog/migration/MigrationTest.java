@@ -150,7 +150,7 @@ class MigrationTest {
   }
 
   @Test
-  void consumersOnEitherSideOfTheMarkerGoOnWhereTheyWere() {
+  void consumersOnEitherSideOfTheBoundaryGoOnWhereTheyWere() {
     var quayside = new Quayside(5, 1).declare("app", Reads.OPEN);
     var events = new ArrayList<>(quayside.append(0, Orders.history(0, 600, 50)));
     quayside.readers(Orders.POLICY).writers();

@@ -65,7 +65,7 @@ class RecoveredAssignmentsTest {
     quayside.call(PartitionRecovery.RECOVER_ALL, Nothing.NOTHING);
   }
 
-  /** As `key-shard recover` would. The shard has lost only the destroyed key's tombstone. */
+  /** As `key-shard recover` would. The shard has lost only the destroyed key's erasure entry. */
   private void recoverKeyShard() {
     KeyTables tables = quayside.keys.get(quayside.anyNode().self().id()).tables();
     int epoch = quayside.world.await(tables.ledger().recoverShards(0, List.of(0))).epoch();

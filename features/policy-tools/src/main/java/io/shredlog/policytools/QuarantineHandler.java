@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Destroys quarantine keys. The tombstone is the only state: whichever node sees that it has
+ * Destroys quarantine keys. The erasure entry is the only state: whichever node sees that it has
  * reached key-destroyed takes the key off the list of copies, whatever crashed in between.
  */
 final class QuarantineHandler {

@@ -10,7 +10,7 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Rpc;
 import io.shredlog.env.Words;
-import io.shredlog.keeper.TombstoneRoom;
+import io.shredlog.keeper.ErasureRoom;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
@@ -55,16 +55,16 @@ record ErasureAlarms(NodeContext node, LedgerClient ledger) {
             });
   }
 
-  private void alarmIfCrowded(long tombstones) {
+  private void alarmIfCrowded(long erasureEntries) {
     Image image = node.metadata().image();
-    TombstoneRoom.least(image)
-        .filter(room -> 4 * tombstones >= 3 * room.most())
+    ErasureRoom.least(image)
+        .filter(room -> 4 * erasureEntries >= 3 * room.most())
         .ifPresent(
             room -> {
               String name = NodeInfo.nameOf(image, room.node());
               String message =
                   "The ledger has %,d tombstones, and %s has room for %,d. Past that, erasures are refused, and so are new people of its key shards. Raise its memory_mb."
-                      .formatted(tombstones, name, room.most());
+                      .formatted(erasureEntries, name, room.most());
               node.alarms().raise(Alarm.of("ledger-large", message).about(name), ALARM_LASTS);
             });
   }

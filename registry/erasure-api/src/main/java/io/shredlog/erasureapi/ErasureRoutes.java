@@ -106,7 +106,7 @@ public final class ErasureRoutes {
    * The outcome of a request.
    *
    * @param state the least among its people
-   * @param position the last of its tombstones, to wait for; 0 if everyone is held
+   * @param position the last of its erasure entries, to wait for; 0 if everyone is held
    * @param readableIn as in {@link Reached}
    * @param keysUnknown a key shard did not answer, so the ids may have other forms. Ask again.
    */
@@ -168,8 +168,8 @@ public final class ErasureRoutes {
   /**
    * One person.
    *
-   * @param hasKey whether the registry can unwrap a key for them, tombstones aside; absent while a
-   *     key shard does not answer
+   * @param hasKey whether the registry can unwrap a key for them, erasure entries aside; absent
+   *     while a key shard does not answer
    * @param alsoMeans {@code 17} for {@code 17.0}, if that has got further than the text as typed
    */
   public record Person(
@@ -223,7 +223,8 @@ public final class ErasureRoutes {
   /**
    * The people of a request, by where it left them.
    *
-   * @param erasing those who have a tombstone: too late to hold, or released with a request kept
+   * @param erasing those who have an erasure entry: too late to hold, or released with a request
+   *     kept
    * @param retentionSuspended the streams in which nothing expires under a hold, for want of a
    *     policy
    */

@@ -4,9 +4,9 @@ import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.AdminApi;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RequestScope;
 import io.shredlog.env.Words;
 import io.shredlog.erasureapi.ErasureRoutes.HoldRow;
 import io.shredlog.erasureapi.ErasureRoutes.HoldsChanged;
@@ -51,7 +51,7 @@ public final class HoldHandler {
         .thenCompose(named -> commands.hold(named, request.ref(), principal))
         .thenCompose(
             done ->
-                Futures.afterCommit(Errand.regardless(this::bringIntoForce))
+                Futures.afterCommit(RequestScope.regardless(this::bringIntoForce))
                     .thenApply(_ -> placed(done)));
   }
 
@@ -99,7 +99,8 @@ public final class HoldHandler {
         .thenCompose(
             done ->
                 Futures.afterCommit(
-                        Errand.regardless(() -> deferred.keep(request.ids(), request.ref(), done)))
+                        RequestScope.regardless(
+                            () -> deferred.keep(request.ids(), request.ref(), done)))
                     .thenApply(_ -> released(done)));
   }
 

@@ -2,12 +2,12 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.KeeperDirectory;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
@@ -125,7 +125,7 @@ public final class KeeperHandler {
   }
 
   private static void replace(
-      Transaction tx, Replace request, boolean spareAnswers, List<NodeId> voters) {
+      MetadataEdit tx, Replace request, boolean spareAnswers, List<NodeId> voters) {
     Placement placement = ledgerIn(tx);
     NodeId old = keeper(tx, request.keeper()).id();
     NodeInfo fresh = keeper(tx, request.with());

@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicReference;
 
 /**
  * Carries erased people's ids to the consumers that must purge them. A request's ids are committed
- * with its tombstones, so no crash separates the two, but under that day's secret, so that the
+ * with its erasure entries, so no crash separates the two, but under that day's secret, so that the
  * ledger doesn't become a list of who was erased.
  */
 public final class Notices {

@@ -31,7 +31,7 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
   /**
    * Where a request left its people.
    *
-   * @param position for an erasure, the last tombstone of those who are not held
+   * @param position for an erasure, the last erasure entry of those who are not held
    * @param standings each person's {@link Standing}
    */
   record Done(long position, byte[] standings) {

@@ -22,8 +22,8 @@ import java.util.stream.Collectors;
 
 /**
  * How far consumers have purged their own copies. A consumer has read the notices before its commit
- * on the erasure topic, in a group that has its name. A tombstone's offset there is one less than
- * its position, so a committed offset is the last position read.
+ * on the erasure topic, in a group that has its name. An erasure entry's offset there is one less
+ * than its position, so a committed offset is the last position read.
  *
  * @param readThrough every group on the topic, and every consumer that was given personal data
  * @param confirming those that are declared to commit only once they have purged

@@ -11,10 +11,10 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.env.Words;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.KeyInspector;
 import io.shredlog.keeper.NotedConsumers;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.Erasures.Story;
@@ -46,7 +46,7 @@ public final class ReceiptHandler {
   private static final int PAGE_SIZE = 200;
 
   /**
-   * Requests with tombstones after a position and through another, perhaps of one reference.
+   * Requests with erasure entries after a position and through another, perhaps of one reference.
    *
    * @param interim whether a request that is only key-destroyed gets an interim receipt
    */
@@ -72,7 +72,7 @@ public final class ReceiptHandler {
 
   public record PublicKey(String publicKey) {}
 
-  /** Without ids, it is about every tombstone of the run. */
+  /** Without ids, it is about every erasure entry of the run. */
   private record Subject(Story story, @Nullable KeyIds ids) {}
 
   private record Issuer(String registry, byte[] seed, Purges purges, Standing copies) {}
@@ -181,7 +181,7 @@ public final class ReceiptHandler {
       return CompletableFuture.completedFuture(0L);
     }
     return ledger
-        .tombstones(after, through)
+        .erasureEntries(after, through)
         .thenCompose(
             batch ->
                 keys.inspect(idsOf(batch))
@@ -203,7 +203,7 @@ public final class ReceiptHandler {
     return punctured;
   }
 
-  private static KeyIds idsOf(Tombstones batch) {
+  private static KeyIds idsOf(ErasureEntries batch) {
     long[] ids = new long[2 * batch.size()];
     for (int i = 0; i < batch.size(); i++) {
       ids[2 * i] = batch.hi(i);

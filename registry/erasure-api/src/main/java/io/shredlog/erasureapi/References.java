@@ -7,7 +7,7 @@ import io.shredlog.keeper.ledger.LedgerQueries.Reference;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Finds what was asked for under a reference and added no tombstone. */
+/** Finds what was asked for under a reference and added no erasure entry. */
 record References(LedgerClient ledger) {
   private static final Reference NOTHING = new Reference(false, null);
 

@@ -15,7 +15,7 @@ import org.bouncycastle.crypto.params.KeyParameter;
 /**
  * Keeps the id of a held person's request as it was typed, for the notice. The release may come
  * months later and name them in another spelling, so the key is derived from what all their
- * spellings share. Like a tombstone, it tells nothing to someone who does not know the id.
+ * spellings share. Like an erasure entry, it tells nothing to someone who does not know the id.
  */
 record Spellings(byte[] secret) {
   static final String SECRET = "spellings";

@@ -13,9 +13,9 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.erasureapi.ErasureRoutes.HoldsChanged;
 import io.shredlog.erasureapi.ErasureRoutes.Person;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Thief;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.sealing.KeyId;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
@@ -60,7 +60,7 @@ class ErasureTest {
   }
 
   @Test
-  void anIdWithNoOtherSpellingTakesOneTombstone() {
+  void anIdWithNoOtherSpellingTakesOneErasureEntry() {
     assertThat(registry.erase(ERASED, "17", "123E4567-e89b-12d3-a456-426614174000").position())
         .isEqualTo(2);
   }
@@ -234,7 +234,7 @@ class ErasureTest {
   }
 
   @Test
-  void aHoldAfterTheTombstoneIsTooLateAndAReleaseAloneErasesNobody() {
+  void aHoldAfterTheErasureEntryIsTooLateAndAReleaseAloneErasesNobody() {
     registry.enrol("ada", "ben");
     registry.erase(ACCEPTED, "ada");
 
@@ -314,7 +314,7 @@ class ErasureTest {
     registry.erase(ERASED, "Ada");
 
     KeyId later = registry.idOf(SimRegistry.ANY_CASE + "ADA");
-    Tombstones written = registry.world.await(registry.ledger().tombstones(0, 2));
+    ErasureEntries written = registry.world.await(registry.ledger().erasureEntries(0, 2));
     assertThat(new KeyId(written.hi(0), written.lo(0))).isEqualTo(later);
   }
 

@@ -9,7 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
-import io.shredlog.cluster.admin.Errands;
+import io.shredlog.cluster.admin.RequestScopes;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -137,9 +137,9 @@ class HeldPeopleTest {
     var gone = new AtomicBoolean();
     var request = new ErasureRoutes.ReleaseHold(List.of("17"), null);
     var late =
-        new Errands(node)
+        new RequestScopes(node)
             .run(
-                new Errands.Sender(Duration.ZERO, gone::get),
+                new RequestScopes.Sender(Duration.ZERO, gone::get),
                 () -> node.admin().call("officer", ErasureRoutes.HOLD_RELEASE, request));
     registry.world.runFor(Duration.ofSeconds(2));
     gone.set(true);
@@ -191,7 +191,7 @@ class HeldPeopleTest {
     int leader = registry.leader();
     CompletableFuture<ErasureRoutes.Accepted> erasure =
         registry.ask(ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of("1", "2"), null, null));
-    registry.world.runUntil("it is committed", () -> !registry.holder(2).tombstones.isEmpty());
+    registry.world.runUntil("it is committed", () -> !registry.holder(2).erasureEntries.isEmpty());
     doomed.forEach(keeper -> registry.cluster.machine(keeper).cutPower());
     registry.cluster.machine(leader).cutPower();
 

@@ -135,7 +135,7 @@ class KeeperFaultsTest {
     for (int node = 1; node <= 3; node++) {
       if (registry.cluster.joined(node) && registry.holder(node).lease.valid()) {
         for (String person : destroyed) {
-          if (!registry.holder(node).tombstones.contains(registry.idOf(person))) {
+          if (!registry.holder(node).erasureEntries.contains(registry.idOf(person))) {
             violations.add("node " + node + " may serve " + person + " after key-destroyed");
           }
         }

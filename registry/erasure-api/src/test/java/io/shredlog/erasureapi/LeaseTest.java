@@ -25,7 +25,7 @@ class LeaseTest {
 
     assertThat(registry.erase(KEY_DESTROYED, "ada").state()).isEqualTo(KEY_DESTROYED);
 
-    assertThat(third.tombstones).isEmpty();
+    assertThat(third.erasureEntries).isEmpty();
     assertThat(third.lease.valid()).isFalse();
   }
 
@@ -140,7 +140,7 @@ class LeaseTest {
     registry.erase(KEY_DESTROYED, "ada");
 
     for (int step = 0; step < 100; step++) {
-      assertThat(third.lease.valid() && third.tombstones.isEmpty()).isFalse();
+      assertThat(third.lease.valid() && third.erasureEntries.isEmpty()).isFalse();
       registry.world.runFor(Duration.ofMillis(100));
     }
   }

@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** Keepers with room for 109,226 tombstones, and for a mebibyte of requests and notices. */
+/** Keepers with room for 109,226 erasure entries, and for a mebibyte of requests and notices. */
 class LedgerRoomTest {
   private static final long MEMORY_BYTES = 4 << 20;
 
@@ -30,7 +30,7 @@ class LedgerRoomTest {
   private final LedgerClient ledger = cluster.services(1);
 
   @Test
-  void theKeepersWarnAndThenRefuseTombstonesThatWouldNotFit() {
+  void theKeepersWarnAndThenRefuseErasureEntriesThatWouldNotFit() {
     submit(erasure(80_000, 1));
     assertThat(alarms()).doesNotContain("ledger-large");
     submit(erasure(5_000, 1));

@@ -92,7 +92,7 @@ class RelayTest {
     world.runUntil(
         "delivery",
         limit,
-        () -> BEYOND.stream().allMatch(n -> cluster.services(n).tombstones.equals(erased)));
+        () -> BEYOND.stream().allMatch(n -> cluster.services(n).erasureEntries.equals(erased)));
   }
 
   private static Holder start(NodeContext node) {

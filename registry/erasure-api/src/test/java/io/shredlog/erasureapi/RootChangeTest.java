@@ -79,7 +79,7 @@ class RootChangeTest {
     assertThat(accepted.state()).isEqualTo(ACCEPTED);
     assertThat(accepted.waitingFor()).contains("keeper-1, to store the new root");
     assertThat(registry.holder(2).lease.valid()).isTrue();
-    assertThat(registry.holder(2).tombstones)
+    assertThat(registry.holder(2).erasureEntries)
         .containsExactly(registry.idOf(SimRegistry.ANY_CASE + "ada"), registry.idOf("ada"));
     assertThat(registry.living()).contains("ben");
 

@@ -15,6 +15,7 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.KeeperService;
@@ -23,7 +24,6 @@ import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keeper.Thief;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.ledger.LedgerQueries.Status;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
@@ -55,22 +55,22 @@ final class SimRegistry {
 
   /** What a log node has. */
   static final class Holder implements LeaseHolder.Sink {
-    final Set<KeyId> tombstones = new LinkedHashSet<>();
+    final Set<KeyId> erasureEntries = new LinkedHashSet<>();
     final List<Integer> publications = new ArrayList<>(List.of(0));
     Ledger ledger;
     LeaseHolder lease;
     int wipes;
 
     @Override
-    public void apply(Tombstones batch) {
-      assertThat(batch.after()).isEqualTo(tombstones.size());
+    public void apply(ErasureEntries batch) {
+      assertThat(batch.after()).isEqualTo(erasureEntries.size());
       IntStream.range(0, batch.size())
-          .forEach(i -> tombstones.add(new KeyId(batch.hi(i), batch.lo(i))));
+          .forEach(i -> erasureEntries.add(new KeyId(batch.hi(i), batch.lo(i))));
     }
 
     @Override
     public void publish() {
-      publications.add(tombstones.size());
+      publications.add(erasureEntries.size());
     }
 
     @Override
@@ -328,11 +328,11 @@ final class SimRegistry {
     }
 
     @Override
-    public CompletableFuture<long[]> erase(Tombstones tombstones) {
-      applied[shard] = Math.max(applied[shard], tombstones.through());
+    public CompletableFuture<long[]> erase(ErasureEntries erasureEntries) {
+      applied[shard] = Math.max(applied[shard], erasureEntries.through());
       return CompletableFuture.completedFuture(
-          IntStream.range(0, tombstones.size())
-              .mapToObj(i -> table.get(new KeyId(tombstones.hi(i), tombstones.lo(i))))
+          IntStream.range(0, erasureEntries.size())
+              .mapToObj(i -> table.get(new KeyId(erasureEntries.hi(i), erasureEntries.lo(i))))
               .mapToLong(key -> key == null || shardsLie ? Ledger.NO_SLOT : key.slot)
               .toArray());
     }

@@ -42,7 +42,7 @@ class TakeoverTest {
 
     registry.erase(ErasureState.KEY_DESTROYED, "ada");
 
-    assertThat(drill.tombstones)
+    assertThat(drill.erasureEntries)
         .containsExactly(registry.idOf(SimRegistry.ANY_CASE + "ada"), registry.idOf("ada"));
     assertThat(await(restored.identity()).owner()).isFalse();
     assertThatThrownBy(() -> await(restored.erase(new KeyIds(new long[] {1, 2}), "x", "y")))

@@ -8,7 +8,7 @@ public enum ErasureState {
   NONE,
   /** The request is kept until a legal hold is released. */
   HELD,
-  /** The tombstone is committed. The erasure will finish, whatever crashes. */
+  /** The erasure entry is committed. The erasure will finish, whatever crashes. */
   ACCEPTED,
   /** Nothing can decrypt the person's fields, and plaintext history is masked on read. */
   KEY_DESTROYED,

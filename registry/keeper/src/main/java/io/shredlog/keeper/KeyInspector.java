@@ -6,7 +6,7 @@ import io.shredlog.sealing.KeyIds;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 
-/** Asks the key shards what they have, tombstones aside and past all caches. */
+/** Asks the key shards what they have, erasure entries aside and past all caches. */
 @FunctionalInterface
 public interface KeyInspector {
   /** No key was ever made. */

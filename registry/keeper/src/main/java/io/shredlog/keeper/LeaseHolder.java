@@ -3,7 +3,7 @@ package io.shredlog.keeper;
 /**
  * A process's right to use keys and serve personal data, renewed in the background. No erasure
  * reaches {@code key-destroyed} while a valid lease has yet to apply it. So whoever sees {@link
- * #valid}, and after that finds no tombstone for a person, may send that person's data.
+ * #valid}, and after that finds no erasure entry for a person, may send that person's data.
  * Thread-safe.
  */
 public interface LeaseHolder extends AutoCloseable {
@@ -13,14 +13,15 @@ public interface LeaseHolder extends AutoCloseable {
     /** Told the keepers' epoch before each renewal takes effect, on another loop. */
     default void heardOfEpoch(int epoch) {}
 
-    /** Takes in these tombstones, which follow the last. */
-    void apply(Tombstones tombstones);
+    /** Takes in these erasure entries, which follow the last. */
+    void apply(ErasureEntries erasureEntries);
 
     /** Makes all that was taken in take effect. Only then do the keepers hear of it. */
     default void publish() {}
 
     /**
-     * The last renewal was 10 s ago: drop every key. Tombstones will go on from where they were.
+     * The last renewal was 10 s ago: drop every key. Erasure entries will go on from where they
+     * were.
      */
     void wipe();
   }

@@ -45,17 +45,17 @@ public interface Ledger {
     long appliedThrough();
 
     /**
-     * Commits the shard's tombstones, of which there may be none, in its log. From then on those
-     * ids get no key. Gives each one's slot or {@link #NO_SLOT}, as a committed result, and gives
-     * the same if asked again. After a failure it is asked again.
+     * Commits the shard's erasure entries, of which there may be none, in its log. From then on
+     * those ids get no key. Gives each one's slot or {@link #NO_SLOT}, as a committed result, and
+     * gives the same if asked again. After a failure it is asked again.
      */
-    CompletableFuture<long[]> erase(Tombstones tombstones);
+    CompletableFuture<long[]> erase(ErasureEntries erasureEntries);
   }
 
   CompletableFuture<Identity> identity();
 
   /**
-   * Writes tombstones for ids that are no person's, such as a quarantine key's. Gives the last
+   * Writes erasure entries for ids that are no person's, such as a quarantine key's. Gives the last
    * one's position once they are accepted.
    */
   CompletableFuture<Long> erase(KeyIds ids, String ref, String principal);
@@ -69,7 +69,7 @@ public interface Ledger {
    */
   CompletableFuture<Boolean> renewFor(String holder, long position);
 
-  /** The position of the last tombstone. */
+  /** The position of the last erasure entry. */
   CompletableFuture<Long> end();
 
   /** Everyone through this position is {@code key-destroyed}. */
@@ -78,10 +78,10 @@ public interface Ledger {
   /** Everyone through this position has been reported {@code erased}. */
   CompletableFuture<Long> erasedThrough();
 
-  /** The first tombstones of a range: some, if there are any, but perhaps not all. */
-  CompletableFuture<Tombstones> tombstones(long after, long through);
+  /** The first erasure entries of a range: some, if there are any, but perhaps not all. */
+  CompletableFuture<ErasureEntries> erasureEntries(long after, long through);
 
-  /** Feeds a shard its tombstones, and has their slots punctured, until cancelled. */
+  /** Feeds a shard its erasure entries, and has their slots punctured, until cancelled. */
   Timer feed(int shard, Shard target);
 
   /** Records how far a shard's committed table has got, and gives the furthest that it has been. */

@@ -146,8 +146,8 @@ public final class LegalHolds {
   }
 
   /**
-   * Writes tombstones for ids that are no person's once a check has passed, unless a hold is placed
-   * after that check begins.
+   * Writes erasure entries for ids that are no person's once a check has passed, unless a hold is
+   * placed after that check begins.
    */
   public CompletableFuture<Void> eraseAfter(
       Supplier<CompletableFuture<?>> check, KeyIds ids, String ref, String principal) {

@@ -57,8 +57,8 @@ public final class ShardKeyring implements AutoCloseable {
   }
 
   /**
-   * The slots of all tombstones up to this position came punctured. Later ones may or may not have:
-   * the replica punctures those itself.
+   * The slots of all erasure entries up to this position came punctured. Later ones may or may not
+   * have: the replica punctures those itself.
    */
   public long puncturedThrough() {
     return puncturedThrough;

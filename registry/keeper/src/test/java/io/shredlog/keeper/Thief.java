@@ -19,7 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Someone who has files from keepers' disks and heeds neither the ledger nor any tombstone. It
+ * Someone who has files from keepers' disks and heeds neither the ledger nor any erasure entry. It
  * opens every root and candidate of which it has enough shares, with every page that it has seen.
  */
 public final class Thief {

@@ -15,9 +15,11 @@ public interface ErasureGuard {
     NO_LEASE
   }
 
-  /** Costs a clock read, unless tombstones have arrived since the last check. */
+  /** Costs a clock read, unless erasure entries have arrived since the last check. */
   State check();
 
-  /** The look-up reflected every tombstone up to this ledger position, and perhaps later ones. */
+  /**
+   * The look-up reflected every erasure entry up to this ledger position, and perhaps later ones.
+   */
   long position();
 }

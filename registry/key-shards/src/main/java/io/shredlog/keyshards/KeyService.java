@@ -2,7 +2,7 @@ package io.shredlog.keyshards;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
-import io.shredlog.keeper.TombstoneRoom;
+import io.shredlog.keeper.ErasureRoom;
 import io.shredlog.keyshards.client.Resolver;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.keyshards.shard.HostedShards;
@@ -14,7 +14,7 @@ public final class KeyService {
   private static final Duration WEIGH_EVERY = Duration.ofSeconds(5);
 
   // What an erasure takes off the heap: on every node, and in its shard's table.
-  private static final int TOMBSTONE_BYTES = 33;
+  private static final int ERASURE_ENTRY_BYTES = 33;
   private static final int ROW_BYTES = 73;
 
   /** No real node has less. Below it the empty tables outweigh what is put in them. */
@@ -44,8 +44,8 @@ public final class KeyService {
   /** A quarter of what the node may take off the heap is left for caches and sockets. */
   private static void reportRoom(NodeContext node, long held, HostedShards hosted) {
     long memory = Math.max(node.memoryBytes(), LEAST_MEMORY_BYTES);
-    long free = memory * 3 / 4 - hosted.tableBytes() - held * TOMBSTONE_BYTES;
-    long more = (long) (Math.max(0, free) / (TOMBSTONE_BYTES + ROW_BYTES * hosted.share()));
-    TombstoneRoom.report(node, held, held + more);
+    long free = memory * 3 / 4 - hosted.tableBytes() - held * ERASURE_ENTRY_BYTES;
+    long more = (long) (Math.max(0, free) / (ERASURE_ENTRY_BYTES + ROW_BYTES * hosted.share()));
+    ErasureRoom.report(node, held, held + more);
   }
 }

@@ -92,7 +92,7 @@ public interface Keys {
   }
 
   /**
-   * Asks the shards what they hold, past all caches and tombstones aside. Gives one of {@link
+   * Asks the shards what they hold, past all caches and erasure entries aside. Gives one of {@link
    * KeyInspector}'s constants for each entry, and leaves the batch as it is. An erased person may
    * still have a key until their erasure is {@code key-destroyed}.
    */
@@ -120,14 +120,14 @@ public interface Keys {
   KeyTables tables();
 
   /**
-   * How many tombstones this node has applied. Positions count from 1, one for each erased person.
-   * A look-up that starts later reflects them all.
+   * How many erasure entries this node has applied. Positions count from 1, one for each erased
+   * person. A look-up that starts later reflects them all.
    */
   long ledgerPosition();
 
   /** Who was erased at a position from 1 to {@link #ledgerPosition}. */
-  KeyId tombstoneAt(long position);
+  KeyId erasureEntryAt(long position);
 
-  /** The position of a person's tombstone, or 0 if this node has seen none. Needs no lease. */
+  /** The position of a person's erasure entry, or 0 if this node has seen none. Needs no lease. */
   long erasedAt(long idHi, long idLo);
 }

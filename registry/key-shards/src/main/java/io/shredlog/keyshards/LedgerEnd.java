@@ -8,8 +8,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Tells a fault from an erasure in flight. A key shard or another replica may act on a tombstone
- * that this node lacks, and for any length of time, since a lease needs only the barrier.
+ * Tells a fault from an erasure in flight. A key shard or another replica may act on an erasure
+ * entry that this node lacks, and for any length of time, since a lease needs only the barrier.
  */
 public final class LedgerEnd {
   private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -24,7 +24,7 @@ public final class LedgerEnd {
     this.keys = keys;
   }
 
-  /** Completes once this node has every tombstone that anyone had before the call. */
+  /** Completes once this node has every erasure entry that anyone had before the call. */
   public CompletableFuture<Void> reach() {
     return ledger
         .progress()

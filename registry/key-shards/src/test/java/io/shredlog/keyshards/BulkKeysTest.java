@@ -45,7 +45,7 @@ class BulkKeysTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void anOpenKeyIsZeroedBeforeTheNodePassesItsTombstone(boolean cutOffFromItsShard) {
+  void anOpenKeyIsZeroedBeforeTheNodePassesItsErasureEntry(boolean cutOffFromItsShard) {
     var registry = opened(7);
     int node = Registry.otherThan(registry.leaderOf("7"));
     var keys = registry.keys(node);

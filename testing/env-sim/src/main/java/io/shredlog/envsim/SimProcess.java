@@ -3,8 +3,8 @@ package io.shredlog.envsim;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Entropy;
 import io.shredlog.env.Env;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Loop;
+import io.shredlog.env.RequestScope;
 import io.shredlog.env.RpcEndpoint;
 import io.shredlog.env.Threads;
 import io.shredlog.env.Timer;
@@ -98,7 +98,7 @@ final class SimProcess implements Threads, Clock, Entropy {
 
   /** Runs a task of this process at a true time, or once it is resumed. */
   Timer at(long time, Runnable task) {
-    var due = new Task(Errand.carry(task));
+    var due = new Task(RequestScope.carry(task));
     world.at(machine.nextOnCore(time), due);
     return due;
   }

@@ -4,7 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.admin.Errands;
+import io.shredlog.cluster.admin.RequestScopes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.audit.AuditedCall;
 import io.shredlog.cluster.health.StatusRoutes;
@@ -59,7 +59,7 @@ public final class ApiHandler implements HttpHandler {
   private final Partitions partitions;
   private final Tokens tokens;
 
-  private final Errands errands;
+  private final RequestScopes requestScopes;
   private final Bodies bodies = new Bodies();
 
   public ApiHandler(NodeContext context, GrantLease grants, Partitions partitions) {
@@ -67,7 +67,7 @@ public final class ApiHandler implements HttpHandler {
     this.grants = grants;
     this.tokens = new Tokens(context.metadata(), grants);
     this.context = context;
-    this.errands = new Errands(context);
+    this.requestScopes = new RequestScopes(context);
   }
 
   @Override
@@ -147,7 +147,9 @@ public final class ApiHandler implements HttpHandler {
     Supplier<CompletableFuture<R>> work =
         () -> AuditedCall.call(context, principal, route, request, () -> admit(exchange, route));
     var reply =
-        route.changes() ? errands.run(senderOf(socket, arrivedNanos, answered), work) : work.get();
+        route.changes()
+            ? requestScopes.run(senderOf(socket, arrivedNanos, answered), work)
+            : work.get();
     String late = "The cluster took too long to answer. See `shredlog cluster status`.";
     Object whole =
         context
@@ -163,9 +165,9 @@ public final class ApiHandler implements HttpHandler {
   }
 
   /** One who has been told that the request timed out has stopped waiting too. */
-  private Errands.Sender senderOf(
+  private RequestScopes.Sender senderOf(
       OwnSockets.Found socket, long arrivedNanos, AtomicBoolean answered) {
-    return new Errands.Sender(
+    return new RequestScopes.Sender(
         Duration.ofNanos(context.env().clock().nanos() - arrivedNanos),
         () -> answered.get() || socket.closed().getAsBoolean());
   }

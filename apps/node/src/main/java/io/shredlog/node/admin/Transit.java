@@ -1,10 +1,10 @@
 package io.shredlog.node.admin;
 
 import com.sun.net.httpserver.HttpExchange;
-import io.shredlog.cluster.admin.Errands;
+import io.shredlog.cluster.admin.RequestScopes;
 import io.shredlog.cluster.admin.Route;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RequestScope;
 import java.io.FilterInputStream;
 import java.io.IOException;
 import java.time.Duration;
@@ -47,7 +47,7 @@ final class Transit extends FilterInputStream {
     undated =
         echo == null && PROXY_HEADERS.stream().anyMatch(exchange.getRequestHeaders()::containsKey);
     if (echo == null) {
-      limitNanos = Errands.LONGEST_SILENCE.toNanos();
+      limitNanos = RequestScopes.LONGEST_SILENCE.toNanos();
       fallBehind(Math.max(silence.toNanos(), now - FIRST_BYTE_NANOS.get()));
     } else {
       limitNanos = LONGEST_AFTER_ECHO.toNanos();
@@ -103,7 +103,7 @@ final class Transit extends FilterInputStream {
               .formatted(AdminServer.TIME_HEADER));
     }
     if (heldUp) {
-      throw Errand.tooLate("The request may have been held up on its way");
+      throw RequestScope.tooLate("The request may have been held up on its way");
     }
   }
 }

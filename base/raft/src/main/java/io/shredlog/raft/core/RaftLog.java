@@ -35,7 +35,7 @@ public final class RaftLog {
   // truncated entries stay, because a crash can undo a truncation.
   private List<MembershipChange> changes;
 
-  // Raised before the store compacts, so that nothing asks the store for what is leaving it.
+  // Raised before the store drops entries, so that nothing asks the store for what is leaving it.
   private long baseIndex;
   private long baseTerm;
 
@@ -148,7 +148,7 @@ public final class RaftLog {
     return new SnapshotPoint(index, term, membershipAt(index), baseIndex, baseTerm);
   }
 
-  /** Whether the log has that entry, or had it before compaction. */
+  /** Whether the log has that entry, or had it before it was dropped. */
   public boolean holds(long index, long term) {
     return index < baseIndex || (index <= lastIndex() && term(index) == term);
   }

@@ -75,8 +75,8 @@ final class DiskCounter {
   private final CountFiles files;
   private final EndProof end;
   private final Witness.Run run;
-  private final Supplier<Company> company;
-  private final Company lastRun;
+  private final Supplier<CommitPeers> commitPeers;
+  private final CommitPeers lastRun;
   private final long partitionEraAtBoot;
   private final long bootNanos;
   private final Testimony testimony;
@@ -115,8 +115,8 @@ final class DiskCounter {
       Env env,
       Supplier<List<NodeId>> witnesses,
       Predicate<NodeId> outsiders,
-      Supplier<Company> company) {
-    this.company = company;
+      Supplier<CommitPeers> commitPeers) {
+    this.commitPeers = commitPeers;
 
     this.outsiders = outsiders;
     this.env = env;
@@ -141,7 +141,7 @@ final class DiskCounter {
     bootNanos = env.clock().nanos();
     eraAtBoot = stored.era();
     partitionEraAtBoot = stored.eraOfPartitions();
-    lastRun = stored.company();
+    lastRun = stored.commitPeers();
     testimony = new Testimony(lastRun);
     end = new EndProof(env.disk(), id, stored);
     run =
@@ -330,13 +330,13 @@ final class DiskCounter {
 
   /** Those who may know that the disk is old. */
   private List<NodeId> informed() {
-    return Company.union(witnesses(), lastRun.all());
+    return CommitPeers.union(witnesses(), lastRun.all());
   }
 
   private CompletableFuture<Void> advance() {
-    Company now = company.get();
+    CommitPeers now = commitPeers.get();
     boolean opening = env.clock().nanos() - bootNanos < OPENING.toNanos();
-    Company peers = opening ? now.and(lastRun.withNoneHeard()) : now;
+    CommitPeers peers = opening ? now.and(lastRun.withNoneHeard()) : now;
     boolean last = stopped;
     return write(
         old -> {
@@ -358,7 +358,7 @@ final class DiskCounter {
       ask();
     } else if (vouchedFor) {
       // The operator spoke for peers that were away, and those may yet know better.
-      stored.company().all().stream()
+      stored.commitPeers().all().stream()
           .filter(peer -> !told.contains(peer) && !asking.contains(peer))
           .forEach(this::tell);
     }
@@ -369,7 +369,9 @@ final class DiskCounter {
       List<NodeId> witnesses, List<CompletableFuture<Witness.Answer>> replies) {
     long unheard = replies.stream().filter(reply -> reply.state() != Future.State.SUCCESS).count();
     if (!stopped && unheard >= Testimony.answersNeeded(witnesses.size())) {
-      stored.company().all().stream().filter(peer -> !witnesses.contains(peer)).forEach(this::tell);
+      stored.commitPeers().all().stream()
+          .filter(peer -> !witnesses.contains(peer))
+          .forEach(this::tell);
     }
   }
 

@@ -49,7 +49,7 @@ public final class ReplicaHost implements GroupHost {
   private volatile long tickedAtNanos;
 
   /** Closed replicas' peers matter to the next start. */
-  private volatile Company atClosing = Company.NONE;
+  private volatile CommitPeers atClosing = CommitPeers.NONE;
 
   /** See {@link GroupHost#start}. */
   public ReplicaHost(
@@ -70,7 +70,7 @@ public final class ReplicaHost implements GroupHost {
             group -> reopener.test(group),
             group -> hostFinder.apply(group));
     var witness = new Witness(env);
-    counter = new DiskCounter(env, witnesses, outsiders, this::company);
+    counter = new DiskCounter(env, witnesses, outsiders, this::commitPeers);
     marks = new CommitMarks(env, this::noteCommitted);
     env.rpc().serve(Witness.REPORT, witness::hear);
     env.rpc().serve(PeerCalls.SNAPSHOT, (_, request) -> hosted(request.group()).serve(request));
@@ -201,7 +201,7 @@ public final class ReplicaHost implements GroupHost {
   @Override
   public CompletableFuture<Void> close() {
     marks.close();
-    atClosing = company().withNoneHeard();
+    atClosing = commitPeers().withNoneHeard();
     var closing =
         replicas.values().stream()
             .map(
@@ -247,13 +247,13 @@ public final class ReplicaHost implements GroupHost {
     return peers;
   }
 
-  private Company company() {
-    return presentCompany().and(atClosing);
+  private CommitPeers commitPeers() {
+    return presentCommitPeers().and(atClosing);
   }
 
-  private Company presentCompany() {
+  private CommitPeers presentCommitPeers() {
     long since = env.clock().nanos() - LATELY_NANOS;
-    return new Company(
+    return new CommitPeers(
         List.copyOf(peers()),
         heardNanos.entrySet().stream()
             .filter(heard -> heard.getValue() > since)

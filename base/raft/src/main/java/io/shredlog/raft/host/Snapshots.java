@@ -168,7 +168,7 @@ final class Snapshots {
         () -> {
           log.snapshotTaken(point);
           long first = log.forgetBefore(firstNeeded);
-          executor.await(store.compact(first, env.threads().disk()), this::taken, this::failed);
+          executor.await(store.dropBefore(first, env.threads().disk()), this::taken, this::failed);
         },
         this::failed);
   }

@@ -1,5 +1,6 @@
 package io.shredlog.raft.host;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -25,7 +26,7 @@ record StoredCount(
     long trustedCount,
     boolean refuted,
     boolean everOld,
-    Company company,
+    @JsonProperty("company") CommitPeers commitPeers,
     long run,
     @Nullable List<Start> runsInDoubt) {
   private static final int MOST_RUNS = 64;
@@ -35,11 +36,11 @@ record StoredCount(
 
   /** Release 0.1.0 stored no company. */
   StoredCount {
-    company = Objects.requireNonNullElse(company, Company.NONE);
+    commitPeers = Objects.requireNonNullElse(commitPeers, CommitPeers.NONE);
   }
 
   static StoredCount first(long count, long era) {
-    return new StoredCount(count, era, 0, false, 0, false, false, Company.NONE, 0, List.of());
+    return new StoredCount(count, era, 0, false, 0, false, false, CommitPeers.NONE, 0, List.of());
   }
 
   long eraOfPartitions() {
@@ -57,7 +58,7 @@ record StoredCount(
         trusted,
         refuted,
         everOld,
-        company,
+        commitPeers,
         newRun,
         runsWith(new Start(newRun, from)));
   }
@@ -83,10 +84,19 @@ record StoredCount(
 
   StoredCount stopped() {
     return new StoredCount(
-        count, era, partitionEra, inDoubt, trustedCount, refuted, everOld, company, 0, runsInDoubt);
+        count,
+        era,
+        partitionEra,
+        inDoubt,
+        trustedCount,
+        refuted,
+        everOld,
+        commitPeers,
+        0,
+        runsInDoubt);
   }
 
-  StoredCount next(Company now) {
+  StoredCount next(CommitPeers now) {
     return new StoredCount(
         count + 1,
         era,
@@ -109,14 +119,14 @@ record StoredCount(
         trustedCount,
         refuted,
         everOld,
-        company,
+        commitPeers,
         run,
         runsInDoubt);
   }
 
   StoredCount judged(long judgedEra) {
     return new StoredCount(
-        count, judgedEra, partitionEra, false, 0, false, everOld, company, run, List.of());
+        count, judgedEra, partitionEra, false, 0, false, everOld, commitPeers, run, List.of());
   }
 
   /** A witness has heard that count from a later state of the disk. */
@@ -130,7 +140,7 @@ record StoredCount(
         accountedFor,
         inDoubt,
         true,
-        company,
+        commitPeers,
         run,
         runsInDoubt);
   }

@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
  * What other nodes have said of a disk since it started, and whether that is enough to trust it.
  */
 final class Testimony {
-  private final Company lastRun;
+  private final CommitPeers lastRun;
   private final Set<NodeId> answered = new HashSet<>();
   private final Set<NodeId> remembering = new HashSet<>();
   private final Set<NodeId> vouchers = new HashSet<>();
@@ -34,7 +34,7 @@ final class Testimony {
     }
   }
 
-  Testimony(Company lastRun) {
+  Testimony(CommitPeers lastRun) {
     this.lastRun = lastRun;
   }
 

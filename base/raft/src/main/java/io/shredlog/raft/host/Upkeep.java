@@ -81,7 +81,7 @@ final class Upkeep {
             _ -> failed());
   }
 
-  /** Peers may have compacted the entries away. After a snapshot, this replica can too. */
+  /** Peers may have dropped the entries. After a snapshot, this replica can too. */
   private void failed() {
     long now = env.clock().nanos();
     mending = false;

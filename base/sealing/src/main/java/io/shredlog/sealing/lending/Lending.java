@@ -24,12 +24,13 @@ public final class Lending {
   private Lending() {}
 
   /**
-   * Asks for a lease, from a reader that holds no key whose tombstone is at or before the position.
+   * Asks for a lease, from a reader that holds no key whose erasure entry is at or before the
+   * position.
    */
   public record Renewal(String holder, long position) {}
 
   /**
-   * The answer, with the tombstones that follow the reader's position.
+   * The answer, with the erasure entries that follow the reader's position.
    *
    * @param dropAll whether they were too many to list, so that the reader must drop every key
    * @param position the reader's position once it has done so
@@ -71,7 +72,7 @@ public final class Lending {
    *
    * @param outcomes for each id, the ordinal of its outcome; a withheld key is not erased
    * @param keys 32 bytes for each id
-   * @param position the outcomes reflect every tombstone through here
+   * @param position the outcomes reflect every erasure entry through here
    * @param keysWereLost present, and true, once the registry has given up any keys
    * @param firstKeys if asked for, a byte for each id: 1 if its key is the only one it has ever had
    */

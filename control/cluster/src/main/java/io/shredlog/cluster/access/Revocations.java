@@ -1,9 +1,9 @@
 package io.shredlog.cluster.access;
 
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.raft.core.Terms;
@@ -51,11 +51,11 @@ public final class Revocations {
 
   private Revocations() {}
 
-  static void record(Transaction tx, String user, String id) {
+  static void record(MetadataEdit tx, String user, String id) {
     record(tx, user, id, 0);
   }
 
-  private static void record(Transaction tx, String user, String id, long leastNumber) {
+  private static void record(MetadataEdit tx, String user, String id, long leastNumber) {
     Ids before = idsOf(tx, user);
     if (!before.all.contains(id)) {
       var kept = before.all.stream().skip(Math.max(0, before.all.size() + 1 - IDS_KEPT));
@@ -82,7 +82,7 @@ public final class Revocations {
    * @param recovered an image from before the notes were read
    * @param notes all of them, oldest first
    */
-  public static void makeAgain(Transaction tx, Image recovered, List<Note> notes) {
+  public static void makeAgain(MetadataEdit tx, Image recovered, List<Note> notes) {
     long recoveries = Terms.recoveries(recovered.version());
     if (checked(tx) >= recoveries) {
       return;
@@ -99,7 +99,7 @@ public final class Revocations {
     tx.put(CHECKED, RECOVERIES, recoveries);
   }
 
-  private static void makeAgain(Transaction tx, Note note, boolean newest) {
+  private static void makeAgain(MetadataEdit tx, Note note, boolean newest) {
     User user = tx.get(User.TABLE, note.user);
     if (user == null) {
       return;

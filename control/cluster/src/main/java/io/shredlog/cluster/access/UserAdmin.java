@@ -5,19 +5,19 @@ import static io.shredlog.env.Nothing.NOTHING;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.access.UserRoutes.Change;
 import io.shredlog.cluster.access.UserRoutes.Issued;
 import io.shredlog.cluster.access.UserRoutes.Shown;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.env.Env;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.env.RequestScope;
 import io.shredlog.env.Words;
 import java.util.EnumSet;
 import java.util.List;
@@ -114,7 +114,7 @@ public final class UserAdmin {
   }
 
   private CompletableFuture<Issued> issue(
-      String name, BiFunction<Transaction, Secrets.Verifiers, User> withVerifiers) {
+      String name, BiFunction<MetadataEdit, Secrets.Verifiers, User> withVerifiers) {
     Secrets secrets = Secrets.random(env.entropy());
     return env.threads()
         .live()
@@ -135,7 +135,7 @@ public final class UserAdmin {
         .thenApply(_ -> NOTHING);
   }
 
-  private static Nothing deleteUnlessLastAdministrator(Transaction tx, String name) {
+  private static Nothing deleteUnlessLastAdministrator(MetadataEdit tx, String name) {
     User user = tx.get(User.TABLE, name);
     if (user != null) {
       delete(tx, name);
@@ -144,7 +144,7 @@ public final class UserAdmin {
     return NOTHING;
   }
 
-  static void delete(Transaction tx, String name) {
+  static void delete(MetadataEdit tx, String name) {
     tx.delete(User.TABLE, name);
     // A later user of that name must not inherit them.
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
@@ -155,7 +155,7 @@ public final class UserAdmin {
     }
   }
 
-  private <T> CompletableFuture<T> enforced(String user, Function<Transaction, T> change) {
+  private <T> CompletableFuture<T> enforced(String user, Function<MetadataEdit, T> change) {
     String id = env.entropy().hex(8);
     return commit(
             user,
@@ -167,7 +167,7 @@ public final class UserAdmin {
   }
 
   private CompletableFuture<Void> endOlderRights(String user) {
-    return Errand.regardless(() -> enforcer.endOlderRights(user));
+    return RequestScope.regardless(() -> enforcer.endOlderRights(user));
   }
 
   private CompletableFuture<Shown[]> list() {
@@ -267,14 +267,14 @@ public final class UserAdmin {
    * The wait for the spread fails only when no node is in touch with the controller. Secrets must
    * still be given then, and a loss enforced.
    */
-  private <T> CompletableFuture<T> commit(String user, Function<Transaction, T> change) {
+  private <T> CompletableFuture<T> commit(String user, Function<MetadataEdit, T> change) {
     return metadata
         .transact(tx -> asCaller(tx, user, change))
         .thenCompose(result -> metadata.awaitSpread().handle((_, _) -> result));
   }
 
   /** A transaction may be tried for some seconds, and must not outlast its caller's rights. */
-  private <T> T asCaller(Transaction tx, String user, Function<Transaction, T> change) {
+  private <T> T asCaller(MetadataEdit tx, String user, Function<MetadataEdit, T> change) {
     if (caller == null) {
       return change.apply(tx);
     }
@@ -308,7 +308,7 @@ public final class UserAdmin {
     return user;
   }
 
-  private static Shown store(Transaction tx, User user) {
+  private static Shown store(MetadataEdit tx, User user) {
     tx.put(User.TABLE, user.name(), user);
     return Shown.of(user);
   }

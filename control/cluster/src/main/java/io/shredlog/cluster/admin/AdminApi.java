@@ -1,6 +1,6 @@
 package io.shredlog.cluster.admin;
 
-import io.shredlog.cluster.Transaction;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.audit.OwedEvents;
 import io.shredlog.env.Refusal;
 import java.util.Collection;
@@ -31,7 +31,7 @@ public final class AdminApi {
    */
   @FunctionalInterface
   public interface RecordingHandler<Q, R> {
-    CompletableFuture<R> handle(String principal, Q request, Consumer<Transaction> record);
+    CompletableFuture<R> handle(String principal, Q request, Consumer<MetadataEdit> record);
   }
 
   private record Operation<Q, R>(
@@ -70,7 +70,7 @@ public final class AdminApi {
 
   /** The same, with what a {@link RecordingHandler} adds to its transaction. */
   public <Q, R> CompletableFuture<R> call(
-      String principal, Route<Q, R> route, Q request, Consumer<Transaction> record) {
+      String principal, Route<Q, R> route, Q request, Consumer<MetadataEdit> record) {
     @SuppressWarnings("unchecked") // A path has one route.
     var operation = (Operation<Q, R>) operations.get(route.path());
     if (operation == null) {

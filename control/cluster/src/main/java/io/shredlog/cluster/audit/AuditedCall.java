@@ -3,16 +3,16 @@ package io.shredlog.cluster.audit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.ApiMappers;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.Vouching;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
+import io.shredlog.env.RequestScope;
 import io.shredlog.env.Sha256;
 import io.shredlog.env.Words;
 import java.util.ArrayList;
@@ -167,7 +167,7 @@ public final class AuditedCall {
       long reserved, Supplier<CompletableFuture<R>> change, Function<R, Outcome> outcomeOf) {
     AuditTrail.Event asked = event("asked");
     return OwedEvents.keep(node, asked)
-        .thenRun(Errand::requireWanted)
+        .thenRun(RequestScope::requireWanted)
         .thenCompose(_ -> change.get())
         .whenComplete(
             (reply, error) -> {
@@ -223,7 +223,7 @@ public final class AuditedCall {
             asked ->
                 CompletableFuture.completedFuture(asked)
                     .thenRun(stillAllowed)
-                    .thenRun(Errand::requireWanted)
+                    .thenRun(RequestScope::requireWanted)
                     .thenCompose(_ -> call.run(route, request, _ -> {}))
                     .whenComplete((_, error) -> call.record(outcome(error))));
   }
@@ -233,7 +233,7 @@ public final class AuditedCall {
    * Another request's commit can only make the answer more cautious.
    */
   private <Q, R> CompletableFuture<R> run(
-      Route<Q, R> route, Q request, Consumer<Transaction> record) {
+      Route<Q, R> route, Q request, Consumer<MetadataEdit> record) {
     long commitsBefore = node.metadata().commitsSent();
     return node.admin()
         .call(principal, route, request, record)

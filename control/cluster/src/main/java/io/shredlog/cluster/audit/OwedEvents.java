@@ -2,9 +2,9 @@ package io.shredlog.cluster.audit;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.DiskFullException;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RequestScope;
 import io.shredlog.env.StoredFormat;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -86,7 +86,7 @@ public final class OwedEvents {
       due.add(debt);
     }
     if (first) {
-      Errand.apart(() -> payOldest(node));
+      RequestScope.apart(() -> payOldest(node));
     }
     return debt.paid;
   }

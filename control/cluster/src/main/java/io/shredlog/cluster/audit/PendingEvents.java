@@ -1,10 +1,10 @@
 package io.shredlog.cluster.audit;
 
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.audit.AuditTrail.Event;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -40,7 +40,7 @@ public final class PendingEvents {
   }
 
   /** Makes the event part of a transaction. */
-  public static void add(NodeContext node, Transaction tx, Event event) {
+  public static void add(NodeContext node, MetadataEdit tx, Event event) {
     if (tx.get(TABLE, event.request()) == null) {
       tx.put(TABLE, event.request(), new Pending(node.metadata().image().version(), event));
     }

@@ -2,10 +2,10 @@ package io.shredlog.cluster.health;
 
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.placement.Founding;
 import io.shredlog.env.Loop;
 import java.time.Duration;
@@ -72,7 +72,7 @@ public final class ReleaseSwitch {
     }
   }
 
-  private void switchIfDue(Transaction tx) {
+  private void switchIfDue(MetadataEdit tx) {
     if (isDue(tx)) {
       Releases.switchIfDue(tx);
     }

@@ -105,7 +105,7 @@ final class Controller {
     } else if (now > 0 && (groups.diskIsInDoubt() || foundOld.isDone())) {
       catchUp(
           () ->
-              new KeepersWord(env, client.cluster())
+              new KeeperMetadataQuorum(env, client.cluster())
                   .beyond(image())
                   .thenCompose(
                       later -> later.map(found -> goOnFrom(found, now)).orElseGet(Futures::done)));
@@ -168,7 +168,7 @@ final class Controller {
   private CompletableFuture<Void> renumberUnlessKept() {
     long inTerm = term;
     StoredImage own = image();
-    var keepers = new KeepersWord(env, client.cluster());
+    var keepers = new KeeperMetadataQuorum(env, client.cluster());
     return keepers
         .stampsOfHalf(own)
         .thenCompose(stamps -> keepers.beyond(own, stamps))
@@ -181,7 +181,7 @@ final class Controller {
    * first brings in any that are under way.
    */
   private CompletableFuture<Void> renumber(long inTerm) {
-    var nothing = new OpenTransaction.Commit(List.of(), List.of(), null);
+    var nothing = new OpenEdit.Commit(List.of(), List.of(), null);
     return replica
         .propose(inTerm, MetadataMachine.COMMANDS.encode(nothing))
         .thenComposeAsync(_ -> restartFrom(image(), inTerm, groups.rollbacksMet()), loop);
@@ -191,7 +191,7 @@ final class Controller {
   private void signOnce() {
     if (leading && signedTerm != term) {
       signedTerm = term;
-      var commit = new OpenTransaction.Commit(List.of(), List.of(signature(image())), null);
+      var commit = new OpenEdit.Commit(List.of(), List.of(signature(image())), null);
       replica.propose(term, MetadataMachine.COMMANDS.encode(commit));
     }
   }
@@ -202,7 +202,7 @@ final class Controller {
 
   /** The restart gives up every image that it lacks, so the keepers must have had their say. */
   private CompletableFuture<Void> goOnAfterRecovery(StoredImage seen, long inTerm) {
-    var keepers = new KeepersWord(env, client.cluster());
+    var keepers = new KeeperMetadataQuorum(env, client.cluster());
     boolean ownIsNewest = image().mayFollow(seen);
     StoredImage newest = ownIsNewest ? image() : seen;
     return keepers
@@ -245,7 +245,7 @@ final class Controller {
   }
 
   private StoredImage mended(StoredImage seen) {
-    var draft = new OpenTransaction(seen);
+    var draft = new OpenEdit(seen);
     Restoration.mend(draft, image());
     return seen.with(new Delta(seen.version() + 1, draft.commit().changes(), null));
   }
@@ -265,8 +265,7 @@ final class Controller {
       signedTerm = inTerm;
       signed = base.with(new Delta(version, List.of(signature(base)), null));
     }
-    var commit =
-        new OpenTransaction.Commit(List.of(), List.of(), signed.whole().renumbered(version));
+    var commit = new OpenEdit.Commit(List.of(), List.of(), signed.whole().renumbered(version));
     return replica.propose(inTerm, MetadataMachine.COMMANDS.encode(commit)).thenAccept(_ -> {});
   }
 

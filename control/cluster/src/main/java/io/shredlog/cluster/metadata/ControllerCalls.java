@@ -92,7 +92,7 @@ public final class ControllerCalls {
   /** For a keeper that the caller's cluster has taken over, and not yet adopted. */
   record Deposit(String cluster, Update update) {}
 
-  record Proposal(Asker asker, OpenTransaction.Commit commit) implements Addressed {
+  record Proposal(Asker asker, OpenEdit.Commit commit) implements Addressed {
     @Override
     public @Nullable String cluster() {
       return asker.cluster();

@@ -116,7 +116,7 @@ final class Depositor {
 
   /** The controller has gone back, unless only this node's copy is behind. It can tell. */
   private CompletableFuture<?> passOn(NodeId keeper, Stamp stamp) {
-    return new KeepersWord(env, cluster)
+    return new KeeperMetadataQuorum(env, cluster)
         .beyond(cache.stored(), Map.of(keeper, stamp))
         .thenCompose(
             later ->

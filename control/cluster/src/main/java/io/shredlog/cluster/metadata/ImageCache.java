@@ -6,9 +6,9 @@ import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RequestScope;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.env.Timer;
 import java.time.Duration;
@@ -114,7 +114,7 @@ public final class ImageCache {
   }
 
   private void changed() {
-    watchers.forEach(Errand::apart);
+    watchers.forEach(RequestScope::apart);
     saveSoon();
   }
 

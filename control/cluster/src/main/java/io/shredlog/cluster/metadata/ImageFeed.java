@@ -302,7 +302,7 @@ final class ImageFeed {
    */
   CompletableFuture<Void> askKeepers() {
     long askedAtNanos = env.clock().nanos();
-    List<NodeId> keepers = KeepersWord.keepersIn(cache.image());
+    List<NodeId> keepers = KeeperMetadataQuorum.keepersIn(cache.image());
     var agreeing = new HashSet<NodeId>();
     if (keepers.isEmpty()) {
       informedAt(askedAtNanos);
@@ -311,7 +311,9 @@ final class ImageFeed {
     var told = new CompletableFuture<Void>();
     for (NodeId keeper : keepers) {
       loop.when(
-          new KeepersWord(env, cluster).stampOf(keeper).thenCompose(stamp -> reach(keeper, stamp)),
+          new KeeperMetadataQuorum(env, cluster)
+              .stampOf(keeper)
+              .thenCompose(stamp -> reach(keeper, stamp)),
           reached -> {
             if (reached && agreeing.add(keeper) && 2 * agreeing.size() >= keepers.size()) {
               informedAt(askedAtNanos);

@@ -44,14 +44,13 @@ final class ImageHistory {
   }
 
   /** Whether any of these rows may have changed after a version. */
-  synchronized boolean mayHaveChanged(Set<OpenTransaction.Read> absent, long version) {
+  synchronized boolean mayHaveChanged(Set<OpenEdit.Read> absent, long version) {
     List<Delta> deltas = absent.isEmpty() ? List.of() : deltasSince(version);
     return deltas == null
         || deltas.stream()
             .flatMap(delta -> delta.changes().stream())
             .anyMatch(
-                change ->
-                    absent.contains(new OpenTransaction.Read(change.table(), change.key(), 0)));
+                change -> absent.contains(new OpenEdit.Read(change.table(), change.key(), 0)));
   }
 
   private @Nullable List<Delta> deltasSince(long version) {

@@ -7,20 +7,20 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.metadata.ControllerCalls.Asker;
 import io.shredlog.cluster.metadata.ControllerCalls.Proposal;
 import io.shredlog.cluster.metadata.ControllerCalls.Since;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
 import io.shredlog.env.Env;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RequestScope;
 import io.shredlog.env.Timer;
 import io.shredlog.raft.GroupHost;
 import java.time.Duration;
@@ -108,7 +108,7 @@ public final class MetadataClient implements Metadata {
 
   /** A node on an empty folder knows only the nodes in its settings, which may all have gone. */
   public void seedIfEmpty(NodeId node) {
-    new KeepersWord(env, cluster)
+    new KeeperMetadataQuorum(env, cluster)
         .stampOf(node)
         .thenAcceptAsync(
             stamp -> {
@@ -161,7 +161,7 @@ public final class MetadataClient implements Metadata {
     return witnessed
         ? latest()
         : confirmed()
-            .thenCompose(image -> new KeepersWord(env, cluster).stampsOfHalf(image))
+            .thenCompose(image -> new KeeperMetadataQuorum(env, cluster).stampsOfHalf(image))
             .thenCompose(
                 stamps -> confirmed().thenApply(image -> requireWitnessed(image, stamps.values())));
   }
@@ -195,7 +195,7 @@ public final class MetadataClient implements Metadata {
               }
             });
     return loop.within(
-            PATIENCE, Errand.rejoin(reached), "This node's metadata is behind. Try again.")
+            PATIENCE, RequestScope.rejoin(reached), "This node's metadata is behind. Try again.")
         .whenComplete((_, _) -> watch.cancel());
   }
 
@@ -205,7 +205,7 @@ public final class MetadataClient implements Metadata {
   }
 
   @Override
-  public <T> CompletableFuture<T> transact(Function<Transaction, T> function) {
+  public <T> CompletableFuture<T> transact(Function<MetadataEdit, T> function) {
     long deadlineNanos = env.clock().nanos() + PATIENCE.toNanos();
     return loop.compose(() -> guess(function, deadlineNanos));
   }
@@ -214,9 +214,9 @@ public final class MetadataClient implements Metadata {
    * The commit checks every read, so changes can be drawn from this node's image with no round trip
    * first. Only a refusal, or having nothing to change, must rest on the latest.
    */
-  private <T> CompletableFuture<T> guess(Function<Transaction, T> function, long deadlineNanos) {
+  private <T> CompletableFuture<T> guess(Function<MetadataEdit, T> function, long deadlineNanos) {
     if (cache.isCurrent()) {
-      var draft = new OpenTransaction(cache.stored());
+      var draft = new OpenEdit(cache.stored());
       try {
         T result = function.apply(draft);
         if (!draft.commit().changes().isEmpty()) {
@@ -230,11 +230,11 @@ public final class MetadataClient implements Metadata {
   }
 
   private <T> CompletableFuture<T> attempt(
-      Function<Transaction, T> function, int attempts, long deadlineNanos) {
+      Function<MetadataEdit, T> function, int attempts, long deadlineNanos) {
     return confirmed()
         .thenComposeAsync(
             image -> {
-              var draft = new OpenTransaction(image);
+              var draft = new OpenEdit(image);
               T result = function.apply(draft);
               return draft.commit().changes().isEmpty()
                   ? CompletableFuture.completedFuture(result)
@@ -244,12 +244,13 @@ public final class MetadataClient implements Metadata {
   }
 
   private <T> CompletableFuture<T> commit(
-      OpenTransaction draft, T result, Supplier<CompletableFuture<T>> afterConflict) {
+      OpenEdit draft, T result, Supplier<CompletableFuture<T>> afterConflict) {
 
     var method = draft.isHurried() ? ControllerCalls.COMMIT_HURRIED : ControllerCalls.COMMIT;
     // The node's own work rests only on what it has read, and that is checked however late it is.
     return ask(
-            Errand.isUnderWay() ? method.asChange() : method, new Proposal(asker(), draft.commit()))
+            RequestScope.isUnderWay() ? method.asChange() : method,
+            new Proposal(asker(), draft.commit()))
         .whenComplete(
             (_, error) -> {
               if (error == null || Refusal.of(error).kind() == Refusal.Kind.TIMED_OUT) {
@@ -264,7 +265,7 @@ public final class MetadataClient implements Metadata {
   }
 
   private <T> CompletableFuture<T> retry(
-      Function<Transaction, T> function, int attempts, long deadlineNanos) {
+      Function<MetadataEdit, T> function, int attempts, long deadlineNanos) {
     if (env.clock().nanos() - deadlineNanos > 0) {
       // The conflict may have been with an earlier copy of this very commit.
       throw Refusal.timedOut("The metadata is changing too fast to be updated. Try again.");
@@ -306,7 +307,7 @@ public final class MetadataClient implements Metadata {
   @Override
   public CompletableFuture<Void> awaitEnforced() {
     StoredImage image = cache.stored();
-    if (KeepersWord.keepersIn(image).isEmpty()) {
+    if (KeeperMetadataQuorum.keepersIn(image).isEmpty()) {
       return awaitSpread();
     }
     return awaitSpread()
@@ -316,7 +317,7 @@ public final class MetadataClient implements Metadata {
 
   /** Only a node's own word will do: the wait for the spread gives up on one that is silent. */
   private CompletableFuture<Boolean> logNodesHave(StoredImage image) {
-    var word = new KeepersWord(env, cluster);
+    var word = new KeeperMetadataQuorum(env, cluster);
     return Futures.all(
             NodeInfo.withRole(image, Role.LOG).stream()
                 .filter(node -> node.disk() != null)
@@ -331,7 +332,7 @@ public final class MetadataClient implements Metadata {
   }
 
   private CompletableFuture<Void> outlastSilentNodes(StoredImage image) {
-    return new KeepersWord(env, cluster)
+    return new KeeperMetadataQuorum(env, cluster)
         .stamps(image)
         .thenCompose(
             stamps -> {
@@ -339,7 +340,7 @@ public final class MetadataClient implements Metadata {
                   stamps.values().stream()
                       .filter(stamp -> stamp.version() >= image.version())
                       .count();
-              if (2 * knowing <= KeepersWord.keepersIn(image).size()) {
+              if (2 * knowing <= KeeperMetadataQuorum.keepersIn(image).size()) {
                 throw Refusal.timedOut(
                     "The change is made, but a node and the keepers are out of reach, so that node may go on as before. See `shredlog cluster status`.");
               }
@@ -350,18 +351,18 @@ public final class MetadataClient implements Metadata {
 
   @Override
   public CompletableFuture<Void> lodgeWithKeepers() {
-    return new KeepersWord(env, cluster)
+    return new KeeperMetadataQuorum(env, cluster)
         .lodge(cache.stored(), env.clock().nanos() + PATIENCE.toNanos());
   }
 
   @Override
   public boolean isHeldByKeepers() {
-    return !KeepersWord.holdersIn(image()).isEmpty();
+    return !KeeperMetadataQuorum.holdersIn(image()).isEmpty();
   }
 
   @Override
   public CompletableFuture<List<Image>> hearKeepers() {
-    return new KeepersWord(env, cluster)
+    return new KeeperMetadataQuorum(env, cluster)
         .allBeyond(cache.stored())
         .thenApplyAsync(
             theirs -> {

@@ -9,8 +9,8 @@ import java.io.InputStream;
 
 /** The controller's replicated state: the image, and the latest deltas. */
 final class MetadataMachine implements StateMachine<Boolean> {
-  static final StoredFormat<OpenTransaction.Commit> COMMANDS =
-      new StoredFormat<>("SLMC", 1, Codec.cbor(OpenTransaction.Commit.class));
+  static final StoredFormat<OpenEdit.Commit> COMMANDS =
+      new StoredFormat<>("SLMC", 1, Codec.cbor(OpenEdit.Commit.class));
 
   /** Hears of changes, on the replica's loop. */
   interface Listener {
@@ -34,7 +34,7 @@ final class MetadataMachine implements StateMachine<Boolean> {
   /** Whether the commit was made. */
   @Override
   public Boolean apply(Entry command) {
-    OpenTransaction.Commit commit = COMMANDS.decode("a metadata entry", command.payload());
+    OpenEdit.Commit commit = COMMANDS.decode("a metadata entry", command.payload());
     StoredImage image = chronicle.image();
     StoredImage.Whole restart = commit.restart();
     if (restart != null) {
@@ -45,7 +45,7 @@ final class MetadataMachine implements StateMachine<Boolean> {
       return true;
     }
 
-    for (OpenTransaction.Read read : commit.reads()) {
+    for (OpenEdit.Read read : commit.reads()) {
       if (image.versionOf(read.table(), read.key()) != read.version()) {
         return false;
       }

@@ -1,9 +1,9 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 
@@ -16,7 +16,7 @@ public record DiskEra(DiskId disk, long era) {
   private static final Table<DiskEra> TABLE = new Table<>("disk-eras", DiskEra.class);
 
   /** Records it for a node that is still a member. */
-  public void record(Transaction tx, NodeId node) {
+  public void record(MetadataEdit tx, NodeId node) {
     if (NodeInfo.find(tx, node) != null && !equals(tx.get(TABLE, node.toString()))) {
       tx.put(TABLE, node.toString(), this);
     }
@@ -27,7 +27,7 @@ public record DiskEra(DiskId disk, long era) {
     return row != null && row.disk().equals(node.disk()) ? row.era() : 0;
   }
 
-  static void forget(Transaction tx, NodeId node) {
+  static void forget(MetadataEdit tx, NodeId node) {
     tx.delete(TABLE, node.toString());
   }
 }

@@ -1,11 +1,11 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.streams.StreamCatalog;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
@@ -26,7 +26,7 @@ public final class Enrolment {
    * Records a node's disk and release, reading no other node's row, so that all can do so at once.
    * Refuses a node that was never added, or has been removed.
    */
-  public static void enrol(Transaction tx, NodeId self, DiskId disk) {
+  public static void enrol(MetadataEdit tx, NodeId self, DiskId disk) {
     NodeInfo node = NodeInfo.find(tx, self);
     if (node == null) {
       throw Refusal.notFound(
@@ -41,7 +41,7 @@ public final class Enrolment {
   }
 
   /** A disk that has gone back in time may again hold what was scrubbed from it. */
-  public static void distrust(Transaction tx, NodeId self, DiskId disk) {
+  public static void distrust(MetadataEdit tx, NodeId self, DiskId disk) {
     relistCopies(tx, self);
     for (PlaintextCopy copy : tx.all(PlaintextCopy.TABLE)) {
       if (disk.equals(copy.disk())) {
@@ -50,7 +50,7 @@ public final class Enrolment {
     }
   }
 
-  private static void relistCopies(Transaction tx, NodeId self) {
+  private static void relistCopies(MetadataEdit tx, NodeId self) {
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
       if (StreamCatalog.hosts(tx, stream).contains(self)) {
         Placements.listCopies(tx, stream, List.of(self));

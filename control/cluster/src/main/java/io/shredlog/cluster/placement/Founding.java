@@ -3,12 +3,12 @@ package io.shredlog.cluster.placement;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.access.User;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
@@ -64,7 +64,7 @@ public final class Founding {
     proceed();
   }
 
-  private void step(Transaction tx) {
+  private void step(MetadataEdit tx) {
     if (tx.all(NodeInfo.TABLE).isEmpty()) {
       tx.put(User.TABLE, administrator.name(), administrator);
       settings.founders().forEach(node -> tx.put(NodeInfo.TABLE, node.id().toString(), node));
@@ -75,7 +75,7 @@ public final class Founding {
     }
   }
 
-  private void placeFirstGroups(Transaction tx) {
+  private void placeFirstGroups(MetadataEdit tx) {
     for (GroupKind kind : List.of(GroupKind.CONTROLLER, GroupKind.LEDGER)) {
       List<NodeId> founders = settings.foundersWith(kind.role());
       if (!founders.isEmpty()) {
@@ -87,7 +87,7 @@ public final class Founding {
     placeShards(tx, GroupKind.GROUP_SHARD, settings.groupShards());
   }
 
-  private static void placeShards(Transaction tx, GroupKind kind, int count) {
+  private static void placeShards(MetadataEdit tx, GroupKind kind, int count) {
     new Planner(tx, kind, Set.of(), Room.ANY)
         .place(null, count)
         .forEach(shard -> Placements.put(tx, shard));

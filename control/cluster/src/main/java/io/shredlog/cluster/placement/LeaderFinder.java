@@ -12,11 +12,11 @@ import io.shredlog.cluster.health.LeaderTable;
 import io.shredlog.cluster.metadata.ControllerCalls;
 import io.shredlog.cluster.metadata.ImageCache;
 import io.shredlog.env.Env;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RequestScope;
 import io.shredlog.env.RpcEndpoint;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.GroupId;
@@ -284,7 +284,7 @@ public final class LeaderFinder implements Leaders {
       CompletableFuture<R> tried =
           env.rpc().call(target, method, request, left.compareTo(perTry) < 0 ? left : perTry);
       open.add(group, target, method.lane() == Method.Lane.APPEND, tried);
-      CompletableFuture<R> own = Errand.rejoin(tried);
+      CompletableFuture<R> own = RequestScope.rejoin(tried);
       own.whenComplete(
           (reply, error) -> {
             if (error == null) {
@@ -336,7 +336,7 @@ public final class LeaderFinder implements Leaders {
           && (cause.isEmpty() || !refusal.getMessage().endsWith(RpcEndpoint.UNREACHABLE))) {
         cause = refusal.getMessage() + " ";
       }
-      if (!refusal.retriable() || Errand.isTooLate(refusal)) {
+      if (!refusal.retriable() || RequestScope.isTooLate(refusal)) {
         result.completeExceptionally(refusal);
       } else if (deadlineNanos - env.clock().nanos() <= RETRY_PAUSE.toNanos()) {
         String message =

@@ -3,12 +3,12 @@ package io.shredlog.cluster.placement;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.HealthCalls.Overview;
@@ -80,7 +80,7 @@ public final class NodeRoutes {
                 .thenCompose(all -> metadata.transact(tx -> remove(tx, named.name(), all))));
   }
 
-  private static NodeInfo add(Transaction tx, NodeInfo node) {
+  private static NodeInfo add(MetadataEdit tx, NodeInfo node) {
     if (node.disk() != null || node.draining()) {
       throw Refusal.invalid("A new node has no disk yet, and is not draining.");
     }
@@ -92,7 +92,7 @@ public final class NodeRoutes {
     return node;
   }
 
-  private static Remaining drain(Transaction tx, Drain drain) {
+  private static Remaining drain(MetadataEdit tx, Drain drain) {
     NodeInfo node = require(tx, drain.name());
     tx.put(NodeInfo.TABLE, node.id().toString(), node.withDraining(!drain.cancel()));
     List<Placement> hosted = hostedBy(tx, node);
@@ -117,7 +117,7 @@ public final class NodeRoutes {
     }
   }
 
-  private static Remaining remove(Transaction tx, String name, Overview health) {
+  private static Remaining remove(MetadataEdit tx, String name, Overview health) {
     NodeInfo node = named(tx, name).orElse(null);
     if (node != null) {
       Remaining left = remaining(tx, node, health);

@@ -1,11 +1,11 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ public final class Placements {
   private Placements() {}
 
   /** Records where a group lives. Its stream, if any, is already in the transaction. */
-  public static void put(Transaction tx, Placement placement) {
+  public static void put(MetadataEdit tx, Placement placement) {
     Placement before = Placement.find(tx, placement.group());
     tx.put(Placement.TABLE, placement.group().name(), placement);
     String streamId = placement.streamId();
@@ -46,7 +46,7 @@ public final class Placements {
    * Records that these nodes' present disks hold the stream and, if it has plaintext, lists them as
    * copies. When it first has plaintext, so is every other disk that may still hold it.
    */
-  public static void listCopies(Transaction tx, StreamInfo stream, Collection<NodeId> hosts) {
+  public static void listCopies(MetadataEdit tx, StreamInfo stream, Collection<NodeId> hosts) {
     var given = new ArrayList<StreamOnDisk>();
     for (NodeId id : hosts) {
       NodeInfo node = NodeInfo.find(tx, id);
@@ -69,7 +69,7 @@ public final class Placements {
   }
 
   /** Lists a disk that has come back with a generation of the stream that was retired. */
-  public static void listRetired(Transaction tx, StreamInfo stream, NodeInfo node, DiskId disk) {
+  public static void listRetired(MetadataEdit tx, StreamInfo stream, NodeInfo node, DiskId disk) {
     PlaintextCopy copy =
         new StreamOnDisk(stream.id(), node.id(), node.name(), disk).asCopyOf(stream);
     if (tx.get(PlaintextCopy.TABLE, copy.id()) == null) {
@@ -82,7 +82,7 @@ public final class Placements {
   }
 
   /** Marks as lost the copies on a node's disks, but for the one that it now has. */
-  public static void loseCopies(Transaction tx, NodeId node, DiskId except) {
+  public static void loseCopies(MetadataEdit tx, NodeId node, DiskId except) {
     for (PlaintextCopy copy : tx.all(PlaintextCopy.TABLE)) {
       if (copy.kind().equals(PlaintextCopy.DISK)
           && node.equals(copy.node())

@@ -2,12 +2,12 @@ package io.shredlog.cluster.placement;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.NodeId;
 import java.util.List;
 import java.util.Objects;
@@ -19,7 +19,7 @@ public final class Restoration {
   private Restoration() {}
 
   /** {@code restored} is the metadata as of the images. */
-  public static void mend(Transaction tx, Rows restored) {
+  public static void mend(MetadataEdit tx, Rows restored) {
     var lacking = new TreeSet<String>();
     for (Placement placement : tx.all(Placement.TABLE)) {
       Placement then = Placement.find(restored, placement.group());
@@ -45,7 +45,7 @@ public final class Restoration {
 
   /** The nodes that a group has left since may have its only replicas. */
   private static void keepHosts(
-      Transaction tx, Rows restored, Placement placement, List<NodeId> hosts) {
+      MetadataEdit tx, Rows restored, Placement placement, List<NodeId> hosts) {
     List<NodeId> left = hosts.stream().filter(host -> !placement.hosts().contains(host)).toList();
     for (NodeId host : left) {
       NodeInfo removed = NodeInfo.find(restored, host);
@@ -63,7 +63,7 @@ public final class Restoration {
   }
 
   /** What was scrubbed or deleted since the images is there again. */
-  private static void relistDisks(Transaction tx, Rows restored) {
+  private static void relistDisks(MetadataEdit tx, Rows restored) {
     for (PlaintextCopy copy : restored.all(PlaintextCopy.TABLE)) {
       NodeId id = copy.node();
       NodeInfo node = id == null ? null : NodeInfo.find(tx, id);
@@ -91,7 +91,7 @@ public final class Restoration {
    * A stream that had no plaintext in the images may have some by a later policy. Nothing says
    * which policies a deleted one has had.
    */
-  private static void listOutdated(Transaction tx, Rows restored) {
+  private static void listOutdated(MetadataEdit tx, Rows restored) {
     for (StreamInfo then : restored.all(StreamInfo.TABLE)) {
       StreamInfo now = StreamInfo.withId(tx, then.id());
       if (then.isOwn() || (now != null && now.oldestGeneration() == then.oldestGeneration())) {

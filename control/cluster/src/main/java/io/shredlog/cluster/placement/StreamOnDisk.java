@@ -1,11 +1,11 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import java.util.stream.Stream;
@@ -22,7 +22,7 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
    * Forgets where a deleted stream was. Its plaintext copies stay listed, and if it had events that
    * no erasure reaches, each disk is listed until it has deleted them.
    */
-  public static void forget(Transaction tx, StreamInfo stream) {
+  public static void forget(MetadataEdit tx, StreamInfo stream) {
     boolean outOfReach = PlaintextCopy.hasEventsOf(tx, stream.id());
     String prefix = PlaintextCopy.prefixOf(stream.id());
     for (StreamOnDisk holding : tx.withPrefix(TABLE, prefix)) {
@@ -45,7 +45,7 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
   }
 
   /** Lists each such disk as a copy. One that is written off stays so. */
-  public static void listLostDisks(Transaction tx, StreamInfo stream) {
+  public static void listLostDisks(MetadataEdit tx, StreamInfo stream) {
     lost(tx, stream).toList().forEach(holding -> holding.listAsCopyOf(tx, stream));
   }
 
@@ -67,7 +67,7 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
     return host == null || !disk.equals(host.disk());
   }
 
-  void listAsCopyOf(Transaction tx, StreamInfo stream) {
+  void listAsCopyOf(MetadataEdit tx, StreamInfo stream) {
     PlaintextCopy copy = isLost(tx) ? asCopyOf(stream).lost() : asCopyOf(stream);
     PlaintextCopy listed = tx.get(PlaintextCopy.TABLE, copy.id());
     if (listed == null || !listed.kind().equals(copy.kind())) {

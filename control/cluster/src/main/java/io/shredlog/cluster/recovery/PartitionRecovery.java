@@ -10,7 +10,7 @@ import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
-import io.shredlog.cluster.metadata.KeepersWord;
+import io.shredlog.cluster.metadata.KeeperMetadataQuorum;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
@@ -211,7 +211,7 @@ public final class PartitionRecovery {
                 throw Refusal.conflict(
                     "The controller and the audit trail each have a leader or a sound majority, so they need no recovery.");
               }
-              var keepers = new KeepersWord(context.env(), context.settings().clusterId());
+              var keepers = new KeeperMetadataQuorum(context.env(), context.settings().clusterId());
               boolean ofMetadata =
                   lost.stream().anyMatch(one -> one.group().equals(GroupKind.CONTROLLER.group(0)));
               CompletableFuture<?> safe = ofMetadata ? keepers.requireHalf(rows) : Futures.done();

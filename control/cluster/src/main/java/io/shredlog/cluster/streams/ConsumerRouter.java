@@ -10,8 +10,8 @@ import io.shredlog.cluster.Consumers;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Loop;
 import java.time.Duration;
 import java.util.HashMap;
@@ -150,7 +150,7 @@ public final class ConsumerRouter implements Consumers {
             });
   }
 
-  private void add(Transaction tx, List<Sighting> batch) {
+  private void add(MetadataEdit tx, List<Sighting> batch) {
     var counts = new HashMap<String, Integer>();
     for (Sighting seen : batch) {
       StreamInfo stream = tx.get(StreamInfo.TABLE, seen.stream().name());

@@ -6,11 +6,11 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.ConsumerInfo.Start;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Refusal;
@@ -162,7 +162,7 @@ public final class ConsumerRoutes {
         .thenCompose(views -> metadata.awaitEnforced().thenApply(_ -> views));
   }
 
-  private ConsumerView[] declareAll(Transaction tx, List<Declaration> declarations) {
+  private ConsumerView[] declareAll(MetadataEdit tx, List<Declaration> declarations) {
     var typesByPolicy = new HashMap<String, List<String>>();
     var done = new HashSet<String>();
     var views = new ConsumerView[declarations.size()];

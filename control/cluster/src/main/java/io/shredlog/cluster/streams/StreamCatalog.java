@@ -4,6 +4,7 @@ import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.RestoreGuard;
@@ -11,7 +12,6 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.health.HealthCalls.NodeHealth;
 import io.shredlog.cluster.health.HealthReporter;
 import io.shredlog.cluster.placement.Capacity;
@@ -161,7 +161,7 @@ public final class StreamCatalog implements Streams {
   }
 
   private StreamInfo alter(
-      Transaction tx, String id, Alteration change, HoldStamp stamp, List<NodeHealth> nodes) {
+      MetadataEdit tx, String id, Alteration change, HoldStamp stamp, List<NodeHealth> nodes) {
     StreamInfo before = StreamInfo.require(tx, change.name());
     if (!before.id().equals(id)) {
       throw Refusal.conflict("Stream '" + change.name() + "' was deleted meanwhile.");
@@ -245,7 +245,7 @@ public final class StreamCatalog implements Streams {
   }
 
   private static void add(
-      Transaction tx, NewStream wanted, StreamInfo stream, List<NodeHealth> nodes) {
+      MetadataEdit tx, NewStream wanted, StreamInfo stream, List<NodeHealth> nodes) {
     StreamInfo existing = tx.get(StreamInfo.TABLE, stream.name());
     if (existing != null && existing.id().equals(stream.id())) {
       return;
@@ -255,7 +255,7 @@ public final class StreamCatalog implements Streams {
     place(tx, stream, 0, nodes);
   }
 
-  private static void place(Transaction tx, StreamInfo stream, int first, List<NodeHealth> nodes) {
+  private static void place(MetadataEdit tx, StreamInfo stream, int first, List<NodeHealth> nodes) {
     Set<NodeId> silent =
         nodes.stream().filter(node -> !node.up()).map(NodeHealth::node).collect(Collectors.toSet());
     Room room =

@@ -4,20 +4,20 @@ import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams.DeletionGuard;
 import io.shredlog.cluster.Streams.FinalOffset;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Env;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RequestScope;
 import io.shredlog.env.Timer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,7 +74,7 @@ record StreamDeletion(
         .thenCompose(end -> metadata.update(tx -> delete(tx, closing, end)))
         .exceptionallyCompose(
             error ->
-                Errand.regardless(() -> metadata.update(closing::lift))
+                RequestScope.regardless(() -> metadata.update(closing::lift))
                     .handle((_, _) -> Futures.cause(error))
                     .thenCompose(CompletableFuture::failedFuture));
   }
@@ -85,7 +85,7 @@ record StreamDeletion(
         "The stream is not deleted: a log node may still take appends, and too few keepers answer. Try again.");
   }
 
-  private void delete(Transaction tx, Closing closing, long end) {
+  private void delete(MetadataEdit tx, Closing closing, long end) {
     StreamInfo now = tx.get(StreamInfo.TABLE, stream.name());
     if (now != null && now.id().equals(stream.id())) {
       stamp.requireCurrent(tx);
@@ -101,7 +101,7 @@ record StreamDeletion(
     closing.lift(tx);
   }
 
-  static void remove(Transaction tx, StreamInfo stream) {
+  static void remove(MetadataEdit tx, StreamInfo stream) {
     tx.delete(StreamInfo.TABLE, stream.name());
     StreamOnDisk.forget(tx, stream);
     SavedOffset.forget(tx, stream.id());

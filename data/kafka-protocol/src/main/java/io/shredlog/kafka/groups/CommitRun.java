@@ -3,8 +3,8 @@ package io.shredlog.kafka.groups;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.audit.AuditedCall;
 import io.shredlog.cluster.audit.AuditedCall.Outcome;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
+import io.shredlog.env.RequestScope;
 import io.shredlog.partitions.PartitionId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -83,7 +83,7 @@ final class CommitRun {
     commits = 0;
     inDoubt = false;
     underWay++;
-    Errand.regardless(
+    RequestScope.regardless(
             () -> AuditedCall.owing(node, user, OPERATION, details, Futures::done, _ -> outcome))
         .whenComplete((_, error) -> add(error == null ? Taken.NONE : taken, count, false));
   }
@@ -135,7 +135,7 @@ final class CommitRun {
 
   private synchronized void lookAfter(long nanos) {
     waiting = true;
-    Errand.apart(
+    RequestScope.apart(
         () -> node.env().threads().sharedLoop().after(Duration.ofNanos(nanos), this::look));
   }
 

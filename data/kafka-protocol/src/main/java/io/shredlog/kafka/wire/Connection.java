@@ -9,7 +9,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
-import io.shredlog.cluster.admin.Errands;
+import io.shredlog.cluster.admin.RequestScopes;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.envos.IntakeLoop;
@@ -41,7 +41,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Ends, whenever the watch looks, before a request would be doubted for its silence. */
   private static final Duration SHORT_IDLE =
-      Errands.LONGEST_SILENCE.minusMillis(2 * WATCH_PERIOD_MILLIS);
+      RequestScopes.LONGEST_SILENCE.minusMillis(2 * WATCH_PERIOD_MILLIS);
 
   /** A client that has logged in comes back with no back-off, and each login costs a handshake. */
   private static final long REFUSAL_PAUSE_MILLIS = 500;

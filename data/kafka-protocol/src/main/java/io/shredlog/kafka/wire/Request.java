@@ -1,6 +1,6 @@
 package io.shredlog.kafka.wire;
 
-import io.shredlog.cluster.admin.Errands;
+import io.shredlog.cluster.admin.RequestScopes;
 import java.net.InetAddress;
 import java.util.Objects;
 import org.apache.kafka.common.protocol.ApiMessage;
@@ -13,11 +13,11 @@ import org.apache.kafka.server.authorizer.AuthorizableRequestContext;
 
 /** A decoded request, and who sent it. */
 public record Request<Q extends AbstractRequest>(
-    RequestHeader header, Q body, Peer peer, Errands.Sender sender)
+    RequestHeader header, Q body, Peer peer, RequestScopes.Sender sender)
     implements AuthorizableRequestContext {
   /** A request that came over no connection. */
   public Request(RequestHeader header, Q body, Peer peer) {
-    this(header, body, peer, Errands.Sender.LOCAL);
+    this(header, body, peer, RequestScopes.Sender.LOCAL);
   }
 
   /** The consumer's name: its user, or on an open cluster its {@code client.id}. */

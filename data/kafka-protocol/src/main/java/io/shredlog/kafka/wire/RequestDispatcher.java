@@ -2,7 +2,7 @@ package io.shredlog.kafka.wire;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import io.shredlog.cluster.admin.Errands;
+import io.shredlog.cluster.admin.RequestScopes;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
@@ -34,7 +34,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class RequestDispatcher {
   /** A decoded request that has not started. Its reply is encoded for this header. */
-  record Call(RequestHeader header, Function<Errands.Sender, CompletableFuture<Reply>> start) {}
+  record Call(
+      RequestHeader header, Function<RequestScopes.Sender, CompletableFuture<Reply>> start) {}
 
   private static final short API_VERSIONS_MAX = 3;
 
@@ -176,7 +177,7 @@ final class RequestDispatcher {
   private Call versions(RequestHeader header) {
     var response = new ApiVersionsResponseData();
     response.apiKeys().add(range(ApiKeys.API_VERSIONS, 0, API_VERSIONS_MAX));
-    Function<Errands.Sender, CompletableFuture<Reply>> reply =
+    Function<RequestScopes.Sender, CompletableFuture<Reply>> reply =
         _ -> completedFuture(Reply.of(response));
     if (header.apiVersion() < 0 || header.apiVersion() > API_VERSIONS_MAX) {
       response.setErrorCode(Errors.UNSUPPORTED_VERSION.code());

@@ -2,7 +2,7 @@ package io.shredlog.kafka.wire;
 
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
-import io.shredlog.cluster.admin.Errands;
+import io.shredlog.cluster.admin.RequestScopes;
 import io.shredlog.envos.OwnSockets;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +28,7 @@ final class Silences {
   private long lookedNanos = lastReadNanos;
   private long cutNanos = lastReadNanos;
   private long endedNanos = lastReadNanos;
-  private Errands.@Nullable Silence last;
+  private RequestScopes.@Nullable Silence last;
 
   Silences(Channel channel) {
     this.channel = channel;
@@ -47,20 +47,20 @@ final class Silences {
 
   /** Bytes have come. */
   void read(long now) {
-    if (now - lastReadNanos > Errands.LONGEST_SILENCE.toNanos()) {
+    if (now - lastReadNanos > RequestScopes.LONGEST_SILENCE.toNanos()) {
       boolean cut = cutNanos - lastReadNanos > 0 && now - cutNanos < LONGEST_BACK_OFF_NANOS;
-      last = new Errands.Silence(lastReadNanos, cut);
+      last = new RequestScopes.Silence(lastReadNanos, cut);
       endedNanos = now;
     }
     lastReadNanos = now;
   }
 
   /** The sender of a request that may have been here since that time. */
-  Errands.Sender senderSince(long arrivedNanos) {
+  RequestScopes.Sender senderSince(long arrivedNanos) {
     var waited = Duration.ofNanos(System.nanoTime() - arrivedNanos);
-    return last != null && arrivedNanos - endedNanos < Errands.CLOSING_WAIT.toNanos()
-        ? new Errands.Sender(waited, last, () -> !channel.isActive() || hasClosedUnread())
-        : new Errands.Sender(waited, () -> !channel.isActive());
+    return last != null && arrivedNanos - endedNanos < RequestScopes.CLOSING_WAIT.toNanos()
+        ? new RequestScopes.Sender(waited, last, () -> !channel.isActive() || hasClosedUnread())
+        : new RequestScopes.Sender(waited, () -> !channel.isActive());
   }
 
   /** While requests are backed up nothing is read, not even the connection's end. */

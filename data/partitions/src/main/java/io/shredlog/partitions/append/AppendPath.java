@@ -1,7 +1,7 @@
 package io.shredlog.partitions.append;
 
+import io.shredlog.cluster.ClockPauseDetector;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Wakefulness;
 import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -23,7 +23,7 @@ public final class AppendPath {
   final Env env;
   final Keys keys;
   final Replicas replicas;
-  final Wakefulness wakefulness;
+  final ClockPauseDetector pauseDetector;
   final OutagePacing outagePacing;
   final RecentWorst latency = new RecentWorst();
   final Renumberings renumberings = new Renumberings();
@@ -33,8 +33,9 @@ public final class AppendPath {
   /** Counts decoded bytes. Sealing and encoding them takes about three times as much. */
   private final ByteBudget memory;
 
-  public AppendPath(NodeContext node, Keys keys, Replicas replicas, Wakefulness wakefulness) {
-    this.wakefulness = wakefulness;
+  public AppendPath(
+      NodeContext node, Keys keys, Replicas replicas, ClockPauseDetector pauseDetector) {
+    this.pauseDetector = pauseDetector;
     env = node.env();
     this.keys = keys;
     outagePacing = new OutagePacing(env.threads().sharedLoop(), keys);

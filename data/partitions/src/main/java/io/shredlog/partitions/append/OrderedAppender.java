@@ -104,7 +104,7 @@ final class OrderedAppender implements Appender {
     List<Submission> wanted = batches.stream().filter(batch -> batch.refusal == null).toList();
     // Leases tell a leader that no successor seals by now, and that the sender may still write.
     CompletableFuture<Boolean> awake =
-        path.wakefulness.confirm().handle((_, doubt) -> doubt == null);
+        path.pauseDetector.confirm().handle((_, doubt) -> doubt == null);
     turn =
         CompletableFuture.allOf(turn, path.prepare(wanted), awake)
             .thenCompose(
@@ -194,7 +194,7 @@ final class OrderedAppender implements Appender {
         .toList();
   }
 
-  /** False if a marker or an amendment came first, so that the batch must be prepared again. */
+  /** False if a boundary or an amendment came first, so that the batch must be prepared again. */
   private boolean offer(Submission batch, LocalPartition partition) {
     if (!batch.wanted.getAsBoolean()) {
       batch.postpone("The stream takes no more of this load.");

@@ -1,9 +1,9 @@
 package io.shredlog.partitions.fetch;
 
+import io.shredlog.cluster.ClockPauseDetector;
 import io.shredlog.cluster.Consumers;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Wakefulness;
 import io.shredlog.env.Loop;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.PartitionId;
@@ -28,7 +28,7 @@ public final class FetchPath {
 
   final NodeContext node;
   final Replicas replicas;
-  final Wakefulness wakefulness;
+  final ClockPauseDetector pauseDetector;
   final Loop loop;
   final FetchPacing lanes;
   final Naps naps;
@@ -45,8 +45,11 @@ public final class FetchPath {
 
   /** {@code appendNanos} gives the longest that an append has lately taken. */
   public FetchPath(
-      NodeContext node, Replicas replicas, Wakefulness wakefulness, LongSupplier appendNanos) {
-    this.wakefulness = wakefulness;
+      NodeContext node,
+      Replicas replicas,
+      ClockPauseDetector pauseDetector,
+      LongSupplier appendNanos) {
+    this.pauseDetector = pauseDetector;
     this.appendNanos = appendNanos;
     this.node = node;
     this.replicas = replicas;
@@ -69,7 +72,7 @@ public final class FetchPath {
   public CompletableFuture<Fetch.Answer> fetch(Fetch fetch) {
     var answer = new CompletableFuture<Fetch.Answer>();
     long arrivedNanos = nanos();
-    long mark = wakefulness.mark();
+    long mark = pauseDetector.mark();
     naps.start(fetch, () -> new PendingFetch(this, fetch, mark, answer).start(arrivedNanos));
     return answer;
   }

@@ -102,7 +102,7 @@ record PartitionAnswer(
 
   /** From the newest marker on, one page serves both generations, so there the route tells. */
   private ReadSource sourceOf(PageSlice cut, PartitionState state) {
-    boolean shared = cut.afterLastEvent() > state.marker(state.generation());
+    boolean shared = cut.afterLastEvent() > state.boundary(state.generation());
     int routed = Math.max(route.generation(), state.oldestGeneration());
     return new ReadSource(shared ? routed : cut.generation(), route.stored());
   }

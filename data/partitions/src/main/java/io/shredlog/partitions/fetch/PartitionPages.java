@@ -86,7 +86,8 @@ final class PartitionPages {
     long old = recentEnds.size() > TAIL_SWEEPS ? recentEnds.removeFirst() : recentEnds.getFirst();
     // The slack stops at migrated history, which may be a few very large events.
     PartitionState state = partition.state();
-    tailStart = Math.max(old - TAIL_SLACK_OFFSETS, Math.min(old, state.marker(state.generation())));
+    tailStart =
+        Math.max(old - TAIL_SLACK_OFFSETS, Math.min(old, state.boundary(state.generation())));
     wishes.forgetBefore(path.nanos() - PageBudget.MAX_AGE_NANOS);
     pages.values().removeIf(Map::isEmpty);
   }
@@ -123,7 +124,7 @@ final class PartitionPages {
   }
 
   private static long formOf(PartitionState state, View view, long offset) {
-    // From a marker on, the old and the new stream are the same stored events.
+    // From a boundary on, the old and the new stream are the same stored events.
     int generation = Math.max(view.generation(), state.generationAt(offset));
     long form = (long) state.policies().size() << 32 | (long) generation << 2;
     if (view.open() || generation == 0) {

@@ -303,7 +303,7 @@ final class PendingFetch {
       return;
     }
     List<@Nullable PartitionAnswer> none = Collections.nCopies(portions.size(), null);
-    path.wakefulness
+    path.pauseDetector
         .confirmSince(arrivalMark)
         .whenComplete(
             (_, doubt) ->

@@ -1,11 +1,11 @@
 package io.shredlog.partitions.quarantine;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedEvent;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Refusal;
 import java.util.stream.Stream;
 
@@ -21,7 +21,7 @@ public final class OldDisks {
   private OldDisks() {}
 
   /** Call it for a migration, whose policy may attribute what the stream has quarantined. */
-  public static void noteMigration(Transaction tx, String streamId) {
+  public static void noteMigration(MetadataEdit tx, String streamId) {
     keysOf(tx, streamId).forEach(id -> tx.put(MIGRATED, id, id));
   }
 

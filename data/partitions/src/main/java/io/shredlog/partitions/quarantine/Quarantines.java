@@ -3,12 +3,12 @@ package io.shredlog.partitions.quarantine;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Futures;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.CopyListings;
@@ -70,12 +70,12 @@ public final class Quarantines {
   }
 
   /** Call it before destroying a key of a stream that is in no migration. */
-  public static void noteDestruction(Transaction tx, StreamInfo stream, KeyId key) {
+  public static void noteDestruction(MetadataEdit tx, StreamInfo stream, KeyId key) {
     tx.put(DOOMED, stream.id() + "/" + key.hex(), new Doomed(key, stream.newestGeneration()));
   }
 
   /** Notes that a release before 0.3.0 destroyed the keys of a generation, and those before it. */
-  public static void noteEarlierDestruction(Transaction tx, String streamId, int generation) {
+  public static void noteEarlierDestruction(MetadataEdit tx, String streamId, int generation) {
     tx.put(DESTROYED_EARLIER, streamId, generation);
   }
 
@@ -151,7 +151,7 @@ public final class Quarantines {
    * Notes that an event under one of these keys is now someone's. A reader's own copy of it does
    * not say so, and the key is never lent again.
    */
-  public static void noteAssignment(Transaction tx, List<KeyId> keys) {
+  public static void noteAssignment(MetadataEdit tx, List<KeyId> keys) {
     keys.forEach(key -> tx.put(ASSIGNED_FROM, key.hex(), key.hex()));
   }
 
@@ -177,7 +177,7 @@ public final class Quarantines {
   }
 
   /** Makes {@link #assignments} rise. */
-  public static void countAssignment(Transaction tx, String streamId) {
+  public static void countAssignment(MetadataEdit tx, String streamId) {
     tx.put(ASSIGNMENTS, streamId, assignments(tx, streamId) + 1);
   }
 

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
  * A partition's replicated state, but for its producers and history.
  *
  * @param index the last entry applied; later entries may be uncommitted, and are never served
- * @param markerIndexes the entry of each generation's marker, generation 1 first
+ * @param boundaryIndexes the entry of each generation's boundary, generation 1 first
  * @param keepFrom no entry before this one will be read again
  * @param appendTerm the term of the last entry that a producer appended, or 0
  * @param kept all that is left below the expired offset, in order of offset
@@ -27,7 +28,7 @@ import java.util.stream.Stream;
 record Applied(
     PartitionState state,
     long index,
-    List<Long> markerIndexes,
+    @JsonProperty("markerIndexes") List<Long> boundaryIndexes,
     long keepFrom,
     long maxTimestamp,
     Tally tally,
@@ -68,12 +69,13 @@ record Applied(
             : List.of(new AttachedPolicy(generation, 1, origin.policy()));
     var state =
         new PartitionState(0, 0, policies, Collections.nCopies(generation, 0L), generation, 0);
-    List<Long> markerIndexes = Collections.nCopies(generation, 1L);
-    return new Applied(state, 0, markerIndexes, 1, -1, Tally.ZERO, 0, List.of(), List.of(), false);
+    List<Long> boundaryIndexes = Collections.nCopies(generation, 1L);
+    return new Applied(
+        state, 0, boundaryIndexes, 1, -1, Tally.ZERO, 0, List.of(), List.of(), false);
   }
 
-  long markerIndex(int generation) {
-    return generation == 0 ? 1 : markerIndexes.get(generation - 1);
+  long boundaryIndex(int generation) {
+    return generation == 0 ? 1 : boundaryIndexes.get(generation - 1);
   }
 
   Applied after(long entryIndex, long term, EventsEntry events) {
@@ -83,7 +85,7 @@ record Applied(
     return new Applied(
         state.endingAt(events.endOffset()),
         entryIndex,
-        markerIndexes,
+        boundaryIndexes,
         keepFrom,
         Math.max(maxTimestamp, events.maxTimestamp()),
         tally.plus(events.tally()),
@@ -93,26 +95,26 @@ record Applied(
         trimOwed);
   }
 
-  Applied after(long entryIndex, Control control) {
+  Applied after(long entryIndex, StateChange control) {
     PartitionState next = control.applyTo(state);
     boolean marked = next.generation() > state.generation();
-    long keep = Math.max(keepFrom, markerIndex(next.oldestGeneration()));
+    long keep = Math.max(keepFrom, boundaryIndex(next.oldestGeneration()));
     List<KeptEvents> left = kept;
     boolean owed = trimOwed;
     if (next.oldestGeneration() > state.oldestGeneration()) {
       left = List.of();
       owed = false;
-    } else if (control instanceof Control.Keep copy && copy.fits(state)) {
+    } else if (control instanceof StateChange.Keep copy && copy.fits(state)) {
       left = keptAfter(entryIndex, copy);
       owed = true;
-    } else if (control instanceof Control.Trim trim && trim.fits(state)) {
+    } else if (control instanceof StateChange.Trim trim && trim.fits(state)) {
       long unneeded = trim.offset() == next.endOffset() ? entryIndex : trim.index();
       keep = Math.max(keep, kept.stream().mapToLong(KeptEvents::index).reduce(unneeded, Math::min));
       owed = false;
     }
     long expired = next.expiredOffset();
     next = next.expiring(left.isEmpty() ? expired : left.getFirst().from(), expired);
-    List<Long> indexes = marked ? Control.plus(markerIndexes, entryIndex) : markerIndexes;
+    List<Long> indexes = marked ? StateChange.plus(boundaryIndexes, entryIndex) : boundaryIndexes;
     return new Applied(
         next,
         entryIndex,
@@ -138,7 +140,7 @@ record Applied(
     return Stream.concat(kept.stream(), spent.stream());
   }
 
-  private List<KeptEvents> keptAfter(long entryIndex, Control.Keep copy) {
+  private List<KeptEvents> keptAfter(long entryIndex, StateChange.Keep copy) {
     var after = new ArrayList<>(kept);
     after.removeIf(old -> old.from() >= copy.from() && old.from() < copy.to());
     List<StoredBatch> batches = copy.stored();

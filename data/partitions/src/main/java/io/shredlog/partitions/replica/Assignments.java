@@ -27,10 +27,10 @@ final class Assignments {
   /** They are kept in memory and in every snapshot. */
   static final long MOST_BYTES = 16 << 20;
 
-  private final NavigableMap<Long, Control.Assign> byOffset = new ConcurrentSkipListMap<>();
+  private final NavigableMap<Long, StateChange.Assign> byOffset = new ConcurrentSkipListMap<>();
   private volatile long bytes;
 
-  Assignments(Collection<Control.Assign> saved) {
+  Assignments(Collection<StateChange.Assign> saved) {
     saved.forEach(this::put);
   }
 
@@ -38,7 +38,7 @@ final class Assignments {
    * Takes it unless a migration has begun, the offset has one already, or there is no room. A
    * restore gives only the owners, and does so in a migration too, before its backfill.
    */
-  void add(Control.Assign assign, PartitionState state) {
+  void add(StateChange.Assign assign, PartitionState state) {
     if ((!state.migrating() || assign.batch().length == 0)
         && assign.generation() == state.generation()
         && !byOffset.containsKey(assign.offset())
@@ -47,17 +47,17 @@ final class Assignments {
     }
   }
 
-  private void put(Control.Assign assign) {
+  private void put(StateChange.Assign assign) {
     byOffset.put(assign.offset(), assign);
     long before = bytes;
     bytes = before + assign.batch().length;
   }
 
-  private boolean hasRoomFor(Control.Assign assign) {
+  private boolean hasRoomFor(StateChange.Assign assign) {
     return bytes + assign.batch().length <= MOST_BYTES;
   }
 
-  void requireRoomFor(Control.Assign assign) {
+  void requireRoomFor(StateChange.Assign assign) {
     if (!hasRoomFor(assign)) {
       throw Refusal.conflict(
           "A partition's assigned events may take up to 16 MiB. Run `shredlog migrate run --again`, which makes room, or destroy the rest.");
@@ -65,7 +65,7 @@ final class Assignments {
   }
 
   List<KeyId> ownersAt(long offset) {
-    Control.Assign assign = byOffset.get(offset);
+    StateChange.Assign assign = byOffset.get(offset);
     return assign == null ? List.of() : assign.owners();
   }
 
@@ -75,12 +75,12 @@ final class Assignments {
     byOffset.replaceAll(
         (offset, assign) ->
             assign.generation() < state.oldestGeneration()
-                ? new Control.Assign(assign.generation(), offset, assign.owners(), new byte[0])
+                ? new StateChange.Assign(assign.generation(), offset, assign.owners(), new byte[0])
                 : assign);
     bytes = byOffset.values().stream().mapToLong(assign -> assign.batch().length).sum();
   }
 
-  List<Control.Assign> all() {
+  List<StateChange.Assign> all() {
     return List.copyOf(byOffset.values());
   }
 
@@ -102,7 +102,7 @@ final class Assignments {
   }
 
   /** One that a restore has loaded has no event, since the stored one is its owners' already. */
-  private static boolean replaces(Control.Assign assign, int generation) {
+  private static boolean replaces(StateChange.Assign assign, int generation) {
     return assign.generation() == generation && assign.batch().length > 0;
   }
 
@@ -115,7 +115,7 @@ final class Assignments {
       source.decode(events.clear(), 0);
       var writer = new BatchWriter(Compression.ZSTD_TEXT);
       for (int event = 0; event < events.count(); event++) {
-        Control.Assign assign = byOffset.get(events.offset(event));
+        StateChange.Assign assign = byOffset.get(events.offset(event));
         if (assign == null || !replaces(assign, generation)) {
           writer.add(events, event);
         } else {

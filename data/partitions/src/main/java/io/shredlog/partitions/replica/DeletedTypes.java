@@ -48,7 +48,7 @@ final class DeletedTypes {
   CompletableFuture<Void> note(long from, long to, Set<Long> kept) {
     Image image = node.metadata().image();
     PartitionState state = partition.state();
-    Control.Absent known = machine.absent();
+    StateChange.Absent known = machine.absent();
     long unread = Math.max(known.to(), state.expiredOffset());
     Map<String, Long> before = unread == known.to() ? known.fromByType() : Map.of();
     Map<String, Long> fromByType = new TreeMap<>();
@@ -60,7 +60,7 @@ final class DeletedTypes {
     }
     return search(state.oldestGeneration(), from, to, kept, fromByType)
         .thenComposeAsync(
-            _ -> sequencer.propose(new Control.Absent(fromByType, Math.max(unread, to))),
+            _ -> sequencer.propose(new StateChange.Absent(fromByType, Math.max(unread, to))),
             partition.replica().loop())
         .thenAccept(_ -> {});
   }

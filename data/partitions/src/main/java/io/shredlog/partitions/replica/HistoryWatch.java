@@ -59,7 +59,7 @@ final class HistoryWatch {
 
   private boolean hasHistory() {
     PartitionState state = partition.state();
-    return state.startOffset() < state.marker(state.generation());
+    return state.startOffset() < state.boundary(state.generation());
   }
 
   private void checkOwnFiles() {

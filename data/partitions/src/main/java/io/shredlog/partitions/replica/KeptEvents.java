@@ -1,7 +1,7 @@
 package io.shredlog.partitions.replica;
 
 /**
- * Held people's events that have outlived retention, which one {@link Control.Keep} carries.
+ * Held people's events that have outlived retention, which one {@link StateChange.Keep} carries.
  *
  * @param from the first one's offset
  * @param to the offset after the last one's

@@ -88,7 +88,7 @@ public final class LocalPartition implements Partition {
   private volatile long leasedEnd;
   private long loadedEnd;
   private final Map<String, Long> latestByType = new ConcurrentHashMap<>();
-  private CompletableFuture<Void> compaction = Futures.done();
+  private CompletableFuture<Void> dropping = Futures.done();
 
   /**
    * The stream is null if it has been deleted, and the replica is opened only to be deleted too.
@@ -177,7 +177,7 @@ public final class LocalPartition implements Partition {
 
   @Override
   public Deletions deletions() {
-    Control.Absent absent = machine.absent();
+    StateChange.Absent absent = machine.absent();
     PartitionState state = state();
     long expired = Math.max(state.expiredOffset(), inheritedExpiry());
     boolean keeps = expired > state.startOffset();
@@ -405,7 +405,7 @@ public final class LocalPartition implements Partition {
   }
 
   /**
-   * A successor may have committed a marker, and what this log takes after that would be on its
+   * A successor may have committed a boundary, and what this log takes after that would be on its
    * disk in the clear. A new leader has no lease for one round trip, and no successor either.
    */
   private boolean mayBeDeposed() {
@@ -484,7 +484,7 @@ public final class LocalPartition implements Partition {
 
   @Override
   public List<Long> assignedOffsets() {
-    return machine.assignments().all().stream().map(Control.Assign::offset).toList();
+    return machine.assignments().all().stream().map(StateChange.Assign::offset).toList();
   }
 
   @Override
@@ -527,7 +527,7 @@ public final class LocalPartition implements Partition {
 
   /** Upkeep, once a second on the replica's loop. */
   void tick(@Nullable StreamInfo stream) {
-    compactIfDue();
+    dropHeadIfDue();
     Sequencer leader = sequencer;
     if (stream != null && leader != null) {
       leader.begin();
@@ -547,12 +547,12 @@ public final class LocalPartition implements Partition {
     machine.producers().close();
   }
 
-  private void compactIfDue() {
+  private void dropHeadIfDue() {
     Span first = log.spanAt(log.firstIndex());
     if (first != null
         && first.lastIndex() < Math.min(machine.keepFrom(), log.lastIndex())
-        && compaction.isDone()) {
-      compaction = replica().snapshotNow();
+        && dropping.isDone()) {
+      dropping = replica().snapshotNow();
     }
   }
 
@@ -584,7 +584,7 @@ public final class LocalPartition implements Partition {
     @Override
     public void changed(PartitionState state) {
       history().changed(state);
-      replica().loop().execute(LocalPartition.this::compactIfDue);
+      replica().loop().execute(LocalPartition.this::dropHeadIfDue);
     }
 
     @Override

@@ -26,13 +26,13 @@ final class LogReader {
   }
 
   /**
-   * Batches from {@code offset}, stopping at the one that reaches {@code endOffset} or a marker.
+   * Batches from {@code offset}, stopping at the one that reaches {@code endOffset} or a boundary.
    */
   StoredPage read(
       Applied applied, long offset, long endOffset, int maxBytes, int largestEventBytes) {
     PartitionState state = applied.state();
     int generation = state.generationAt(offset);
-    long end = generation < state.generation() ? state.marker(generation + 1) : state.endOffset();
+    long end = generation < state.generation() ? state.boundary(generation + 1) : state.endOffset();
     end = Math.min(end, endOffset);
     List<StoredBatch> batches = new ArrayList<>();
     long next = offset;
@@ -68,8 +68,9 @@ final class LogReader {
       return new StoredPage(List.of(), end);
     }
     var copy =
-        (Control.Keep)
-            Control.in(entries(next.getFirst().index(), applied, 1, largestEventBytes).getFirst());
+        (StateChange.Keep)
+            StateChange.in(
+                entries(next.getFirst().index(), applied, 1, largestEventBytes).getFirst());
     return new StoredPage(
         copy.stored().stream().filter(batch -> batch.endOffset() > offset).toList(), end);
   }

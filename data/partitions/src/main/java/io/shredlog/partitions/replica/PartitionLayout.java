@@ -4,7 +4,7 @@ import io.shredlog.raft.Entry;
 import io.shredlog.segmentlog.Layout;
 
 /**
- * How a partition's commands are filed. A marker starts a file, so retirement deletes whole ones.
+ * How a partition's commands are filed. A boundary starts a file, so retirement deletes whole ones.
  */
 record PartitionLayout(long segmentBytes, DiskSpace space) implements Layout {
   @Override
@@ -24,7 +24,7 @@ record PartitionLayout(long segmentBytes, DiskSpace space) implements Layout {
 
   @Override
   public boolean startsSegment(Entry command) {
-    return command.payload()[0] == Control.FIRST_IN_FILE_TYPE;
+    return command.payload()[0] == StateChange.FIRST_IN_FILE_TYPE;
   }
 
   /** Plaintext is kept only where a scrub reaches it. */

@@ -44,9 +44,9 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       List<ProducerWindow> producers,
       byte[] history,
       boolean forgotProducers,
-      @Nullable List<Control.Assign> assignments,
+      @Nullable List<StateChange.Assign> assignments,
       Producers.@Nullable Tenure tenure,
-      Control.@Nullable Absent absent,
+      StateChange.@Nullable Absent absent,
       @Nullable Long firstOffset,
       @Nullable List<long[]> shelvedProducers) {}
 
@@ -55,7 +55,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
 
   private final Owner owner;
   private volatile Applied applied;
-  private volatile Control.Absent absent = Control.Absent.NOTHING_KNOWN;
+  private volatile StateChange.Absent absent = StateChange.Absent.NOTHING_KNOWN;
   private volatile long firstOffset;
   private volatile Assignments assignments = new Assignments(List.of());
   private final AtomicLong assignmentChanges = new AtomicLong();
@@ -83,7 +83,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   }
 
   /** Any thread may ask. */
-  Control.Absent absent() {
+  StateChange.Absent absent() {
     return absent;
   }
 
@@ -111,17 +111,17 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       owner.committed(events);
       return applied.state();
     }
-    Control control = Control.in(command);
-    if (control instanceof Control.Note note) {
+    StateChange control = StateChange.in(command);
+    if (control instanceof StateChange.Note note) {
       owner.history().apply(note.bytes());
-    } else if (control instanceof Control.Assign assign) {
+    } else if (control instanceof StateChange.Assign assign) {
       assignments.add(assign, before.state());
       assignmentChanges.incrementAndGet();
-    } else if (control instanceof Control.Absent found) {
+    } else if (control instanceof StateChange.Absent found) {
       absent = found;
-    } else if (control instanceof Control.Begin begin) {
+    } else if (control instanceof StateChange.Begin begin) {
       firstOffset = begin.offset();
-    } else if (control instanceof Control.Forget forget) {
+    } else if (control instanceof StateChange.Forget forget) {
       producers.forget(forget);
     }
     applied = before.after(command.index(), control);
@@ -156,7 +156,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       producers.restoreShelf(Objects.requireNonNullElse(saved.shelvedProducers(), List.of()));
       assignments = new Assignments(saved.assignments() == null ? List.of() : saved.assignments());
       assignmentChanges.incrementAndGet();
-      absent = Objects.requireNonNullElse(saved.absent(), Control.Absent.NOTHING_KNOWN);
+      absent = Objects.requireNonNullElse(saved.absent(), StateChange.Absent.NOTHING_KNOWN);
       firstOffset = Objects.requireNonNullElse(saved.firstOffset(), 0L);
       applied = saved.applied();
       owner.history().restore(saved.history());

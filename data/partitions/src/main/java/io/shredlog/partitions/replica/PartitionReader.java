@@ -100,7 +100,7 @@ public final class PartitionReader {
     if (offset < state.storedFrom(generation)) {
       return workers.submit(() -> reader.readKept(applied, offset, largestEventBytes));
     }
-    return offset < state.marker(generation)
+    return offset < state.boundary(generation)
         ? partition.history().read(generation, offset, maxBytes, largestEventBytes, workers)
         : workers.submit(
             () -> reader.read(applied, offset, endOffset, maxBytes, largestEventBytes));
@@ -250,7 +250,7 @@ public final class PartitionReader {
     if (offset < state.storedFrom(generation)) {
       return state.versionsOf(generation);
     }
-    if (offset >= state.marker(generation)) {
+    if (offset >= state.boundary(generation)) {
       return state.sealersFrom(generation, offset);
     }
     int version = partition.history().sealedBy(generation, offset);

@@ -23,7 +23,7 @@ final class PolicyCache {
   private final Metadata metadata;
   private final MissingSchemas schemas;
   private final Quarantines quarantines;
-  private final StreamRules.Tombstones tombstones;
+  private final StreamRules.ErasureEntries erasureEntries;
 
   // By the texts of the policies that came before, and then its own.
   private final Map<List<String>, Policy> parsed = new ConcurrentHashMap<>();
@@ -33,7 +33,7 @@ final class PolicyCache {
     schemas = new MissingSchemas(node);
     this.keys = keys;
     metadata = node.metadata();
-    tombstones = keys::erasedAt;
+    erasureEntries = keys::erasedAt;
     quarantines = new Quarantines(node, keys);
   }
 
@@ -53,7 +53,7 @@ final class PolicyCache {
         parsed.computeIfAbsent(lineage, PolicyCache::parse),
         own ? keys.hasher().ofDays() : keys.hasher(),
         quarantines.currentKey(streamId),
-        tombstones,
+        erasureEntries,
         schemas.of(streamId),
         StreamRules.Assigned.NONE,
         Releases.inUse(metadata.image()));

@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** The windows of a partition's producers. Only a {@link Control.Forget} drops any. */
+/** The windows of a partition's producers. Only a {@link StateChange.Forget} drops any. */
 final class Producers {
   /** Release 0.1.0 dropped the oldest window when it had more than this many. */
   private static final int FORMER_LIMIT = 10_000;
@@ -72,7 +72,7 @@ final class Producers {
         && windows.firstEntry().getValue().batches().getLast().baseOffset() < offset;
   }
 
-  void forget(Control.Forget command) {
+  void forget(StateChange.Forget command) {
     if (command.passedMillis() > 0) {
       shelf.age(command.passedMillis());
     }

@@ -31,19 +31,20 @@ final class Proposals implements PartitionCommands {
     return env.threads()
         .live()
         .run(() -> Policy.parse(policy.text()))
-        .thenCompose(_ -> reach(attached, new Control.Attach(policy)))
+        .thenCompose(_ -> reach(attached, new StateChange.Attach(policy)))
         .thenAccept(_ -> {});
   }
 
   @Override
   public CompletableFuture<Long> startSealing(int generation) {
-    return reach(state -> state.generation() >= generation, new Control.Marker(generation))
-        .thenApply(state -> state.marker(generation));
+    return reach(state -> state.generation() >= generation, new StateChange.Boundary(generation))
+        .thenApply(state -> state.boundary(generation));
   }
 
   @Override
   public CompletableFuture<Void> retireBefore(int generation) {
-    return reach(state -> state.oldestGeneration() >= generation, new Control.Retire(generation))
+    return reach(
+            state -> state.oldestGeneration() >= generation, new StateChange.Retire(generation))
         .thenAccept(_ -> {});
   }
 
@@ -64,13 +65,13 @@ final class Proposals implements PartitionCommands {
 
   @Override
   public CompletableFuture<Void> note(byte[] note) {
-    return propose(new Control.Note(note)).thenAccept(_ -> {});
+    return propose(new StateChange.Note(note)).thenAccept(_ -> {});
   }
 
   @Override
   public CompletableFuture<Void> assign(
       int generation, long offset, List<KeyId> owners, byte[] batch) {
-    var assign = new Control.Assign(generation, offset, owners, batch);
+    var assign = new StateChange.Assign(generation, offset, owners, batch);
     machine.assignments().requireRoomFor(assign);
     return propose(assign)
         .thenRun(
@@ -83,12 +84,14 @@ final class Proposals implements PartitionCommands {
 
   @Override
   public CompletableFuture<Void> inherit(Deletions deletions) {
-    return propose(new Control.Begin(deletions.firstOffset()))
-        .thenCompose(_ -> propose(new Control.Absent(deletions.absentFrom(), deletions.absentTo())))
+    return propose(new StateChange.Begin(deletions.firstOffset()))
+        .thenCompose(
+            _ -> propose(new StateChange.Absent(deletions.absentFrom(), deletions.absentTo())))
         .thenAccept(_ -> {});
   }
 
-  private CompletableFuture<PartitionState> reach(Predicate<PartitionState> goal, Control step) {
+  private CompletableFuture<PartitionState> reach(
+      Predicate<PartitionState> goal, StateChange step) {
     if (goal.test(partition.state())) {
       return CompletableFuture.completedFuture(partition.state());
     }
@@ -103,7 +106,7 @@ final class Proposals implements PartitionCommands {
             });
   }
 
-  private CompletableFuture<PartitionState> propose(Control control) {
+  private CompletableFuture<PartitionState> propose(StateChange control) {
     return partition.replica().loop().compose(() -> partition.sequencer().propose(control));
   }
 }

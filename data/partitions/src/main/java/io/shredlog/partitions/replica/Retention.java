@@ -27,7 +27,7 @@ final class Retention {
   record Reach(long index, long offset) {}
 
   /** The trim that is due, if any. */
-  Optional<Control.Trim> due(
+  Optional<StateChange.Trim> due(
       StreamInfo stream,
       Applied applied,
       Reach reach,
@@ -77,7 +77,7 @@ final class Retention {
     static final Expiry NEVER = new Expiry(Layout.NONE, Long.MAX_VALUE, 0, Long.MAX_VALUE);
   }
 
-  private static Optional<Control.Trim> due(
+  private static Optional<StateChange.Trim> due(
       StreamInfo stream,
       Applied applied,
       Reach reach,
@@ -86,13 +86,14 @@ final class Retention {
       Expiry expiry) {
     PartitionState state = applied.state();
     long limit = stream.retentionBytes() > 0 ? stream.retentionBytes() : Long.MAX_VALUE;
-    long marker = state.marker(state.generation());
+    long boundary = state.boundary(state.generation());
     long offset = state.expiredOffset();
-    if (offset < marker && expiry.cutoff != Layout.NONE) {
+    if (offset < boundary && expiry.cutoff != Layout.NONE) {
       long unexpired = history.offsetNear(state.generation(), expiry.cutoff);
       boolean misdated = unexpired == history.offsetNear(state.generation(), expiry.future);
-      long expired = misdated && expiry.aged >= marker ? marker : unexpired;
-      offset = Math.clamp(Math.min(expired, Math.min(expiry.limit, reach.offset)), offset, marker);
+      long expired = misdated && expiry.aged >= boundary ? boundary : unexpired;
+      offset =
+          Math.clamp(Math.min(expired, Math.min(expiry.limit, reach.offset)), offset, boundary);
     }
     long index = applied.keepFrom();
     long bytes =
@@ -103,7 +104,7 @@ final class Retention {
       boolean misdated =
           file.maxTime() > expiry.future || (file.maxTime() < 0 && file.endOffset() > offset);
       boolean old = misdated ? file.endOffset() <= expiry.aged : file.maxTime() < expiry.cutoff;
-      boolean expired = offset >= marker && old && file.endOffset() <= expiry.limit;
+      boolean expired = offset >= boundary && old && file.endOffset() <= expiry.limit;
       if (file.lastIndex() > reach.index
           || file.endOffset() > reach.offset
           || !(expired || bytes >= limit)) {
@@ -113,18 +114,18 @@ final class Retention {
       index = file.lastIndex() + 1;
     }
     return offset > state.expiredOffset() || applied.trimOwed()
-        ? Optional.of(new Control.Trim(offset, index, offset == state.endOffset()))
+        ? Optional.of(new StateChange.Trim(offset, index, offset == state.endOffset()))
         : Optional.empty();
   }
 
   /** The trim that drops the events below a committed offset, and the files that have no others. */
-  static Control.Trim upTo(long offset, Applied applied, long settledIndex, List<Span> files) {
+  static StateChange.Trim upTo(long offset, Applied applied, long settledIndex, List<Span> files) {
     long index =
         files.stream()
             .takeWhile(file -> file.lastIndex() <= settledIndex && file.endOffset() <= offset)
             .mapToLong(file -> file.lastIndex() + 1)
             .reduce(applied.keepFrom(), Math::max);
-    return new Control.Trim(offset, index, offset == applied.state().endOffset());
+    return new StateChange.Trim(offset, index, offset == applied.state().endOffset());
   }
 
   /** Held events don't count toward a limit of size, or they would push live ones out. */

@@ -36,7 +36,7 @@ final class SegmentFiles implements PartitionFiles {
   public boolean hasDeletedBefore(int generation) {
     Applied applied = machine.applied();
     return generation <= applied.state().oldestGeneration()
-        && log.deletedBefore() >= applied.markerIndex(generation);
+        && log.deletedBefore() >= applied.boundaryIndex(generation);
   }
 
   @Override
@@ -55,8 +55,8 @@ final class SegmentFiles implements PartitionFiles {
     if (log.lastIndex() < applied.index()) {
       throw LogReader.lacking();
     }
-    int marker = applied.state().markers().lastIndexOf(offset);
-    long beforeIndex = marker < 0 ? applied.index() + 1 : applied.markerIndex(marker + 1);
+    int boundary = applied.state().boundaries().lastIndexOf(offset);
+    long beforeIndex = boundary < 0 ? applied.index() + 1 : applied.boundaryIndex(boundary + 1);
     List<Segment> segments = new ArrayList<>();
     long base = 0;
     for (Span file : log.spans()) {
@@ -96,10 +96,10 @@ final class SegmentFiles implements PartitionFiles {
           appended.add(events.batch());
         }
       } else if (entry.kind() == Entry.Kind.COMMAND && !EventsEntry.is(entry)) {
-        Control command = Control.in(entry);
-        if (command instanceof Control.Keep copy && copy.generation() == generation) {
+        StateChange command = StateChange.in(entry);
+        if (command instanceof StateChange.Keep copy && copy.generation() == generation) {
           pages.add(StoredPage.ofSealed(copy.batches(), offset));
-        } else if (command instanceof Control.Assign copy && copy.generation() == generation) {
+        } else if (command instanceof StateChange.Assign copy && copy.generation() == generation) {
           pages.add(StoredPage.ofSealed(copy.batch(), offset));
         }
       }

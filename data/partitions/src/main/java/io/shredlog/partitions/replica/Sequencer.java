@@ -142,7 +142,7 @@ final class Sequencer {
         entry -> {
           if (draft.endOffset() < stretch.fromOffset()) {
             propose(EventsEntry.gap(new Origin.Stretch(0, stretch.fromOffset(), false)));
-            propose(new Control.Trim(stretch.fromOffset(), 1, true));
+            propose(new StateChange.Trim(stretch.fromOffset(), 1, true));
           }
           return once(propose(entry), stretch.fromOffset());
         });
@@ -177,7 +177,7 @@ final class Sequencer {
         if (refusal != null) {
           yield Optional.of(CompletableFuture.completedFuture(refusal));
         }
-        // This check, made in log order, is what keeps plaintext out of the log from a marker on.
+        // This check, made in log order, is what keeps plaintext out of the log from a boundary on.
         yield Objects.equals(ready.sealedBy(), sealingPolicy())
             ? Optional.of(write.apply(ready.entry()))
             : Optional.empty();
@@ -205,11 +205,11 @@ final class Sequencer {
     Producers producers = machine.producers();
     long passed = producers.anyShelved() ? takeShelfTime(nowNanos) : 0;
     if (producers.anyIdleSince(usual) || passed > 0) {
-      propose(new Control.Forget(usual, 0, passed));
+      propose(new StateChange.Forget(usual, 0, passed));
     }
     if (room.wantsShelving() && producers.anyIdleSince(early)) {
       // The next ageing counts time from before they were shelved, for which they had been idle.
-      propose(new Control.Forget(early, room.usualIdle.toMillis(), 0));
+      propose(new StateChange.Forget(early, room.usualIdle.toMillis(), 0));
     }
     if (!producers.anyShelved()) {
       shelfAgedAtNanos = null;
@@ -348,8 +348,8 @@ final class Sequencer {
       if (draft.endOffset() == 0) {
         propose(EventsEntry.gap(new Origin.Stretch(0, offset, false)));
       }
-      propose(new Control.Begin(offset));
-      propose(new Control.Trim(offset, 1, true)).thenRun(() -> beginning = false);
+      propose(new StateChange.Begin(offset));
+      propose(new StateChange.Trim(offset, 1, true)).thenRun(() -> beginning = false);
     }
   }
 
@@ -398,7 +398,7 @@ final class Sequencer {
   }
 
   /** Proposes a command, and gives the state just after it. */
-  CompletableFuture<PartitionState> propose(Control control) {
+  CompletableFuture<PartitionState> propose(StateChange control) {
     draft = control.applyTo(draft);
     return propose(control.encode()).copy();
   }

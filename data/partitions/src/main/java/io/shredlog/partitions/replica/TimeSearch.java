@@ -84,13 +84,13 @@ final class TimeSearch {
   private CompletableFuture<Step> step(long earliest, int largestEventBytes) {
     PartitionState state = applied.state();
     int generation = state.oldestGeneration();
-    long marker = state.marker(generation);
+    long boundary = state.boundary(generation);
     long offset = earliest;
     boolean indexed = offset >= state.expiredOffset();
-    if (indexed && offset < marker) {
-      offset = Math.clamp(partition.history().offsetNear(generation, timestamp), offset, marker);
+    if (indexed && offset < boundary) {
+      offset = Math.clamp(partition.history().offsetNear(generation, timestamp), offset, boundary);
     }
-    if (indexed && offset >= marker) {
+    if (indexed && offset >= boundary) {
       offset = Math.max(offset, log.offsetNear(applied, timestamp, largestEventBytes));
     }
     if (offset >= state.endOffset()) {

@@ -108,7 +108,7 @@ final class Trimmer {
     if (agreed.isEmpty()) {
       return;
     }
-    Optional<Control.Trim> due =
+    Optional<StateChange.Trim> due =
         retention
             .due(
                 stream,
@@ -141,7 +141,7 @@ final class Trimmer {
   }
 
   /** A restore puts what a hold had kept in one file with events that have not expired. */
-  private Optional<Control.Trim> inherited(Applied applied) {
+  private Optional<StateChange.Trim> inherited(Applied applied) {
     long offset = partition.inheritedExpiry();
     return offset > applied.state().expiredOffset()
         ? Optional.of(
@@ -150,7 +150,10 @@ final class Trimmer {
   }
 
   private CompletableFuture<Void> pass(
-      StreamInfo stream, PartitionState state, LegalHolds.Held held, Optional<Control.Trim> due) {
+      StreamInfo stream,
+      PartitionState state,
+      LegalHolds.Held held,
+      Optional<StateChange.Trim> due) {
     boolean anyHeld = !held.people().isEmpty();
     boolean overridden = anyHeld && HoldStamp.isOverridden(node.metadata().image(), stream.id());
     boolean keepsUnknown = anyHeld && !overridden;
@@ -279,22 +282,22 @@ final class Trimmer {
       generation = state.oldestGeneration();
     }
 
-    CompletableFuture<?> run(Optional<Control.Trim> due) {
+    CompletableFuture<?> run(Optional<StateChange.Trim> due) {
       return due.isEmpty() ? review(0) : trimTo(due.get());
     }
 
-    private CompletableFuture<Void> trimTo(Control.Trim trim) {
+    private CompletableFuture<Void> trimTo(StateChange.Trim trim) {
       if (held.isEmpty()) {
         return review(0)
             .thenCompose(
                 _ -> deletedTypes.note(partition.state().expiredOffset(), trim.offset(), Set.of()))
             .thenCompose(_ -> propose(trim));
       }
-      CompletableFuture<?> apart = trim.all() ? propose(Control.Trim.NEW_FILE) : Futures.done();
+      CompletableFuture<?> apart = trim.all() ? propose(StateChange.Trim.NEW_FILE) : Futures.done();
       return apart
           .thenComposeAsync(_ -> review(trim.all() ? Long.MAX_VALUE : trim.index()), loop)
           .thenComposeAsync(_ -> keepThrough(trim.offset()), loop)
-          .thenCompose(_ -> propose(new Control.Trim(trim.offset(), trim.index(), false)));
+          .thenCompose(_ -> propose(new StateChange.Trim(trim.offset(), trim.index(), false)));
     }
 
     /** Drops the kept events of people who were released, and moves the copies before an index. */
@@ -319,7 +322,7 @@ final class Trimmer {
     private CompletableFuture<Void> keep(long from, long to, HeldEvents read) {
       return deletedTypes
           .note(from, to, read.offsets())
-          .thenCompose(_ -> propose(new Control.Keep(generation, from, to, read.batches())));
+          .thenCompose(_ -> propose(new StateChange.Keep(generation, from, to, read.batches())));
     }
 
     private CompletableFuture<HeldEvents> read(long from, long to) {
@@ -354,7 +357,7 @@ final class Trimmer {
     }
 
     /** Proposes a command, unless the holds have changed or a migration has begun. */
-    private CompletableFuture<Void> propose(Control command) {
+    private CompletableFuture<Void> propose(StateChange command) {
       return stillDue
           .get()
           .thenCompose(_ -> holds.recent())

@@ -170,7 +170,7 @@ public final class StreamStatsHandler {
         node.self().name(),
         state.startOffset(),
         state.endOffset(),
-        state.markers().isEmpty() ? null : state.markers().getLast(),
+        state.boundaries().isEmpty() ? null : state.boundaries().getLast(),
         partition.logBytes() + partition.history().bytes(),
         tally.lateWrites(),
         tally.drifted(),

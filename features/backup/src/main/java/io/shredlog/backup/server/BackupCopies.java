@@ -3,11 +3,11 @@ package io.shredlog.backup.server;
 import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -161,7 +161,7 @@ final class BackupCopies {
     return DRILL + "-" + cluster + "-";
   }
 
-  private void list(Catalogue catalogue, Transaction tx) {
+  private void list(Catalogue catalogue, MetadataEdit tx) {
     settled(catalogue, tx).forEach(id -> tx.delete(PlaintextCopy.TABLE, id));
     listBackups(catalogue, tx);
     Restoring own = Restoring.find(tx);
@@ -176,7 +176,7 @@ final class BackupCopies {
     }
   }
 
-  private static void listDrill(Catalogue catalogue, BackupFact.Drill drill, Transaction tx) {
+  private static void listDrill(Catalogue catalogue, BackupFact.Drill drill, MetadataEdit tx) {
     for (Held held : drill.held()) {
       String what = "cluster %s, a drill of backup %s".formatted(drill.cluster(), drill.backup());
       if (catalogue.plaintext(held, tx)) {
@@ -192,7 +192,7 @@ final class BackupCopies {
     }
   }
 
-  private static void listBackups(Catalogue catalogue, Transaction tx) {
+  private static void listBackups(Catalogue catalogue, MetadataEdit tx) {
     for (Begun backup : catalogue.all(Begun.class)) {
       for (Held held : backup.held()) {
         if (catalogue.revoked(backup, held)) {
@@ -214,7 +214,7 @@ final class BackupCopies {
   }
 
   private static void listOnce(
-      Transaction tx, String id, String kind, String description, Held held) {
+      MetadataEdit tx, String id, String kind, String description, Held held) {
     if (tx.get(PlaintextCopy.TABLE, id) == null) {
       tx.put(PlaintextCopy.TABLE, id, PlaintextCopy.of(id, kind, description, held.stream()));
     }

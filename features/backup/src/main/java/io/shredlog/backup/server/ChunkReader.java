@@ -90,7 +90,7 @@ final class ChunkReader {
     }
     boolean stored =
         generation <= state.oldestGeneration()
-            || (generation <= state.generation() && offset >= state.marker(generation));
+            || (generation <= state.generation() && offset >= state.boundary(generation));
     if (stored && !mayBeOutdated(partition, stream, offset)) {
       return partition
           .readStored(generation, offset, STORED_BYTES, largestEventBytes)
@@ -98,7 +98,7 @@ final class ChunkReader {
               page -> copy(stream, offset, page, largestEventBytes), env.threads().bulk());
     }
     long end =
-        stored || state.generation() < generation ? state.endOffset() : state.marker(generation);
+        stored || state.generation() < generation ? state.endOffset() : state.boundary(generation);
     var quarantine =
         new StoredQuarantine(
             partition, generation, quarantines.currentKey(stream.id()), largestEventBytes);

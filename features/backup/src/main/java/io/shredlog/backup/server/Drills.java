@@ -8,12 +8,12 @@ import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -98,7 +98,7 @@ final class Drills {
 
   /** Refuses, before anything changes, a stream about which the operator has yet to decide. */
   private void requireNoGuess(
-      Transaction tx, Catalogue catalogue, RestoreRoutes.Begin request, List<Held> held) {
+      MetadataEdit tx, Catalogue catalogue, RestoreRoutes.Begin request, List<Held> held) {
     UnknownQuarantine.settle(tx, keys, catalogue, request, held);
     if (request.takeover()) {
       NamesakePolicies.choose(tx, catalogue, held, request.policies());
@@ -117,7 +117,7 @@ final class Drills {
         .thenCompose(opened -> node.metadata().awaitSpread().thenApply(_ -> opened));
   }
 
-  private RestoreRoutes.Opened open(Transaction tx, Catalogue catalogue) {
+  private RestoreRoutes.Opened open(MetadataEdit tx, Catalogue catalogue) {
     Restoring restoring = mark(tx);
     for (Held held : catalogue.require(restoring.backup()).held()) {
       catalogue.laterPolicy(held).ifPresent(policy -> RestoredGenerations.masked(tx, policy));
@@ -163,7 +163,7 @@ final class Drills {
 
   /** Closes the cluster to consumers, and gives the streams that it has whole. */
   private static List<String> close(
-      Transaction tx,
+      MetadataEdit tx,
       Identity identity,
       RestoreRoutes.Begin request,
       List<Held> saved,
@@ -284,7 +284,7 @@ final class Drills {
   }
 
   private void prepare(
-      Transaction tx,
+      MetadataEdit tx,
       Catalogue catalogue,
       RestoreRoutes.Begin request,
       List<Held> held,

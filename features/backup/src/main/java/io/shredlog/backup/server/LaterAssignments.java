@@ -1,10 +1,10 @@
 package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.Manifest.Assigned;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Futures;
 import io.shredlog.env.StoredFormat;
@@ -86,7 +86,7 @@ final class LaterAssignments {
   }
 
   /** Records that a restored partition has all of these notes, which are its own. */
-  static void loaded(Transaction tx, List<Note> notes) {
+  static void loaded(MetadataEdit tx, List<Note> notes) {
     tx.put(LOADED, notes.getFirst().place(), notes.size());
   }
 
@@ -110,7 +110,7 @@ final class LaterAssignments {
    * Has a cluster that is taking over seal them under their owners' keys, as after a recovery. A
    * stream that is masked by a later policy was given them as it was loaded.
    */
-  static void inherit(Transaction tx, List<Note> notes) {
+  static void inherit(MetadataEdit tx, List<Note> notes) {
     for (Note note : notes) {
       StreamInfo stream = StreamInfo.withId(tx, note.streamId);
       if (stream != null && stream.policy() != null && !stream.migrating()) {

@@ -4,13 +4,13 @@ import io.shredlog.cluster.ConsumerNotes;
 import io.shredlog.cluster.ConsumerNotes.Reader;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -72,7 +72,7 @@ final class LaterRecipients {
     return ledger.notes(ALL).thenCompose(notes -> metadata.update(tx -> inherit(tx, notes)));
   }
 
-  private static void inherit(Transaction tx, Map<String, byte[]> notes) {
+  private static void inherit(MetadataEdit tx, Map<String, byte[]> notes) {
     Recipients.inherit(tx, namesIn(notes, NAMED));
     namesIn(notes, KEPT)
         .forEach(

@@ -3,11 +3,11 @@ package io.shredlog.backup.server;
 import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.backup.server.BackupFact.Namesake;
 import io.shredlog.backup.server.BackupFact.NamesakeHad;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Refusal;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.sealing.Policy;
@@ -32,7 +32,7 @@ final class NamesakePolicies {
    * Records the policies that were given, by stream name. Refuses if any other stream needs one.
    */
   static void choose(
-      Transaction tx, Catalogue catalogue, List<Held> held, Map<String, String> policies) {
+      MetadataEdit tx, Catalogue catalogue, List<Held> held, Map<String, String> policies) {
     policies.forEach(
         (name, written) -> {
           Policy policy = Policy.given(written);
@@ -94,7 +94,7 @@ final class NamesakePolicies {
   }
 
   /** Holds erasures up for each stream to which a takeover of release 0.3.0 gave such a policy. */
-  static void listBorrowed(Transaction tx, Catalogue catalogue) {
+  static void listBorrowed(MetadataEdit tx, Catalogue catalogue) {
     for (NamesakeHad had : catalogue.all(NamesakeHad.class)) {
       StreamInfo stream = StreamInfo.withId(tx, had.streamId());
       OrderedPolicy ordered = OrderedPolicy.find(tx, had.streamId());

@@ -7,11 +7,11 @@ import io.shredlog.backup.server.BackupFact.AssignedSince;
 import io.shredlog.backup.server.BackupFact.Attributed;
 import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Held;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
 import io.shredlog.keyshards.Keys;
@@ -79,14 +79,14 @@ final class QuarantineInBackups {
   }
 
   /** A takeover's step, once it has listed the old cluster's copies. */
-  static void withhold(Transaction tx, Set<String> whole) {
+  static void withhold(MetadataEdit tx, Set<String> whole) {
     Quarantines.listed(tx).stream()
         .filter(copy -> !whole.contains(copy.streamId()))
         .forEach(copy -> tx.put(WITHHELD, copy.id(), copy.id()));
   }
 
   /** A takeover's step, beside {@link #withhold}. */
-  static void noteUnknown(Transaction tx, Catalogue catalogue, String backup) {
+  static void noteUnknown(MetadataEdit tx, Catalogue catalogue, String backup) {
     List<Attributed> noted =
         catalogue.all(Attributed.class).stream()
             .filter(then -> then.backup().equals(backup))

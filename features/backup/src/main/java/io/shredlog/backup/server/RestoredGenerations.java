@@ -1,9 +1,9 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 
 /**
  * A restored stream starts again at generation 1, but the ledger compares its backups with those
@@ -23,14 +23,14 @@ record RestoredGenerations(int shift) {
     return shift(rows, stream) + stream.newestGeneration();
   }
 
-  static void restored(Transaction tx, BackupFact.Held stream) {
+  static void restored(MetadataEdit tx, BackupFact.Held stream) {
     if (stream.generation() > 1) {
       tx.put(TABLE, stream.streamId(), new RestoredGenerations(stream.generation() - 1));
     }
   }
 
   /** A drill passes in one generation over all the policies that have come since its backup. */
-  static void masked(Transaction tx, BackupFact.PolicyAttached later) {
+  static void masked(MetadataEdit tx, BackupFact.PolicyAttached later) {
     StreamInfo stream = StreamInfo.withId(tx, later.streamId());
     if (stream != null && later.policy().equals(stream.policy())) {
       tx.put(

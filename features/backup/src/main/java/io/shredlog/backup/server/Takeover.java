@@ -3,12 +3,12 @@ package io.shredlog.backup.server;
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
 import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -126,7 +126,7 @@ final class Takeover {
   }
 
   /** The old cluster's disks are out of this one's reach, so only an operator can clear them. */
-  private void inherit(PlaintextCopy copy, Transaction tx) {
+  private void inherit(PlaintextCopy copy, MetadataEdit tx) {
     if (copy.id().startsWith(BackupCopies.drillPrefix(drills.name(tx)))) {
       return;
     }
@@ -246,7 +246,7 @@ final class Takeover {
 
   /** Gives the streams that are masked by a later policy. */
   private static List<StreamInfo> beginLastStep(
-      Transaction tx, Catalogue catalogue, long era, Set<String> servable) {
+      MetadataEdit tx, Catalogue catalogue, long era, Set<String> servable) {
     Drills.requireLoaded(tx);
     Restoring drill = Drills.mark(tx);
     if (DrillWatch.lacksAny(tx, catalogue.laterPolicies(catalogue.require(drill.backup())))) {

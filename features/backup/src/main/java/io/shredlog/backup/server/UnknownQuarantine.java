@@ -2,10 +2,10 @@ package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.server.BackupFact.Held;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Refusal;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.quarantine.Quarantines;
@@ -24,7 +24,7 @@ final class UnknownQuarantine {
 
   /** Refuses those streams, or lists each as a copy if the request accepts them. */
   static void settle(
-      Transaction tx,
+      MetadataEdit tx,
       Keys keys,
       Catalogue catalogue,
       RestoreRoutes.Begin request,
@@ -62,7 +62,7 @@ final class UnknownQuarantine {
         && hasDestroyedKey(keys, held);
   }
 
-  /** A new node has heard of every tombstone only once it holds a lease. */
+  /** A new node has heard of every erasure entry only once it holds a lease. */
   private static boolean hasDestroyedKey(Keys keys, Held held) {
     if (!keys.leased()) {
       throw Refusal.unavailable("This node has no lease from the keepers. Try again.");

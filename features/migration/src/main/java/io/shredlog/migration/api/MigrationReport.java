@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  * The evidence of a migration, for an auditor.
  *
  * @param policySha256 the digest of the policy's latest text
- * @param history the comparison of events below the markers
- * @param live what has been opened of the events from the markers on, which both streams share
+ * @param history the comparison of events below the boundaries
+ * @param live what has been opened of the events from the boundaries on, which both streams share
  * @param journal every step and every operator's action, oldest first
  */
 public record MigrationReport(

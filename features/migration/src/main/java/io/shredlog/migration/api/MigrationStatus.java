@@ -9,10 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param step the latest step that has begun
  * @param state how that step is going
  * @param generation 1 for a stream's first migration
- * @param eventsTotal events below the markers; until they are sealed, gaps count as events
+ * @param eventsTotal events below the boundaries; until they are sealed, gaps count as events
  * @param eventsSealed those in range files that a majority of replicas hold
  * @param eventsVerified those that the auditor found equal in both streams
- * @param liveEventsVerified events from the markers on that the auditor found equal
+ * @param liveEventsVerified events from the boundaries on that the auditor found equal
  * @param findings events that the policy cannot attribute, which keep their ranges unfinished
  * @param quarantined events that the policy cannot attribute, and keeps anyway
  * @param mismatches how many differences stand, counting each entity type of each range

@@ -8,9 +8,9 @@ public enum Step {
   NONE,
   /** The policy is attached, and reads are masked for erasures. */
   READERS,
-  /** Each partition commits a marker, from which every event is sealed. */
+  /** Each partition commits a boundary, from which every event is sealed. */
   WRITERS,
-  /** Events below the markers are sealed into the new stream, and audited. */
+  /** Events below the boundaries are sealed into the new stream, and audited. */
   BACKFILL,
   /** Consumers are moved to the new stream. */
   CUTOVER,

@@ -95,7 +95,7 @@ public final class Auditor {
         .orElseThrow(() -> Refusal.conflict("A range names a policy that its generation lacks."));
   }
 
-  /** Opens events from a generation's marker on, which both streams share. */
+  /** Opens events from a generation's boundary on, which both streams share. */
   public CompletableFuture<LiveVerdict> open(
       Partition partition, int generation, long from, long to) {
     return run(partition, generation, from, to, (_, _, side) -> new LiveCheck(side).run(env));

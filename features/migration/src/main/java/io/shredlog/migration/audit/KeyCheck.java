@@ -37,13 +37,14 @@ import java.util.stream.IntStream;
 /**
  * Before the plaintext goes, each living person in a range must have a key, and no erased person
  * may. The shards prove that for a whole partition, given the tables that its audits had their keys
- * from. Failing that, they are asked about each person, past all caches and with tombstones aside.
+ * from. Failing that, they are asked about each person, past all caches and with erasure entries
+ * aside.
  */
 public final class KeyCheck {
   private static final int IDS_PER_QUESTION = 16_384;
   private static final int PAGE_BYTES = 448 << 10;
 
-  /** A shard may learn of a tombstone a little later than this node. */
+  /** A shard may learn of an erasure entry a little later than this node. */
   private static final Duration SETTLING = Duration.ofMillis(100);
 
   private static final int SETTLING_TRIES = 100;

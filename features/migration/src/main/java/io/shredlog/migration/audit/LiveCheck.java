@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Decrypts and counts events from the marker on. Their values are not put back in place, since
+ * Decrypts and counts events from the boundary on. Their values are not put back in place, since
  * nobody reads them. Its steps run one after another.
  */
 final class LiveCheck {

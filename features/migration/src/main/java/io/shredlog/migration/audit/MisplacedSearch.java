@@ -187,7 +187,7 @@ public final class MisplacedSearch {
   private CompletableFuture<Void> step() {
     int generation = policy.generation();
     boolean kept = next < state.storedFrom(generation);
-    boolean inHistory = !kept && next < state.marker(generation);
+    boolean inHistory = !kept && next < state.boundary(generation);
     boolean sealed = !inHistory || isAudited();
     if (!sealed || !isInDoubt(next)) {
       next = kept ? state.storedFrom(generation) : inHistory ? endOfRange() : end;
@@ -231,7 +231,7 @@ public final class MisplacedSearch {
   private long endOfRange() {
     BackfillState build = history.build(policy.generation());
     if (build == null) {
-      return state.marker(policy.generation());
+      return state.boundary(policy.generation());
     }
     return next < build.start() ? build.start() : build.to(build.indexOf(next));
   }

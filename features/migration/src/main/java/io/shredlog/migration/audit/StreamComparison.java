@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * One pass over both streams, in step by offset. Its steps run one after another.
  *
  * <p>Invariant: a difference counts only if this node has reached the ledger's end since both pages
- * were read, and no tombstone has overtaken either. Then both were masked for the same people.
+ * were read, and no erasure entry has overtaken either. Then both were masked for the same people.
  */
 final class StreamComparison {
   private final Extent extent;

@@ -1,10 +1,10 @@
 package io.shredlog.migration.control;
 
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -122,7 +122,7 @@ public final class MigrationAdmin {
   }
 
   private CompletableFuture<MigrationStatus> cutover(
-      String by, MigrationRoutes.Cutover request, Consumer<Transaction> record) {
+      String by, MigrationRoutes.Cutover request, Consumer<MetadataEdit> record) {
     var named = new ArrayList<String>();
     if (request.consumer() != null) {
       named.add(request.consumer());
@@ -187,7 +187,7 @@ public final class MigrationAdmin {
       CompletableFuture<MigrationState> verified,
       Function<MigrationState, Consumer<Steps>> step,
       Predicate<Rows> noticeable,
-      Consumer<Transaction> record) {
+      Consumer<MetadataEdit> record) {
     return verified.thenCompose(
         survey ->
             change(by, name, step.apply(survey), noticeable, record)
@@ -309,10 +309,10 @@ public final class MigrationAdmin {
       String name,
       Consumer<Steps> step,
       Predicate<Rows> noticeable,
-      Consumer<Transaction> record) {
+      Consumer<MetadataEdit> record) {
     long now = node.env().clock().epochMillis();
-    Consumer<Transaction> changes = tx -> step.accept(new Steps(tx, name, by, now));
-    Consumer<Transaction> hurry =
+    Consumer<MetadataEdit> changes = tx -> step.accept(new Steps(tx, name, by, now));
+    Consumer<MetadataEdit> hurry =
         tx -> {
           if (noticeable.test(tx.unchecked())) {
             tx.hurry();

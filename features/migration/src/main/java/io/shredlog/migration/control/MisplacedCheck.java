@@ -2,12 +2,12 @@ package io.shredlog.migration.control;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
@@ -96,7 +96,7 @@ public final class MisplacedCheck {
     }
   }
 
-  private static void inheritAll(Transaction tx) {
+  private static void inheritAll(MetadataEdit tx) {
     if (!MisplacedValues.knowsInheritance(tx)) {
       MisplacedValues.noteInheritance(tx);
       SecondSearch.close(tx);
@@ -227,7 +227,7 @@ public final class MisplacedCheck {
         .thenApply(found -> found ? answer.withFind() : answer);
   }
 
-  private static void record(Transaction tx, StreamInfo stream, int version, Result result) {
+  private static void record(MetadataEdit tx, StreamInfo stream, int version, Result result) {
     if (StreamInfo.withId(tx, stream.id()) == null
         || OrderedPolicy.versionOf(tx, stream) != version) {
       return;

@@ -3,6 +3,7 @@ package io.shredlog.migration.control;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.KeptInPlace;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
@@ -10,7 +11,6 @@ import io.shredlog.cluster.RestoreGuard;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.ScrubTurn;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.placement.Placements;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.env.Refusal;
@@ -44,12 +44,12 @@ final class Steps {
   private static final String BACKFILL_ROLLED_BACK = "rolled back the backfill";
   private static final String FINISHED = "finished the ";
 
-  private final Transaction tx;
+  private final MetadataEdit tx;
   private final StreamInfo stream;
   private final String by;
   private final long epochMillis;
 
-  Steps(Transaction tx, String streamName, String by, long epochMillis) {
+  Steps(MetadataEdit tx, String streamName, String by, long epochMillis) {
     StreamInfo.requireUsers(streamName);
     this.tx = tx;
     this.stream = StreamInfo.require(tx, streamName);

@@ -14,12 +14,12 @@ import java.util.stream.Stream;
 /**
  * The replicated state of one generation's history in one partition. Immutable.
  *
- * <p>Invariant: the ranges tile the offsets from {@code start} to {@code marker}, so one that is
+ * <p>Invariant: the ranges tile the offsets from {@code start} to {@code boundary}, so one that is
  * missing can never pass for a gap. Within a round, a range's file never changes once named.
  *
  * @param round rises when an operator has ranges redone, or pauses; work from other rounds is
  *     ignored
- * @param bounds the first offset of each range, and then the marker
+ * @param bounds the first offset of each range, and then the boundary
  * @param tallies the sum over the verified ranges
  * @param keySources stand for every key in the ranges that are {@link Range#traced}
  */
@@ -37,7 +37,7 @@ public record BackfillState(
     keySources = Objects.requireNonNullElse(keySources, List.of());
   }
 
-  /** What has been opened of the events from the marker on. */
+  /** What has been opened of the events from the boundary on. */
   public record Tail(long verifiedTo, List<Opened> tallies) {
     /** Release 0.1.0 can't use a snapshot that lacks this member. */
     @JsonProperty(access = JsonProperty.Access.READ_ONLY)
@@ -63,7 +63,7 @@ public record BackfillState(
     return bounds.getFirst();
   }
 
-  public long marker() {
+  public long boundary() {
     return bounds.getLast();
   }
 
@@ -77,7 +77,7 @@ public record BackfillState(
     return bounds.get(index + 1);
   }
 
-  /** The range that holds an offset from {@code start} up to {@code marker}. */
+  /** The range that holds an offset from {@code start} up to {@code boundary}. */
   public int indexOf(long offset) {
     int found = Collections.binarySearch(bounds, offset);
     return found < 0 ? -found - 2 : found;
@@ -90,7 +90,7 @@ public record BackfillState(
 
   /** How many offsets are in ranges that have no file. */
   public long unsealedOffsets() {
-    return marker() - start() - files().mapToLong(file -> file.to() - file.from()).sum();
+    return boundary() - start() - files().mapToLong(file -> file.to() - file.from()).sum();
   }
 
   /** Whether every range has been sealed, and has the auditor's verdict. */

@@ -34,7 +34,7 @@ import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One replica's new stream below the marker: what its log names, and the files themselves. */
+/** One replica's new stream below the boundary: what its log names, and the files themselves. */
 public final class History implements PartitionHistory {
   private record Builds(List<BackfillState> builds) {}
 
@@ -209,7 +209,7 @@ public final class History implements PartitionHistory {
 
   private @Nullable RangeRef fileAt(int generation, long offset) {
     BackfillState build = build(generation);
-    return build == null || offset < build.start() || offset >= build.marker()
+    return build == null || offset < build.start() || offset >= build.boundary()
         ? null
         : build.ranges().get(build.indexOf(offset)).file();
   }
@@ -238,7 +238,7 @@ public final class History implements PartitionHistory {
         return build.from(index);
       }
     }
-    return build.marker();
+    return build.boundary();
   }
 
   @Override

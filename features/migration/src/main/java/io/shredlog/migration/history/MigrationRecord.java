@@ -27,7 +27,8 @@ public sealed interface MigrationRecord {
   int round();
 
   /**
-   * Cuts the offsets below the marker into ranges: the first offset of each, and then the marker.
+   * Cuts the offsets below the boundary into ranges: the first offset of each, and then the
+   * boundary.
    */
   record Planned(int generation, int round, List<Long> bounds) implements MigrationRecord {}
 
@@ -66,7 +67,7 @@ public sealed interface MigrationRecord {
       @Nullable List<TableMark> keySources)
       implements MigrationRecord {}
 
-  /** What the auditor opened of offsets from the marker on. */
+  /** What the auditor opened of offsets from the boundary on. */
   record TailAudited(int generation, int round, long from, long to, List<Opened> tallies)
       implements MigrationRecord {}
 }

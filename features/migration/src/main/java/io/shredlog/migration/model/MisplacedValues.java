@@ -1,11 +1,11 @@
 package io.shredlog.migration.model;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.partitions.quarantine.OldDisks;
 import io.shredlog.sealing.Policy;
@@ -53,7 +53,7 @@ public record MisplacedValues(
    * Marks the streams that have a policy when the cluster switches to 0.3.0. Nothing says which
    * release sealed an event. A pause from before the switch now gives up its tasks.
    */
-  public static void noteInheritance(Transaction tx) {
+  public static void noteInheritance(MetadataEdit tx) {
     if (knowsInheritance(tx)) {
       return;
     }
@@ -80,12 +80,12 @@ public record MisplacedValues(
   }
 
   /** Has the whole stream searched, and erasures wait for that. */
-  public static void inherit(Transaction tx, StreamInfo stream, boolean coversBackups) {
+  public static void inherit(MetadataEdit tx, StreamInfo stream, boolean coversBackups) {
     awaitSearch(tx, stream, new MisplacedValues(0, true, coversBackups, false));
   }
 
   /** The same, for a stream that may have been searched before. What was found then stands. */
-  public static void inheritAgain(Transaction tx, StreamInfo stream) {
+  public static void inheritAgain(MetadataEdit tx, StreamInfo stream) {
     MisplacedValues before = tx.get(TABLE, stream.id());
     boolean coversBackups = !stream.migrating() && (before == null || before.coversBackups);
     awaitSearch(
@@ -95,7 +95,7 @@ public record MisplacedValues(
     }
   }
 
-  private static void awaitSearch(Transaction tx, StreamInfo stream, MisplacedValues row) {
+  private static void awaitSearch(MetadataEdit tx, StreamInfo stream, MisplacedValues row) {
     tx.put(TABLE, stream.id(), row);
     String id = UNSEARCHED + "-" + stream.id();
     String description =
@@ -158,7 +158,7 @@ public record MisplacedValues(
   }
 
   /** Lists the copy afresh. A write-off covered only the values that were misplaced then. */
-  public static void list(Transaction tx, StreamInfo stream) {
+  public static void list(MetadataEdit tx, StreamInfo stream) {
     String id = ID_PREFIX + stream.id();
     String description =
         "events of %s with values under the wrong key or in the clear, until it is migrated again"
@@ -169,7 +169,7 @@ public record MisplacedValues(
         new PlaintextCopy(id, KIND, description, stream.name(), stream.id(), null, null, 0, null));
   }
 
-  public static void unlist(Transaction tx, String streamId) {
+  public static void unlist(MetadataEdit tx, String streamId) {
     if (copyOf(tx, streamId) != null) {
       tx.delete(PlaintextCopy.TABLE, ID_PREFIX + streamId);
     }
@@ -185,7 +185,7 @@ public record MisplacedValues(
   }
 
   /** The deletion listed the stream's disks, and backups are listed by themselves. */
-  public static void unlistDeleted(Transaction tx, String streamId) {
+  public static void unlistDeleted(MetadataEdit tx, String streamId) {
     PlaintextCopy copy = copyOf(tx, streamId);
     if (copy != null && ofDeletedStreams(tx).contains(streamId)) {
       unlist(tx, streamId);
@@ -201,13 +201,13 @@ public record MisplacedValues(
   }
 
   /** Nobody can tell any more whether what the stream's consumers have kept is sound. */
-  public static void giveUpSearch(Transaction tx, String streamId) {
+  public static void giveUpSearch(MetadataEdit tx, String streamId) {
     endWait(tx, streamId);
     Recipients.suspectSealed(tx, streamId);
   }
 
   /** Erasures need wait for a stream's first search no longer. */
-  public static void endWait(Transaction tx, String streamId) {
+  public static void endWait(MetadataEdit tx, String streamId) {
     if (tx.get(PlaintextCopy.TABLE, UNSEARCHED + "-" + streamId) != null) {
       tx.delete(PlaintextCopy.TABLE, UNSEARCHED + "-" + streamId);
     }

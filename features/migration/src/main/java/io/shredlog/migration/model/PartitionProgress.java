@@ -12,7 +12,7 @@ import java.util.List;
  * What a partition's leader says of one generation.
  *
  * @param policyVersion the newest attached, or 0
- * @param round the build's round, or -1 until the marker is committed and the ranges are planned
+ * @param round the build's round, or -1 until the boundary is committed and the ranges are planned
  * @param rangesUnconfirmed ranges whose key ids have yet to be confirmed for retirement
  */
 public record PartitionProgress(

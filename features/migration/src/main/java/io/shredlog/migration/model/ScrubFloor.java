@@ -1,9 +1,9 @@
 package io.shredlog.migration.model;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -23,7 +23,7 @@ public record ScrubFloor(long position) {
   }
 
   /** Moves a disk's position either way, and keeps the floor. */
-  public static void move(Transaction tx, String streamId, PlaintextCopy disk, long position) {
+  public static void move(MetadataEdit tx, String streamId, PlaintextCopy disk, long position) {
     if (isHeldDownByAnother(tx, streamId, disk)) {
       tx.put(PlaintextCopy.TABLE, disk.id(), disk.cleanedThrough(position));
       return;
@@ -38,7 +38,7 @@ public record ScrubFloor(long position) {
    * that disk's row is checked at the commit, or every disk's report would conflict with every
    * other's.
    */
-  private static boolean isHeldDownByAnother(Transaction tx, String streamId, PlaintextCopy disk) {
+  private static boolean isHeldDownByAnother(MetadataEdit tx, String streamId, PlaintextCopy disk) {
     ScrubFloor recorded = tx.unchecked().get(TABLE, streamId);
     long floor = recorded == null ? 0 : recorded.position;
     List<String> behind =

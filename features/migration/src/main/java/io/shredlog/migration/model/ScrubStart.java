@@ -1,9 +1,9 @@
 package io.shredlog.migration.model;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 
 /**
  * How far people may have been reported erased with no scrub of a stream, because it had no
@@ -29,7 +29,7 @@ public record ScrubStart(long position) {
   }
 
   /** Records a position that was reached before the transaction, if that is still open. */
-  public static void raise(Transaction tx, String streamId, long position) {
+  public static void raise(MetadataEdit tx, String streamId, long position) {
     ScrubStart start = tx.get(TABLE, streamId);
     if ((start == null || start.position < position) && isOpen(tx, streamId)) {
       tx.put(TABLE, streamId, new ScrubStart(position));

@@ -1,10 +1,10 @@
 package io.shredlog.migration.quarantine;
 
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Repeat;
 import io.shredlog.keeper.Ledger;
@@ -80,7 +80,7 @@ final class AssignmentKeeper {
         : round.read(due).thenCompose(_ -> node.metadata().update(tx -> put(tx, due, round)));
   }
 
-  private static void put(Transaction tx, List<SavedAssignment> due, EventKeeper.Round round) {
+  private static void put(MetadataEdit tx, List<SavedAssignment> due, EventKeeper.Round round) {
     due.stream()
         .filter(one -> !isSaved(tx, one))
         .forEach(one -> tx.put(SavedAssignment.TABLE, one.key(), one));

@@ -2,11 +2,11 @@ package io.shredlog.migration.quarantine;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedEvent;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
@@ -131,7 +131,7 @@ final class EventKeeper {
     }
 
     /** One that is carried to a later generation keeps its place, though it may have grown. */
-    void put(Transaction tx) {
+    void put(MetadataEdit tx) {
       long left = roomIn(tx.unchecked());
       for (SavedEvent row : isCurrent(tx) ? read : List.<SavedEvent>of()) {
         SavedEvent before = tx.get(SavedEvent.TABLE, row.key());

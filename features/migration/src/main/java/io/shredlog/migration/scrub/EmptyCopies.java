@@ -21,8 +21,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Says that this disk is clean of everyone erased so far while neither it nor its leaders have any
  * event of a plaintext stream, and takes that back when one arrives. Each disk speaks for itself,
- * because one may hold an event that was never committed. From the markers on, the {@link Scrubber}
- * does this. It also keeps the {@link ScrubStart}.
+ * because one may hold an event that was never committed. From the boundaries on, the {@link
+ * Scrubber} does this. It also keeps the {@link ScrubStart}.
  */
 public final class EmptyCopies {
   private static final Duration TICK = Duration.ofMillis(250);

@@ -118,14 +118,14 @@ public final class PeopleFilter {
     }
   }
 
-  /** The same rules, which also add the earlier spellings whose tombstones they ask about. */
+  /** The same rules, which also add the earlier spellings whose erasure entries they ask about. */
   StreamRules noting(StreamRules rules, long cleanThrough) {
     return new StreamRules(
         rules.policy(),
         rules.hasher(),
         rules.quarantineKey(),
         (hi, lo) -> {
-          long erasedAt = rules.tombstones().erasedAt(hi, lo);
+          long erasedAt = rules.erasureEntries().erasedAt(hi, lo);
           if (erasedAt == 0 || erasedAt > cleanThrough) {
             set(hi);
             set(lo);
@@ -140,7 +140,7 @@ public final class PeopleFilter {
   /** Whether the file may name anyone erased after one ledger position, up to another. */
   boolean mayNameErased(Keys keys, long after, long through) {
     for (long position = after + 1; position <= through; position++) {
-      KeyId id = keys.tombstoneAt(position);
+      KeyId id = keys.erasureEntryAt(position);
       if (has(id.hi()) && has(id.lo())) {
         return true;
       }

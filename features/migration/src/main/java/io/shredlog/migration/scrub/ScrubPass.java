@@ -118,7 +118,7 @@ final class ScrubPass {
         .map(segment -> new Dirty(partition, policy, segment));
   }
 
-  /** A replica may know the marker from a snapshot while its plaintext is still on the way. */
+  /** A replica may know the boundary from a snapshot while its plaintext is still on the way. */
   private static boolean hasAllPlaintext(History replica) {
     PartitionState state = replica.partition().state();
     List<Partition.Segment> segments = LocalCopy.plaintextOf(replica.partition());
@@ -126,7 +126,7 @@ final class ScrubPass {
       return false;
     }
     return (segments.isEmpty() ? state.startOffset() : segments.getLast().endOffset())
-        >= state.marker(1);
+        >= state.boundary(1);
   }
 
   private CompletableFuture<Void> scrub(Dirty file) {

@@ -100,7 +100,9 @@ public final class Scrubber {
     }
   }
 
-  /** Before the markers, plaintext is still being appended. Only the first generation has any. */
+  /**
+   * Before the boundaries, plaintext is still being appended. Only the first generation has any.
+   */
   private static boolean isScrubbable(@Nullable Migration migration) {
     return migration != null && migration.auditable() && migration.generation() == 1;
   }

@@ -116,7 +116,7 @@ final class SegmentScrub {
         .rewrite(segment, stamp, reading.largestEventBytes, reading::scrubAttributed)
         .thenApplyAsync(
             _ -> {
-              partition.files().segmentsBelow(partition.state().marker(1)).stream()
+              partition.files().segmentsBelow(partition.state().boundary(1)).stream()
                   .filter(this::isRewritten)
                   .forEach(file -> save(reading.filter, file));
               return Result.REWRITTEN;

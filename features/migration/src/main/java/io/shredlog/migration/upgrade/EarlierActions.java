@@ -1,10 +1,10 @@
 package io.shredlog.migration.upgrade;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.ApiMappers;
 import io.shredlog.cluster.audit.AuditTrail;
 import io.shredlog.cluster.audit.AuditTrail.Event;
@@ -202,7 +202,7 @@ public final class EarlierActions {
     return streams.computeIfAbsent(stream, _ -> new Past());
   }
 
-  private void record(Transaction tx, List<StreamInfo> known) {
+  private void record(MetadataEdit tx, List<StreamInfo> known) {
     boolean first = tx.get(PlaintextCopy.TABLE, PlaintextCopy.UNREAD_TRAIL.id()) != null;
     if (first || Recipients.awaitsTrail(tx)) {
       recordRecipients(tx, known);
@@ -213,7 +213,7 @@ public final class EarlierActions {
     }
   }
 
-  private void recordRecipients(Transaction tx, List<StreamInfo> known) {
+  private void recordRecipients(MetadataEdit tx, List<StreamInfo> known) {
     Recipients.inherit(tx, List.copyOf(ofDeleted));
     for (StreamInfo stream : known) {
       if (stream.mayHoldPersonalData() && !stream.isOwn()) {
@@ -228,7 +228,7 @@ public final class EarlierActions {
   }
 
   /** Only once: done again, it would undo the purges and migrations since. */
-  private void recordSealedPast(Transaction tx, List<StreamInfo> known) {
+  private void recordSealedPast(MetadataEdit tx, List<StreamInfo> known) {
     for (StreamInfo stream : known) {
       if (stream.policy() == null || StreamInfo.withId(tx, stream.id()) == null) {
         continue;

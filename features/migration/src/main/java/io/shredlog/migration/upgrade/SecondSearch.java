@@ -1,10 +1,10 @@
 package io.shredlog.migration.upgrade;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Release;
 import io.shredlog.migration.model.MisplacedValues;
@@ -33,7 +33,7 @@ public final class SecondSearch {
         .thenCompose(ambiguous -> node.metadata().update(tx -> order(tx, ambiguous)));
   }
 
-  private static void order(Transaction tx, boolean anyAmbiguousIndex) {
+  private static void order(MetadataEdit tx, boolean anyAmbiguousIndex) {
     if (!isDue(tx)) {
       return;
     }
@@ -49,7 +49,7 @@ public final class SecondSearch {
   }
 
   /** Notes that no further stream needs it, if the cluster has switched. */
-  public static void close(Transaction tx) {
+  public static void close(MetadataEdit tx) {
     if (isDue(tx)) {
       tx.put(MisplacedValues.TABLE, ORDERED, new MisplacedValues(0, false, false, false));
     }

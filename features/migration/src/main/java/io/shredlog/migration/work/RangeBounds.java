@@ -82,24 +82,24 @@ final class RangeBounds {
   }
 
   /**
-   * The first offset of each range, and then the marker.
+   * The first offset of each range, and then the boundary.
    *
    * @param fileEnds the offset after each of the files that hold the events, in order
    * @param count about how many ranges to make
    */
-  static List<Long> of(long start, long marker, List<Long> fileEnds, long count) {
+  static List<Long> of(long start, long boundary, List<Long> fileEnds, long count) {
     List<Stretch> sparse = new ArrayList<>();
     long from = start;
     for (long end : fileEnds) {
-      long to = Math.clamp(end, from, marker);
+      long to = Math.clamp(end, from, boundary);
       if (to - from > Integer.MAX_VALUE) {
         sparse.add(new Stretch(from, to));
       }
       from = to;
     }
-    long dense = marker - start - sparse.stream().mapToLong(file -> file.to - file.from).sum();
+    long dense = boundary - start - sparse.stream().mapToLong(file -> file.to - file.from).sum();
     long span = Math.max(1, Math.ceilDiv(dense, count));
-    sparse.add(new Stretch(marker, marker));
+    sparse.add(new Stretch(boundary, boundary));
 
     List<Long> bounds = new ArrayList<>();
     long next = start;

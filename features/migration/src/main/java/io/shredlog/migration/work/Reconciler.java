@@ -167,27 +167,28 @@ public final class Reconciler {
   /** Sizes the ranges from the files' sizes alone. No event is read before the backfill. */
   private MigrationRecord plan(History history, int generation, int round) {
     PartitionState state = history.partition().state();
-    long marker = state.marker(generation);
-    long start = Math.min(state.startOffset(), marker);
+    long boundary = state.boundary(generation);
+    long start = Math.min(state.startOffset(), boundary);
     List<RangeBounds.File> files =
         Stream.concat(
                 history.namedFiles().map(file -> new RangeBounds.File(file.to(), file.bytes())),
-                history.partition().files().segmentsBelow(marker).stream()
+                history.partition().files().segmentsBelow(boundary).stream()
                     .map(file -> new RangeBounds.File(file.endOffset(), file.bytes())))
             .toList();
     long bytes = files.stream().mapToLong(RangeBounds.File::bytes).sum();
     StreamInfo stream = StreamInfo.withId(node.metadata().image(), history.streamId());
     int share = Math.ceilDiv(ENOUGH_RANGES_OF_A_STREAM, stream == null ? 1 : stream.partitions());
-    long fewest = Math.clamp((marker - start) / SHORTEST_RANGE, 1, Math.min(FEWEST_RANGES, share));
+    long fewest =
+        Math.clamp((boundary - start) / SHORTEST_RANGE, 1, Math.min(FEWEST_RANGES, share));
     long rangeBytes = Math.clamp(bytes / MANY_RANGES, RANGE_BYTES, LARGEST_RANGE_BYTES);
     long count = Math.max(fewest, Math.ceilDiv(bytes, rangeBytes));
     List<Long> fileEnds = files.stream().map(RangeBounds.File::endOffset).toList();
     var bounds =
         new TreeSet<>(
             RangeBounds.cutHeavy(
-                RangeBounds.of(start, marker, fileEnds, count), files, rangeBytes));
+                RangeBounds.of(start, boundary, fileEnds, count), files, rangeBytes));
     // Retention drops whole ranges, so the events that only a hold has kept share none with others.
-    bounds.add(Math.clamp(state.expiredOffset(), start, marker));
+    bounds.add(Math.clamp(state.expiredOffset(), start, boundary));
     return new MigrationRecord.Planned(generation, round, List.copyOf(bounds));
   }
 

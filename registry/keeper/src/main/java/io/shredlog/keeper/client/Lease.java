@@ -4,14 +4,14 @@ import io.shredlog.cluster.LeaseGate;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.LeaseHolder;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import java.time.Duration;
 
 /**
  * Follows the ledger and renews a lease. The two use separate calls and lanes, so that no storm of
- * tombstones delays a renewal.
+ * erasure entries delays a renewal.
  */
 final class Lease implements LeaseHolder {
   private static final Duration RENEW_EVERY = Duration.ofMillis(400);
@@ -22,7 +22,7 @@ final class Lease implements LeaseHolder {
   /** However fast erasures come, the leader hears of progress 2,500 times a second at most. */
   private static final Duration REST_PER_HOLDER = Duration.ofNanos(400_000);
 
-  private static final int TOMBSTONES_PER_TURN = 2048;
+  private static final int ERASURE_ENTRIES_PER_TURN = 2048;
 
   /**
    * Each publication in a storm spoils every opened page, so consumers get events only in between.
@@ -158,13 +158,13 @@ final class Lease implements LeaseHolder {
   }
 
   /** A storm is applied in parts, so that the loop's other work gets its turn. */
-  private void applyFrom(int first, Tombstones all, long sinceNanos) {
+  private void applyFrom(int first, ErasureEntries all, long sinceNanos) {
     if (first == all.size() || closed) {
       follow();
       return;
     }
-    int end = Math.min(all.size(), first + TOMBSTONES_PER_TURN);
-    Tombstones part = all.slice(first, end);
+    int end = Math.min(all.size(), first + ERASURE_ENTRIES_PER_TURN);
+    ErasureEntries part = all.slice(first, end);
     sink.apply(part);
     long now = clock.nanos();
     boolean due = end == all.size() || now - sinceNanos >= PUBLISH_EVERY_NANOS;

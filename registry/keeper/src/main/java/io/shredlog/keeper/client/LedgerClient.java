@@ -9,6 +9,8 @@ import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
+import io.shredlog.keeper.ErasureEntries;
+import io.shredlog.keeper.ErasureRoom;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.KeeperService;
@@ -16,8 +18,6 @@ import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ShardKeyring;
-import io.shredlog.keeper.TombstoneRoom;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.keyring.Address;
 import io.shredlog.keeper.keyring.OpenPage;
 import io.shredlog.keeper.ledger.Command;
@@ -85,7 +85,7 @@ public final class LedgerClient implements Ledger {
     Long room =
         metadata == null
             ? null
-            : TombstoneRoom.least(metadata.image()).map(TombstoneRoom::most).orElse(null);
+            : ErasureRoom.least(metadata.image()).map(ErasureRoom::most).orElse(null);
     var submission = new LedgerCalls.Submission(cluster, command, room);
     int ids = command instanceof Command.OfPeople named ? named.people().ids().size() : 0;
     Duration more = Duration.ofSeconds(ids / IDS_PER_SECOND);
@@ -140,15 +140,15 @@ public final class LedgerClient implements Ledger {
     return progress().thenApply(LedgerQueries.Progress::erased);
   }
 
-  /** The watermarks, and what holds up the last tombstone. */
+  /** The watermarks, and what holds up the last erasure entry. */
   public CompletableFuture<LedgerQueries.Progress> progress() {
     return call(
         LedgerQueries.PROGRESS, new LedgerQueries.Awaited(Long.MAX_VALUE, ErasureState.ACCEPTED));
   }
 
   @Override
-  public CompletableFuture<Tombstones> tombstones(long after, long through) {
-    return call(LedgerCalls.TOMBSTONES, new LedgerCalls.Range(after, through, false));
+  public CompletableFuture<ErasureEntries> erasureEntries(long after, long through) {
+    return call(LedgerCalls.ERASURE_ENTRIES, new LedgerCalls.Range(after, through, false));
   }
 
   @Override

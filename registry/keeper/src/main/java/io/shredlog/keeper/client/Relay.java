@@ -10,7 +10,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.keeper.Tombstones;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerCalls.Range;
 import java.time.Duration;
@@ -19,9 +19,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets a node its tombstones. In a large cluster only the first few nodes ask the keepers, and each
- * passes them on to as many more. Tombstones are committed facts, so a relay can cost time but
- * never safety, and a node that doubts its relay asks the keepers itself.
+ * Gets a node its erasure entries. In a large cluster only the first few nodes ask the keepers, and
+ * each passes them on to as many more. Erasure entries are committed facts, so a relay can cost
+ * time but never safety, and a node that doubts its relay asks the keepers itself.
  */
 final class Relay {
 
@@ -31,13 +31,13 @@ final class Relay {
   private static final Duration TIMEOUT = Duration.ofMillis(1500);
   private static final long SHUN_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long MAY_LAG_NANOS = Duration.ofSeconds(1).toNanos();
-  private static final Method<Range, Tombstones> PASS_ON =
-      new Method<>("ledger.relay", Method.Lane.LIVE, Codec.cbor(Range.class), Tombstones.CODEC);
+  private static final Method<Range, ErasureEntries> PASS_ON =
+      new Method<>("ledger.relay", Method.Lane.LIVE, Codec.cbor(Range.class), ErasureEntries.CODEC);
 
   private final Env env;
   private final Loop loop;
   private final LedgerClient ledger;
-  private final ArrayDeque<Tombstones> recent = new ArrayDeque<>();
+  private final ArrayDeque<ErasureEntries> recent = new ArrayDeque<>();
   private final ArrayDeque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
   private long nodesVersion;
   private @Nullable NodeId parent;
@@ -65,12 +65,12 @@ final class Relay {
     knownEnd = Math.max(knownEnd, end);
   }
 
-  /** The next tombstones after a position; or none, after a wait. */
-  CompletableFuture<Tombstones> after(long position) {
+  /** The next erasure entries after a position; or none, after a wait. */
+  CompletableFuture<ErasureEntries> after(long position) {
     return loop.compose(() -> fetch(position)).thenApplyAsync(this::keep, loop);
   }
 
-  private CompletableFuture<Tombstones> fetch(long position) {
+  private CompletableFuture<ErasureEntries> fetch(long position) {
     var range = new Range(position, Long.MAX_VALUE, true);
     long now = env.clock().nanos();
     if (position >= knownEnd) {
@@ -79,14 +79,14 @@ final class Relay {
       shun();
     }
     if (parent == null || now - shunnedUntilNanos < 0) {
-      return ledger.call(LedgerCalls.TOMBSTONES, range);
+      return ledger.call(LedgerCalls.ERASURE_ENTRIES, range);
     }
     return env.rpc()
         .call(parent, PASS_ON, range, TIMEOUT)
         .exceptionallyComposeAsync(
             _ -> {
               shun();
-              return ledger.call(LedgerCalls.TOMBSTONES, range);
+              return ledger.call(LedgerCalls.ERASURE_ENTRIES, range);
             },
             loop);
   }
@@ -95,7 +95,7 @@ final class Relay {
     shunnedUntilNanos = env.clock().nanos() + SHUN_NANOS;
   }
 
-  private Tombstones keep(Tombstones batch) {
+  private ErasureEntries keep(ErasureEntries batch) {
     if (batch.size() > 0) {
       lastCurrentAtNanos = env.clock().nanos();
       if (hasChildren) {
@@ -112,7 +112,7 @@ final class Relay {
     return batch;
   }
 
-  private CompletableFuture<Tombstones> passOn(long after) {
+  private CompletableFuture<ErasureEntries> passOn(long after) {
     if (!recent.isEmpty() && after < recent.getLast().through()) {
       return CompletableFuture.completedFuture(kept(after));
     }
@@ -127,8 +127,8 @@ final class Relay {
     return woken.thenApply(_ -> kept(after));
   }
 
-  private Tombstones kept(long after) {
-    for (Tombstones batch : recent) {
+  private ErasureEntries kept(long after) {
+    for (ErasureEntries batch : recent) {
       if (after < batch.after()) {
         throw Refusal.notFound("This relay does not have those tombstones.");
       }
@@ -136,7 +136,7 @@ final class Relay {
         return batch.slice((int) (after - batch.after()), batch.size());
       }
     }
-    return new Tombstones(after, after, new long[0]);
+    return new ErasureEntries(after, after, new long[0]);
   }
 
   private void findPlace(Image image) {

@@ -2,14 +2,16 @@ package io.shredlog.keeper.client;
 
 import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Ledger;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerCalls.Report;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Carries tombstones to a key shard and their slots back. Each request reports on the last. */
+/**
+ * Carries erasure entries to a key shard and their slots back. Each request reports on the last.
+ */
 final class ShardFeed {
   private static final Duration RETRY_AFTER = Duration.ofMillis(100);
 
@@ -40,13 +42,13 @@ final class ShardFeed {
     }
   }
 
-  private void erase(Tombstones tombstones) {
-    if (cancelled || tombstones.through() == tombstones.after()) {
+  private void erase(ErasureEntries erasureEntries) {
+    if (cancelled || erasureEntries.through() == erasureEntries.after()) {
       ask(null);
     } else {
       loop.when(
-          target.erase(tombstones),
-          slots -> ask(new Report(tombstones.after(), tombstones.through(), slots)),
+          target.erase(erasureEntries),
+          slots -> ask(new Report(erasureEntries.after(), erasureEntries.through(), slots)),
           _ -> retry());
     }
   }

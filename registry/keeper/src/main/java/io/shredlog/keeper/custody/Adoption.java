@@ -2,11 +2,11 @@ package io.shredlog.keeper.custody;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.KeeperDirectory.Roll;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Role;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -48,7 +48,7 @@ public final class Adoption {
         .thenCompose(roll -> node.metadata().transact(tx -> list(tx, roll)));
   }
 
-  private static NodeInfo[] list(Transaction tx, Roll roll) {
+  private static NodeInfo[] list(MetadataEdit tx, Roll roll) {
     if (Placement.find(tx, KeeperService.LEDGER) == null) {
       for (NodeInfo keeper : roll.keepers()) {
         if (tx.all(NodeInfo.TABLE).stream()

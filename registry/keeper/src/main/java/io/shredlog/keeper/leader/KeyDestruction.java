@@ -13,8 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes tombstones to {@code key-destroyed}: the shards report their slots, a root without them is
- * committed, the roots before it are destroyed, and every lease has passed them or run out.
+ * Takes erasure entries to {@code key-destroyed}: the shards report their slots, a root without
+ * them is committed, the roots before it are destroyed, and every lease has passed them or run out.
  */
 final class KeyDestruction {
   private static final Duration TICK = Duration.ofMillis(100);
@@ -86,7 +86,7 @@ final class KeyDestruction {
   }
 
   private void review() {
-    punctures.skipOthers(state.erasures().tombstones());
+    punctures.skipOthers(state.erasures().erasureEntries());
     changer.step();
     noteDestroyedRoots();
     if (sole != null && !recording) {

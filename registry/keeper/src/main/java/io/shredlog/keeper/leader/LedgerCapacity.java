@@ -3,9 +3,9 @@ package io.shredlog.keeper.leader;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.ErasureTable;
 import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.Requests;
-import io.shredlog.keeper.ledger.TombstoneTable;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +23,7 @@ record LedgerCapacity(long memoryBytes) {
   Optional<Alarm> warning(Erasures erasures) {
     long percent =
         Math.max(
-            100 * erasures.tombstones().end() / mostTombstones(),
+            100 * erasures.erasureEntries().end() / mostErasureEntries(),
             100 * erasures.heapBytes() / mostHeapBytes());
     String message =
         "The ledger fills %d%% of the room that a keeper has for it, and at 100%% erasures are refused. "
@@ -34,7 +34,7 @@ record LedgerCapacity(long memoryBytes) {
   }
 
   /**
-   * Refuses a request that would not fit. The cluster's own tombstones, which have no notice,
+   * Refuses a request that would not fit. The cluster's own erasure entries, which have no notice,
    * always pass, since it is by one of them that a day's notices expire. So does a request that
    * adds nothing, such as a repeated one.
    */
@@ -55,13 +55,13 @@ record LedgerCapacity(long memoryBytes) {
 
   private Optional<String> lackOfRoom(
       Erasures erasures, Requests.Growth growth, @Nullable Long nodesRoom) {
-    if (overflows(erasures.tombstones().end(), growth.tombstones(), mostTombstones())
+    if (overflows(erasures.erasureEntries().end(), growth.erasureEntries(), mostErasureEntries())
         || overflows(erasures.heapBytes(), growth.heapBytes(), mostHeapBytes())) {
       return Optional.of(
           "The keepers have no room for this request, so none of it was accepted. " + REMEDY);
     }
     if (nodesRoom != null
-        && overflows(erasures.tombstones().end(), growth.tombstones(), nodesRoom)) {
+        && overflows(erasures.erasureEntries().end(), growth.erasureEntries(), nodesRoom)) {
       return Optional.of(
           "A node has no room for this request's tombstones, so none of it was accepted. Raise its memory_mb. See `shredlog alarms`.");
     }
@@ -75,8 +75,8 @@ record LedgerCapacity(long memoryBytes) {
   /**
    * They are off the heap, where a snapshot that is being installed needs room for a second index.
    */
-  private long mostTombstones() {
-    return memoryBytes * 5 / 8 / TombstoneTable.BYTES_EACH;
+  private long mostErasureEntries() {
+    return memoryBytes * 5 / 8 / ErasureTable.BYTES_EACH;
   }
 
   /** Half of the heap. */

@@ -46,7 +46,7 @@ public final class LedgerMachine implements StateMachine<Outcome> {
   public void serve() {
     serve(LedgerCalls.IDENTITY, LedgerRpcHandler::identity);
     serve(LedgerCalls.RENEW, LedgerRpcHandler::renew);
-    serve(LedgerCalls.TOMBSTONES, LedgerRpcHandler::tombstones);
+    serve(LedgerCalls.ERASURE_ENTRIES, LedgerRpcHandler::erasureEntries);
     serve(LedgerCalls.FEED, LedgerRpcHandler::feed);
     serve(LedgerCalls.KEYRING, LedgerRpcHandler::keyring);
     serve(LedgerCalls.SECRET, LedgerRpcHandler::secret);

@@ -3,10 +3,11 @@ package io.shredlog.keeper.leader;
 import io.shredlog.cluster.Confirmations;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Identity;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.keyring.Address;
 import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.ErasureTable;
 import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.Holds;
 import io.shredlog.keeper.ledger.LedgerCalls;
@@ -17,7 +18,6 @@ import io.shredlog.keeper.ledger.LedgerQueries.Progress;
 import io.shredlog.keeper.ledger.LedgerState;
 import io.shredlog.keeper.ledger.LedgerState.Registry;
 import io.shredlog.keeper.ledger.Root;
-import io.shredlog.keeper.ledger.TombstoneTable;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
@@ -36,7 +36,7 @@ final class LedgerRpcHandler {
   private static final Duration LONG_POLL = Duration.ofSeconds(1);
   private static final Duration DESTRUCTION_WAIT = Duration.ofSeconds(7);
 
-  private static final int TOMBSTONES_PER_REPLY = 1 << 16;
+  private static final int ERASURE_ENTRIES_PER_REPLY = 1 << 16;
   private static final int POSITIONS_PER_FEED = 1 << 16;
   private static final int IDS_A_SLICE = 20_000;
   private static final int MOST_STORIES = 1000;
@@ -53,7 +53,7 @@ final class LedgerRpcHandler {
 
   private final Term term;
   private final LedgerState state;
-  private final TombstoneTable tombstones;
+  private final ErasureTable erasureEntries;
   private final Holds holds;
   private final Confirmations confirmations;
 
@@ -62,7 +62,7 @@ final class LedgerRpcHandler {
     this.term = leadership.term;
     this.state = term.state();
     this.confirmations = new Confirmations(term.env().clock(), term.replica());
-    this.tombstones = state.erasures().tombstones();
+    this.erasureEntries = state.erasures().erasureEntries();
     this.holds = state.erasures().holds();
   }
 
@@ -103,12 +103,13 @@ final class LedgerRpcHandler {
         });
   }
 
-  CompletableFuture<Tombstones> tombstones(LedgerCalls.Range range) {
+  CompletableFuture<ErasureEntries> erasureEntries(LedgerCalls.Range range) {
     return term.await(() -> !range.await() || state.end() > range.after(), LONG_POLL)
-        .thenApply(_ -> tombstones.range(range.after(), range.through(), TOMBSTONES_PER_REPLY));
+        .thenApply(
+            _ -> erasureEntries.range(range.after(), range.through(), ERASURE_ENTRIES_PER_REPLY));
   }
 
-  CompletableFuture<Tombstones> feed(LedgerCalls.ShardState request) {
+  CompletableFuture<ErasureEntries> feed(LedgerCalls.ShardState request) {
     Registry registry = admit(request.cluster());
     int shard = request.shard();
     requireShard(registry, shard);
@@ -125,12 +126,12 @@ final class LedgerRpcHandler {
     LongSupplier end = () -> Math.min(state.end(), leadership.punctures.lastWanted());
     BooleanSupplier hasOwn =
         () ->
-            empty.updateAndGet(from -> tombstones.emptyThrough(from, shard, registry.shards()))
+            empty.updateAndGet(from -> erasureEntries.emptyThrough(from, shard, registry.shards()))
                 < end.getAsLong();
     return term.await(hasOwn, LONG_POLL)
         .thenApply(
             _ ->
-                tombstones.ofShard(
+                erasureEntries.ofShard(
                     after,
                     Math.min(end.getAsLong(), after + POSITIONS_PER_FEED),
                     shard,
@@ -147,7 +148,8 @@ final class LedgerRpcHandler {
               }
               Root root = leadership.master.root();
               long through = root == null ? 0 : root.puncturedThrough();
-              // A shard may go on before a root lacks its lost slots, and no tombstone names them.
+              // A shard may go on before a root lacks its lost slots, and no erasure entry names
+              // them.
               List<LedgerState.Cut> due = root == null ? List.of() : state.cutsAfter(root.cuts());
               return leadership.master.use(
                   keyring -> {
@@ -190,7 +192,7 @@ final class LedgerRpcHandler {
                   .orElseThrow(LedgerCalls::notTheOwner));
     }
     new LedgerCapacity(term.setup().memoryBytes())
-        .require(state.erasures(), request, submission.mostTombstones());
+        .require(state.erasures(), request, submission.mostErasureEntries());
     long now = term.env().clock().epochMillis();
     return term.propose(new Command.Asked(submission.cluster(), now, request))
         .thenComposeAsync(outcome -> finish(request, outcome), term.replica().loop());
@@ -317,7 +319,7 @@ final class LedgerRpcHandler {
   private static void validate(Registry registry, Command.Request request) {
     if (request instanceof Command.DestroySlots(int shard, long from, long to)) {
       requireShard(registry, shard);
-      // The present epoch's slots are being handed out, and go only through tombstones.
+      // The present epoch's slots are being handed out, and go only through erasure entries.
       if (from < 0 || from >= to || to > registry.epoch() * Identity.SLOTS_PER_EPOCH) {
         throw Refusal.invalid(
             "Only slots from before the last takeover or recovery can be destroyed by range.");
@@ -344,7 +346,7 @@ final class LedgerRpcHandler {
   }
 
   private long positionOf(long hi, long lo) {
-    long position = tombstones.positionOf(hi, lo);
+    long position = erasureEntries.positionOf(hi, lo);
     var id = new KeyId(hi, lo);
     if (position == 0 && holds.isAskedFor(id)) {
       return Found.HELD_AND_ASKED;

@@ -3,8 +3,8 @@ package io.shredlog.keeper.leader;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.keyring.Address;
 import io.shredlog.keeper.keyring.Cover;
+import io.shredlog.keeper.ledger.ErasureTable;
 import io.shredlog.keeper.ledger.LedgerCalls.Report;
-import io.shredlog.keeper.ledger.TombstoneTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -64,10 +64,10 @@ final class Punctures {
     }
   }
 
-  /** A shard has nothing to report of other shards' tombstones, so nobody waits for it. */
-  void skipOthers(TombstoneTable tombstones) {
+  /** A shard has nothing to report of other shards' erasure entries, so nobody waits for it. */
+  void skipOthers(ErasureTable erasureEntries) {
     for (int shard = 0; shard < reported.length; shard++) {
-      reported[shard] = tombstones.emptyThrough(reported[shard], shard, reported.length);
+      reported[shard] = erasureEntries.emptyThrough(reported[shard], shard, reported.length);
     }
   }
 

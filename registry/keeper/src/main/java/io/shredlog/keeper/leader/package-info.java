@@ -1,2 +1,2 @@
-/** The ledger's leader, which takes each tombstone to {@code key-destroyed}. */
+/** The ledger's leader, which takes each erasure entry to {@code key-destroyed}. */
 package io.shredlog.keeper.leader;

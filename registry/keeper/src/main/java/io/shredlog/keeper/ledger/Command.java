@@ -57,7 +57,7 @@ public sealed interface Command {
   record NameSecret(String name) implements Command {}
 
   /**
-   * Writes the tombstones of each person, or keeps the request while any of their ids is held.
+   * Writes the erasure entries of each person, or keeps the request while any of their ids is held.
    *
    * @param spellings by person. One who is kept and has several ids needs it.
    */
@@ -82,18 +82,20 @@ public sealed interface Command {
       implements OfPeople, Request {}
 
   /**
-   * Writes tombstones for ids that are no person's, unless a hold has been asked for since a
+   * Writes erasure entries for ids that are no person's, unless a hold has been asked for since a
    * version. Its outcome then counts as held.
    */
   record EraseUnlessHeld(KeyIds ids, String ref, String principal, long version)
       implements Request {}
 
-  /** Writes a tombstone for each id that has none, or keeps the request while that id is held. */
+  /**
+   * Writes an erasure entry for each id that has none, or keeps the request while that id is held.
+   */
   record Erase(KeyIds ids, @Nullable String ref, String principal, Context context)
       implements Request {}
 
   /**
-   * What is kept beside a run of tombstones.
+   * What is kept beside a run of erasure entries.
    *
    * @param unsealedHistory some history was not sealed, so a person with no key may have had events
    * @param spellings of people whose request was kept, where the notice is their release's

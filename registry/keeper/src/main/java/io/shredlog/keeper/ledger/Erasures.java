@@ -24,7 +24,7 @@ public final class Erasures {
   private static final int PART_BYTES = 1 << 20;
 
   /**
-   * A run of tombstones that one request wrote.
+   * A run of erasure entries that one request wrote.
    *
    * @param people how many of them are not case-blind
    */
@@ -82,9 +82,9 @@ public final class Erasures {
   }
 
   /**
-   * The people who were asked for under a reference when they had their tombstones already.
+   * The people who were asked for under a reference when they had their erasure entries already.
    *
-   * @param story as of a run from the first of those tombstones to the last
+   * @param story as of a run from the first of those erasure entries to the last
    */
   public record Repeated(Story story, KeyIds ids) {}
 
@@ -124,7 +124,7 @@ public final class Erasures {
     }
   }
 
-  private final TombstoneTable tombstones;
+  private final ErasureTable erasureEntries;
   private final List<Run> runs = new ArrayList<>();
   private final List<Mark> keyDestroyed = new ArrayList<>();
   private final List<Mark> erased = new ArrayList<>();
@@ -135,8 +135,8 @@ public final class Erasures {
   private long version;
   private int stagedPeople;
 
-  Erasures(TombstoneTable tombstones, long version) {
-    this.tombstones = tombstones;
+  Erasures(ErasureTable erasureEntries, long version) {
+    this.erasureEntries = erasureEntries;
     this.version = version;
   }
 
@@ -195,8 +195,8 @@ public final class Erasures {
     return ++version;
   }
 
-  public TombstoneTable tombstones() {
-    return tombstones;
+  public ErasureTable erasureEntries() {
+    return erasureEntries;
   }
 
   public long keyDestroyedThrough() {
@@ -233,7 +233,7 @@ public final class Erasures {
       return null;
     }
     long[] positions = repeat.positions();
-    List<KeyId> ids = Arrays.stream(positions).mapToObj(tombstones::at).toList();
+    List<KeyId> ids = Arrays.stream(positions).mapToObj(erasureEntries::at).toList();
     boolean unsealed = Arrays.stream(positions).anyMatch(p -> runAt(p).context.unsealedHistory());
     var run =
         new Run(
@@ -258,7 +258,9 @@ public final class Erasures {
     return new Story(run, markOf(keyDestroyed, run), markOf(erased, run));
   }
 
-  /** Gives a tombstone to each id that has none, and returns the last position of any of them. */
+  /**
+   * Gives an erasure entry to each id that has none, and returns the last position of any of them.
+   */
   long addRun(List<KeyId> ids, Asker asker, Context context, long atMillis) {
     long last = stage(ids);
     endRun(asker, context, atMillis);
@@ -269,8 +271,8 @@ public final class Erasures {
   long stage(List<KeyId> ids) {
     long last = 0;
     for (KeyId id : ids) {
-      long before = tombstones.stagedEnd();
-      long position = tombstones.stage(id.hi(), id.lo());
+      long before = erasureEntries.stagedEnd();
+      long position = erasureEntries.stage(id.hi(), id.lo());
       stagedPeople += position > before && !id.caseBlind() ? 1 : 0;
       last = Math.max(last, position);
     }
@@ -279,13 +281,13 @@ public final class Erasures {
 
   /** Makes one run of all that is staged. */
   void endRun(Asker asker, Context context, long atMillis) {
-    long before = tombstones.end();
-    tombstones.show();
-    if (tombstones.end() > before) {
+    long before = erasureEntries.end();
+    erasureEntries.show();
+    if (erasureEntries.end() > before) {
       add(
           new Run(
               before,
-              tombstones.end(),
+              erasureEntries.end(),
               stagedPeople,
               asker.ref(),
               asker.principal(),

@@ -4,12 +4,13 @@ import static io.shredlog.env.Method.Lane.BULK;
 import static io.shredlog.env.Method.Lane.CONTROL;
 import static io.shredlog.env.Method.Lane.LIVE;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.ShardExtent;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keeper.keyring.Address;
 import io.shredlog.keeper.keyring.OpenPage;
 import java.time.Duration;
@@ -29,10 +30,10 @@ public final class LedgerCalls {
       Method.of("ledger.identity", CONTROL, Caller.class, Identity.class);
   public static final Method<Renewal, Renewed> RENEW =
       Method.of("ledger.renew", CONTROL, Renewal.class, Renewed.class);
-  public static final Method<Range, Tombstones> TOMBSTONES =
-      new Method<>("ledger.tombstones", LIVE, Codec.cbor(Range.class), Tombstones.CODEC);
-  public static final Method<ShardState, Tombstones> FEED =
-      new Method<>("ledger.feed", LIVE, Codec.cbor(ShardState.class), Tombstones.CODEC);
+  public static final Method<Range, ErasureEntries> ERASURE_ENTRIES =
+      new Method<>("ledger.tombstones", LIVE, Codec.cbor(Range.class), ErasureEntries.CODEC);
+  public static final Method<ShardState, ErasureEntries> FEED =
+      new Method<>("ledger.feed", LIVE, Codec.cbor(ShardState.class), ErasureEntries.CODEC);
   public static final Method<PagesWanted, Pages> KEYRING =
       Method.of("ledger.keyring", BULK, PagesWanted.class, Pages.class);
   public static final Method<Named, byte[]> SECRET =
@@ -62,12 +63,14 @@ public final class LedgerCalls {
    */
   public record Renewed(boolean granted, long end, int holders, int epoch, boolean witnessing) {}
 
-  /** With {@code await}, a request for tombstones that don't exist yet waits a second for them. */
+  /**
+   * With {@code await}, a request for erasure entries that don't exist yet waits a second for them.
+   */
   public record Range(long after, long through, boolean await) {}
 
   public record ShardState(String cluster, int shard, long applied, @Nullable Report report) {}
 
-  /** The slot of each of a shard's tombstones in a range. */
+  /** The slot of each of a shard's erasure entries in a range. */
   public record Report(long after, long through, long[] slots) {}
 
   public record PagesWanted(String cluster, List<Address> addresses) {}
@@ -76,16 +79,19 @@ public final class LedgerCalls {
 
   public record Notes(SortedMap<String, byte[]> byName) {}
 
-  /** With {@code mostTombstones}, the cluster's nodes have room for no more than that. */
+  /** With {@code mostErasureEntries}, the cluster's nodes have room for no more than that. */
   public record Submission(
-      String cluster, Command.Request request, @Nullable Long mostTombstones) {}
+      String cluster,
+      Command.Request request,
+      @JsonProperty("mostTombstones") @Nullable Long mostErasureEntries) {}
 
   /**
    * What a request did.
    *
-   * @param changed how many tombstones or holds it wrote or lifted
+   * @param changed how many erasure entries or holds it wrote or lifted
    * @param held how many of its people are under a hold
-   * @param position the last tombstone of any of its people; for a destruction, its cut's number
+   * @param position the last erasure entry of any of its people; for a destruction, its cut's
+   *     number
    * @param extent for a witness, the furthest that the shard has been
    * @param people each one's {@link Standing}, for a request that names people
    */

@@ -39,7 +39,9 @@ public final class LedgerQueries {
   public static final Method<LedgerCalls.Named, Reference> REFERENCE =
       Method.of("ledger.reference", LIVE, LedgerCalls.Named.class, Reference.class);
 
-  /** The newest references that contain a text, and asked again for people who had tombstones. */
+  /**
+   * The newest references that contain a text, and asked again for people who had erasure entries.
+   */
   public static final Method<LedgerCalls.Named, Stories> REPEATS =
       Method.of("ledger.repeats", LIVE, LedgerCalls.Named.class, Stories.class);
 
@@ -65,7 +67,7 @@ public final class LedgerQueries {
       long erased,
       List<String> waitingFor,
       SortedMap<String, byte[]> drills) {
-    /** The state of a tombstone's position, or of one of {@link Found}'s constants. */
+    /** The state of an erasure entry's position, or of one of {@link Found}'s constants. */
     public ErasureState stateOf(long position) {
       if (position <= 0) {
         return position == Found.HELD_AND_ASKED ? ErasureState.HELD : ErasureState.NONE;
@@ -81,7 +83,9 @@ public final class LedgerQueries {
 
   public record Askers(List<Holds.Asker> askers) {}
 
-  /** For each id, its tombstone's position or one of the constants; and the ledger's version. */
+  /**
+   * For each id, its erasure entry's position or one of the constants; and the ledger's version.
+   */
   public record Found(long[] positions, Progress progress, long version) {
     public static final long NOTHING = 0;
     public static final long HELD = -1;

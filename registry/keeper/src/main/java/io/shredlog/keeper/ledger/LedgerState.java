@@ -52,10 +52,10 @@ public final class LedgerState {
   }
 
   /**
-   * All of a snapshot that comes before its tombstones.
+   * All of a snapshot that comes before its erasure entries.
    *
    * @param erasures empty from version 2 on
-   * @param parts how many parts of the erasures follow the tombstones
+   * @param parts how many parts of the erasures follow the erasure entries
    * @param version that of the erasures, which is 0 before format version 3
    */
   record Stored(
@@ -96,7 +96,7 @@ public final class LedgerState {
             Erasures.Stored.EMPTY,
             0,
             0),
-        new Erasures(new TombstoneTable(), 0));
+        new Erasures(new ErasureTable(), 0));
   }
 
   private LedgerState(Stored stored, Erasures erasures) {
@@ -116,7 +116,7 @@ public final class LedgerState {
     var data = new DataInputStream(in);
     Stored stored = FORMAT.decode(SNAPSHOT, readFrame(data));
     var erasures =
-        new Erasures(TombstoneTable.read(data, old.erasures.tombstones()), stored.version);
+        new Erasures(ErasureTable.read(data, old.erasures.erasureEntries()), stored.version);
     erasures.load(stored.erasures, old.erasures);
     for (int part = 0; part < stored.parts; part++) {
       erasures.load(PART.decode(SNAPSHOT, readFrame(data)), old.erasures);
@@ -175,11 +175,11 @@ public final class LedgerState {
             inParts ? Erasures.Stored.EMPTY : all,
             parts.size(),
             erasures.version());
-    TombstoneTable.Frozen tombstones = erasures.tombstones().freeze();
+    ErasureTable.Frozen erasureEntries = erasures.erasureEntries().freeze();
     return out -> {
       var data = new DataOutputStream(out);
       writeFrame(format.encode(stored), data);
-      tombstones.writeTo(data);
+      erasureEntries.writeTo(data);
       for (Erasures.Stored part : parts) {
         writeFrame(PART.encode(part), data);
       }
@@ -199,9 +199,9 @@ public final class LedgerState {
     return erasures;
   }
 
-  /** The last tombstone's position. */
+  /** The last erasure entry's position. */
   public long end() {
-    return erasures.tombstones().end();
+    return erasures.erasureEntries().end();
   }
 
   /** The cuts after the first so many. */

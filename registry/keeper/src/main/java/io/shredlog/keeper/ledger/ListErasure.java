@@ -82,7 +82,7 @@ final class ListErasure {
       return new Outcome(0, 0, 0, null, standings);
     }
     erasures.nextVersion();
-    long before = erasures.tombstones().end();
+    long before = erasures.erasureEntries().end();
     var asker = new Asker(request.ref(), request.principal());
     requests.noteRepeated(repeated.build().toArray(), asker, atMillis);
     erasures.endRun(asker, request.context(), atMillis);
@@ -91,7 +91,7 @@ final class ListErasure {
       erasures.holds().keep(new Waiting(KeyIds.of(person), asker, request.spellings().get(p)));
       standings[p] = requests.standingOf(person);
     }
-    int added = (int) (erasures.tombstones().end() - before);
+    int added = (int) (erasures.erasureEntries().end() - before);
     return new Outcome(added, kept.cardinality(), last, null, standings);
   }
 }

@@ -11,7 +11,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** By reference, the people who were asked for after another request had got their tombstones. */
+/**
+ * By reference, the people who were asked for after another request had got their erasure entries.
+ */
 final class Repeats {
   private static final int REF_BYTES = 300;
   private static final int POSITION_BYTES = 64;

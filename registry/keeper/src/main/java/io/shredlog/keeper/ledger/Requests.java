@@ -30,15 +30,15 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Requests {
   /** What a request would add to the ledger. It may free more of the heap than it takes. */
-  public record Growth(long tombstones, long heapBytes) {}
+  public record Growth(long erasureEntries, long heapBytes) {}
 
   private final Erasures erasures;
-  private final TombstoneTable tombstones;
+  private final ErasureTable erasureEntries;
   private final Holds holds;
 
   public Requests(Erasures erasures) {
     this.erasures = erasures;
-    tombstones = erasures.tombstones();
+    erasureEntries = erasures.erasureEntries();
     holds = erasures.holds();
   }
 
@@ -59,12 +59,13 @@ public final class Requests {
         free.add(id);
       }
     }
-    long before = tombstones.end();
+    long before = erasureEntries.end();
     long last = erasures.addRun(free, asker, request.context(), atMillis);
-    return new Outcome((int) (tombstones.end() - before), request.ids().size() - free.size(), last);
+    return new Outcome(
+        (int) (erasureEntries.end() - before), request.ids().size() - free.size(), last);
   }
 
-  // A tombstone always finishes, so a hold that comes after one is not placed.
+  // An erasure entry always finishes, so a hold that comes after one is not placed.
   Outcome hold(Command.HoldPeople request, long atMillis) {
     long version = erasures.nextVersion();
     int placed = 0;
@@ -184,7 +185,9 @@ public final class Requests {
     return last;
   }
 
-  /** Gives people their tombstones. Whoever has them all already is noted under the reference. */
+  /**
+   * Gives people their erasure entries. Whoever has them all already is noted under the reference.
+   */
   private long enter(List<List<KeyId>> people, Asker asker, Context context, long atMillis) {
     String ref = asker.ref();
     if (ref != null) {
@@ -230,7 +233,7 @@ public final class Requests {
   }
 
   private long positionOf(KeyId id) {
-    return tombstones.positionOf(id.hi(), id.lo());
+    return erasureEntries.positionOf(id.hi(), id.lo());
   }
 
   /** About how much a request would add now. */
@@ -291,8 +294,9 @@ public final class Requests {
     return growthOfRun(kept + waiting, context, -waiting * Holds.heapBytesOfHold(""));
   }
 
-  private static Growth growthOfRun(long tombstones, Context context, long otherBytes) {
-    return new Growth(tombstones, otherBytes + (tombstones == 0 ? 0 : context.noticeBytes()));
+  private static Growth growthOfRun(long erasureEntries, Context context, long otherBytes) {
+    return new Growth(
+        erasureEntries, otherBytes + (erasureEntries == 0 ? 0 : context.noticeBytes()));
   }
 
   private long living(KeyIds ids) {

@@ -9,7 +9,7 @@ public final class Standing {
   /** One of their ids is held. */
   public static final byte HELD = 1;
 
-  /** An exact id of theirs has a tombstone. */
+  /** An exact id of theirs has an erasure entry. */
   public static final byte ERASING = 2;
 
   /** A case-blind id of theirs has one, perhaps from the erasure of another spelling. */
@@ -23,7 +23,7 @@ public final class Standing {
 
   private Standing() {}
 
-  /** From each id's position, which is negative if it is held, and 0 if it has no tombstone. */
+  /** From each id's position, which is negative if it is held, and 0 if it has no erasure entry. */
   public static byte of(List<KeyId> person, IntToLongFunction positions) {
     byte bits = 0;
     for (int i = 0; i < person.size(); i++) {

@@ -78,7 +78,7 @@ class LedgerStateTest {
     LedgerState restored = LedgerState.read(new ByteArrayInputStream(bytesOf(frozen)), state);
 
     assertThat(bytesOf(restored.freeze())).isEqualTo(before);
-    assertThat(restored.erasures().tombstones().positionOf(ids[19_998], ids[19_999]))
+    assertThat(restored.erasures().erasureEntries().positionOf(ids[19_998], ids[19_999]))
         .isEqualTo(9_999);
     assertThat(restored.erasures().holds().all()).hasSize(1);
     byte[] inOnePiece = bytesOf(restored.freeze(false));
@@ -106,7 +106,7 @@ class LedgerStateTest {
     int slices = 1;
     for (; !state.prepare(list); slices++) {
       assertThat(bytesOf(state.freeze())).isEqualTo(before);
-      assertThat(state.erasures().tombstones().positionOf(exact.hi(3), exact.lo(3))).isZero();
+      assertThat(state.erasures().erasureEntries().positionOf(exact.hi(3), exact.lo(3))).isZero();
     }
     var outcome = state.apply(list);
 
@@ -150,7 +150,7 @@ class LedgerStateTest {
     assertThat(bytesOf(restored.freeze())).isEqualTo(snapshot);
     assertThat(restored.erasures().heapBytes()).isEqualTo(state.erasures().heapBytes());
     for (int i = 0; i < ids.length; i += 2) {
-      assertThat(restored.erasures().tombstones().positionOf(ids[i], ids[i + 1]))
+      assertThat(restored.erasures().erasureEntries().positionOf(ids[i], ids[i + 1]))
           .isEqualTo(100_001 + i / 2);
     }
   }

@@ -1,7 +1,7 @@
 package io.shredlog.keyshards.client;
 
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.LeaseHolder;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keyshards.TableMark;
 import io.shredlog.keyshards.shard.HostedShards;
 import java.util.HashMap;
@@ -63,8 +63,8 @@ final class KeySources implements LeaseHolder.Sink {
   }
 
   @Override
-  public void apply(Tombstones tombstones) {
-    cache.apply(tombstones);
+  public void apply(ErasureEntries erasureEntries) {
+    cache.apply(erasureEntries);
   }
 
   @Override

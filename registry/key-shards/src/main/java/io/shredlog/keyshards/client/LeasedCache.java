@@ -1,12 +1,12 @@
 package io.shredlog.keyshards.client;
 
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.LeaseHolder;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.keyshards.table.KeyCache;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** A key cache that obeys the ledger: nothing enters after its tombstone, or across a wipe. */
+/** A key cache that obeys the ledger: nothing enters after its erasure entry, or across a wipe. */
 final class LeasedCache implements LeaseHolder.Sink {
   private final LedgerView view;
   private final KeyCache cache;
@@ -29,9 +29,9 @@ final class LeasedCache implements LeaseHolder.Sink {
   }
 
   @Override
-  public void apply(Tombstones tombstones) {
-    for (int i = 0; i < tombstones.size(); i++) {
-      cache.remove(tombstones.hi(i), tombstones.lo(i));
+  public void apply(ErasureEntries erasureEntries) {
+    for (int i = 0; i < erasureEntries.size(); i++) {
+      cache.remove(erasureEntries.hi(i), erasureEntries.lo(i));
     }
   }
 

@@ -36,8 +36,8 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Looks keys up in the nearest place that can answer: the cache, the node's tombstones, a shard
- * replica on this node, and then the shard's leader.
+ * Looks keys up in the nearest place that can answer: the cache, the node's erasure entries, a
+ * shard replica on this node, and then the shard's leader.
  */
 public final class Resolver implements Keys {
   private static final int[] NO_MISSES = {};
@@ -204,7 +204,7 @@ public final class Resolver implements Keys {
   }
 
   @Override
-  public KeyId tombstoneAt(long position) {
+  public KeyId erasureEntryAt(long position) {
     return view.erased().at(position);
   }
 

@@ -1,27 +1,27 @@
 package io.shredlog.keyshards.ledger;
 
-import io.shredlog.keeper.Tombstones;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keyshards.table.IdHash;
 import io.shredlog.keyshards.table.RowTable;
 import io.shredlog.sealing.KeyId;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLongArray;
 
-/** A node's copy of every tombstone. One thread adds; any thread reads. */
+/** A node's copy of every erasure entry. One thread adds; any thread reads. */
 public final class ErasedPeople {
   private static final int FILTER_BITS = 15;
 
-  /** The index of fewer tombstones takes less of the processor's cache than the filter. */
+  /** The index of fewer erasure entries takes less of the processor's cache than the filter. */
   private static final int FEWEST_FILTERED = 1024;
 
-  // The tombstone at position p is row p - 1.
+  // The erasure entry at position p is row p - 1.
   private final RowTable rows = new RowTable(KeyId.SIZE);
 
   // Nearly everyone asked about is living. This Bloom filter says so from the processor's cache,
-  // until there are about a million tombstones.
+  // until there are about a million erasure entries.
   private final AtomicLongArray filter = new AtomicLongArray(1 << FILTER_BITS);
 
-  /** The position of a person's tombstone, or 0. */
+  /** The position of a person's erasure entry, or 0. */
   public long positionOf(long hi, long lo) {
     long hash = IdHash.of(hi, lo);
     boolean ruledOut = size() >= FEWEST_FILTERED && (~filter.get(wordOf(hash)) & bitsOf(hash)) != 0;
@@ -46,15 +46,16 @@ public final class ErasedPeople {
     return rows.size();
   }
 
-  void add(Tombstones tombstones) {
+  void add(ErasureEntries erasureEntries) {
     var row = ByteBuffer.allocate(KeyId.SIZE);
-    for (int i = 0; i < tombstones.size(); i++) {
-      if (tombstones.position(i) != size() + 1) {
+    for (int i = 0; i < erasureEntries.size(); i++) {
+      if (erasureEntries.position(i) != size() + 1) {
         throw new IllegalStateException("the ledger skipped from position " + size());
       }
-      long hash = IdHash.of(tombstones.hi(i), tombstones.lo(i));
+      long hash = IdHash.of(erasureEntries.hi(i), erasureEntries.lo(i));
       filter.set(wordOf(hash), filter.get(wordOf(hash)) | bitsOf(hash));
-      rows.append(row.clear().putLong(tombstones.hi(i)).putLong(tombstones.lo(i)).array(), 0);
+      rows.append(
+          row.clear().putLong(erasureEntries.hi(i)).putLong(erasureEntries.lo(i)).array(), 0);
     }
   }
 

@@ -14,12 +14,12 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
+import io.shredlog.keeper.ErasureEntries;
+import io.shredlog.keeper.ErasureRoom;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardKeyring;
-import io.shredlog.keeper.TombstoneRoom;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keyshards.Restoring;
 import java.time.Duration;
 import java.util.List;
@@ -30,11 +30,12 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What one node knows of the keepers: who they are, whether it holds a lease, and every tombstone.
- * Thread-safe.
+ * What one node knows of the keepers: who they are, whether it holds a lease, and every erasure
+ * entry. Thread-safe.
  *
  * <p>The rule for anyone who serves keys or data: see {@link #leased} first, and only then look for
- * a tombstone. An erasure can't have been reported in between without its tombstone being here.
+ * an erasure entry. An erasure can't have been reported in between without its erasure entry being
+ * here.
  */
 public final class LedgerView {
   private static final Duration RETRY_AFTER = Duration.ofMillis(100);
@@ -55,7 +56,7 @@ public final class LedgerView {
   private volatile int epoch;
 
   private volatile @Nullable LeaseHolder lease;
-  // Invariant: no cache or keyring on this node has a key whose tombstone is at or before this.
+  // Invariant: no cache or keyring on this node has a key whose erasure entry is at or before this.
   private volatile long position;
 
   public LedgerView(NodeContext node) {
@@ -66,7 +67,7 @@ public final class LedgerView {
     this.loop = node.env().threads().controlLoop();
   }
 
-  /** Adds something that holds keys. It hears of tombstones after {@link #erased} has them. */
+  /** Adds something that holds keys. It hears of erasure entries after {@link #erased} has them. */
   public void addKeyHolder(LeaseHolder.Sink holder) {
     keyHolders.add(holder);
   }
@@ -110,7 +111,7 @@ public final class LedgerView {
                     .thenApply(_ -> keyring));
   }
 
-  /** Completes once this node has applied every tombstone that anyone had before the call. */
+  /** Completes once this node has applied every erasure entry that anyone had before the call. */
   public CompletableFuture<Void> reachEnd() {
     return ledger
         .end()
@@ -249,9 +250,9 @@ public final class LedgerView {
     }
 
     @Override
-    public void apply(Tombstones tombstones) {
-      erased.add(tombstones);
-      keyHolders.forEach(holder -> holder.apply(tombstones));
+    public void apply(ErasureEntries erasureEntries) {
+      erased.add(erasureEntries);
+      keyHolders.forEach(holder -> holder.apply(erasureEntries));
     }
 
     @Override
@@ -270,6 +271,6 @@ public final class LedgerView {
     Image image = metadata.image();
     Placement placement = Placement.find(image, GroupKind.KEY_SHARD.group(shard));
     return placement == null
-        || placement.replicas().stream().noneMatch(n -> TombstoneRoom.isFull(image, n));
+        || placement.replicas().stream().noneMatch(n -> ErasureRoom.isFull(image, n));
   }
 }

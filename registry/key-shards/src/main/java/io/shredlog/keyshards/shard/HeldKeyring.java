@@ -17,11 +17,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replica's copy of its shard's master key: loaded under a lease, punctured as tombstones come,
- * and wiped when the lease is long gone. Thread-safe.
+ * A replica's copy of its shard's master key: loaded under a lease, punctured as erasure entries
+ * come, and wiped when the lease is long gone. Thread-safe.
  *
- * <p>Tombstones come by the shard's log and by the node's lease, and whichever is first punctures.
- * So a replica that is cut off from its group, or that nobody feeds, still forgets in time.
+ * <p>Erasure entries come by the shard's log and by the node's lease, and whichever is first
+ * punctures. So a replica that is cut off from its group, or that nobody feeds, still forgets in
+ * time.
  *
  * <p>While bulk work lasts it also holds {@link OpenKeys}, which lose a key whenever it does.
  */
@@ -127,7 +128,7 @@ final class HeldKeyring {
     }
   }
 
-  /** Punctures the slots of the node's tombstones that are new since the last call. */
+  /** Punctures the slots of the node's erasure entries that are new since the last call. */
   synchronized void catchUp() {
     if (keyring == null) {
       return;
@@ -143,7 +144,7 @@ final class HeldKeyring {
     }
   }
 
-  /** Goes over the tombstones again, for a table that has rows which it lacked before. */
+  /** Goes over the erasure entries again, for a table that has rows which it lacked before. */
   synchronized void recheck() {
     ShardKeyring held = keyring;
     if (held != null) {

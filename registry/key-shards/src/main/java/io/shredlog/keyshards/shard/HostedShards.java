@@ -9,9 +9,9 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
 import io.shredlog.env.Env;
 import io.shredlog.env.Refusal;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keyshards.TableMark;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.keyshards.table.ReadAhead;
@@ -80,7 +80,7 @@ public final class HostedShards implements LeaseHolder.Sink {
 
   /**
    * Unwraps the keys that replicas here have for some entries of a batch, and gives the entries
-   * that are left, of which this says nothing. The caller checks the lease and the tombstones.
+   * that are left, of which this says nothing. The caller checks the lease and the erasure entries.
    *
    * @param unwrapped told of each entry whose key is now in {@code keys}
    */
@@ -115,7 +115,7 @@ public final class HostedShards implements LeaseHolder.Sink {
     return Arrays.copyOf(left.array(), left.position());
   }
 
-  /** Whether a replica here holds a person's key open, whatever the tombstones say. */
+  /** Whether a replica here holds a person's key open, whatever the erasure entries say. */
   public boolean holdsOpenKey(KeyId id) {
     ShardMachine shard = shards.get(Identity.shardOf(id.hi(), shards.length()));
     if (shard == null) {
@@ -171,7 +171,7 @@ public final class HostedShards implements LeaseHolder.Sink {
   }
 
   @Override
-  public void apply(Tombstones tombstones) {
+  public void apply(ErasureEntries erasureEntries) {
     forEach(shard -> shard.keyring().catchUp());
   }
 

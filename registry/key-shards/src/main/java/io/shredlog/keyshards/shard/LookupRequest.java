@@ -44,7 +44,7 @@ public record LookupRequest(int shard, Kind kind, KeyIds ids) {
     CREATE,
     /** Their keys, if they have any. */
     FIND,
-    /** Whether a key would unwrap, tombstones aside. No key is sent. */
+    /** Whether a key would unwrap, erasure entries aside. No key is sent. */
     INSPECT,
     /**
      * The keys that one replica has now. Its "no key" proves nothing, so it needs no leader.

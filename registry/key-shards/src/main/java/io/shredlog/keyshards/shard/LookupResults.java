@@ -25,7 +25,7 @@ public record LookupResults(byte[] bytes) {
     NO_KEY,
     /** There is a key, which follows unless the question was an inspection. */
     KEY,
-    /** There is a tombstone, whose position follows. */
+    /** There is an erasure entry, whose position follows. */
     ERASED,
     /** To an inspection: there was a key, and it no longer unwraps. */
     PUNCTURED

@@ -163,7 +163,7 @@ final class OpenKeys {
     filledRows = to;
   }
 
-  /** A row may arrive after its person's tombstone, which then had no slot to puncture. */
+  /** A row may arrive after its person's erasure entry, which then had no slot to puncture. */
   private boolean isLiving(int row) {
     table.copyId(row, id, 0);
     return table.erasedAt(row) == 0 && !erased.contains(id[0], id[1]);

@@ -2,8 +2,8 @@ package io.shredlog.keyshards.shard;
 
 import io.shredlog.env.Entropy;
 import io.shredlog.env.StoredFormat.NewerFormatException;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Identity;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.raft.StateMachine;
 import io.shredlog.sealing.KeyId;
@@ -41,10 +41,11 @@ public final class ShardFormat {
     return out.array();
   }
 
-  static byte[] erase(Identity identity, Tombstones tombstones) {
+  static byte[] erase(Identity identity, ErasureEntries erasureEntries) {
     var out =
-        command(ERASE, identity, tombstones.through(), tombstones.packed().length * Long.BYTES);
-    out.asLongBuffer().put(tombstones.packed());
+        command(
+            ERASE, identity, erasureEntries.through(), erasureEntries.packed().length * Long.BYTES);
+    out.asLongBuffer().put(erasureEntries.packed());
     return out.array();
   }
 
@@ -104,7 +105,7 @@ public final class ShardFormat {
       case ERASE -> {
         long[] packed = new long[in.remaining() / Long.BYTES];
         in.asLongBuffer().get(packed);
-        return Optional.of(table.erase(new Tombstones(table.erasedThrough(), number, packed)));
+        return Optional.of(table.erase(new ErasureEntries(table.erasedThrough(), number, packed)));
       }
       default -> throw new IllegalStateException("unknown key shard command " + kind);
     }

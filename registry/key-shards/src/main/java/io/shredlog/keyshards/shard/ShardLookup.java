@@ -74,7 +74,7 @@ final class ShardLookup {
     return settled.thenApplyAsync(_ -> read(), workers);
   }
 
-  /** The ids asked about that have neither a row nor a tombstone. */
+  /** The ids asked about that have neither a row nor an erasure entry. */
   private KeyIds strangers() {
     long[] ids = new long[2 * question.size()];
     int length = 0;
@@ -141,7 +141,7 @@ final class ShardLookup {
     return answers;
   }
 
-  /** No key stays open past its tombstone, so there is none to look for. */
+  /** No key stays open past its erasure entry, so there is none to look for. */
   private boolean copy(int i, OpenKeys open, LookupResults answers) {
     boolean found =
         shard.recordedSlots().include(slots[i])
@@ -153,8 +153,8 @@ final class ShardLookup {
   }
 
   /**
-   * False if the leaf is gone though no tombstone is here yet: this replica is behind. A key that
-   * is not yet recorded counts as none, since nobody has had it.
+   * False if the leaf is gone though no erasure entry is here yet: this replica is behind. A key
+   * that is not yet recorded counts as none, since nobody has had it.
    */
   private boolean lookUp(int i, ShardTable table, ShardKeyring keyring, LookupResults answers) {
     int row = table.find(question.hi(i), question.lo(i));

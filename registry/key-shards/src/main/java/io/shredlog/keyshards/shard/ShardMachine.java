@@ -9,10 +9,10 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Timer;
 import io.shredlog.env.Workers;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ShardKeyring;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.keyshards.table.ReadAhead;
 import io.shredlog.keyshards.table.RowTable;
@@ -32,9 +32,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** One replica of a key shard. While it leads, it takes the ledger's tombstones into its log. */
+/**
+ * One replica of a key shard. While it leads, it takes the ledger's erasure entries into its log.
+ */
 final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard {
-  private static final int TOMBSTONES_PER_ENTRY = 512;
+  private static final int ERASURE_ENTRIES_PER_ENTRY = 512;
 
   private final int number;
   private final LedgerView view;
@@ -248,9 +250,9 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   // The slots are the committed result, never this replica's own view: a deposed leader would say
   // "no key" of someone to whom its successor has just given one.
   @Override
-  public CompletableFuture<long[]> erase(Tombstones tombstones) {
+  public CompletableFuture<long[]> erase(ErasureEntries erasureEntries) {
     return requireWhole()
-        .thenCompose(_ -> eraseFrom(0, tombstones, new long[tombstones.size()]))
+        .thenCompose(_ -> eraseFrom(0, erasureEntries, new long[erasureEntries.size()]))
         .thenCompose(slots -> requireRecorded(extentThrough(slots)).thenApply(_ -> slots));
   }
 
@@ -260,11 +262,11 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   }
 
   /** A storm goes in one small entry at a time, since appends wait while an entry is applied. */
-  private CompletableFuture<long[]> eraseFrom(int first, Tombstones all, long[] slots) {
+  private CompletableFuture<long[]> eraseFrom(int first, ErasureEntries all, long[] slots) {
     if (first >= all.size()) {
       return CompletableFuture.completedFuture(slots);
     }
-    int end = Math.min(all.size(), first + TOMBSTONES_PER_ENTRY);
+    int end = Math.min(all.size(), first + ERASURE_ENTRIES_PER_ENTRY);
     return propose(ShardFormat.erase(view.identity(), all.slice(first, end)))
         .thenCompose(
             some -> {
@@ -325,7 +327,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     keyring.recheck();
   }
 
-  /** No tombstone names the slots that a recovery destroys, so the keyring is loaded again. */
+  /** No erasure entry names the slots that a recovery destroys, so the keyring is loaded again. */
   private void forgetSlotsDestroyedSince(int epoch) {
     if (table.extent().epoch() > epoch) {
       keyring.wipe();

@@ -5,10 +5,10 @@ import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import io.shredlog.env.Sha256;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ShardKeyring;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keyshards.TableMark;
 import io.shredlog.keyshards.table.IdHash;
 import io.shredlog.keyshards.table.ReadAhead;
@@ -22,14 +22,15 @@ import java.security.MessageDigest;
 import java.util.concurrent.Executor;
 
 /**
- * A key shard's replicated state: one row for each key made, and one for each tombstone. One thread
- * changes it; any thread reads.
+ * A key shard's replicated state: one row for each key made, and one for each erasure entry. One
+ * thread changes it; any thread reads.
  *
  * <p>A key's row is its id, its slot, and the key wrapped: XORed with that slot's leaf, which wraps
  * nothing else. Drawing the wrapped form at random is the same as drawing the key, so a leader
  * proposes keys without knowing their slots, and no key exists before its entry commits.
  *
- * <p>A tombstone's row is the id, the negated ledger position, and the slot that the person had.
+ * <p>An erasure entry's row is the id, the negated ledger position, and the slot that the person
+ * had.
  */
 public final class ShardTable {
   /** The size of a row. */
@@ -40,8 +41,8 @@ public final class ShardTable {
   /** In place of a slot: the person has no row. */
   static final long NO_ROW = -1;
 
-  /** In place of a slot: the person's row is a tombstone. */
-  static final long TOMBSTONE = -2;
+  /** In place of a slot: the person's row is an erasure entry. */
+  static final long ERASURE_ENTRY = -2;
 
   private static final int SLOT_AT = KeyId.SIZE;
   private static final int WRAPPED_AT = SLOT_AT + Long.BYTES;
@@ -76,7 +77,7 @@ public final class ShardTable {
         ahead.run();
       }
       int row = find(ids.hi(i), ids.lo(i));
-      slots[i] = row == RowTable.ABSENT ? NO_ROW : erasedAt(row) == 0 ? slot(row) : TOMBSTONE;
+      slots[i] = row == RowTable.ABSENT ? NO_ROW : erasedAt(row) == 0 ? slot(row) : ERASURE_ENTRY;
     }
     return slots;
   }
@@ -119,7 +120,7 @@ public final class ShardTable {
     ids[at + 1] = rows.longAt(row, Long.BYTES);
   }
 
-  /** The ledger position in a tombstone's row; 0 for a key's. */
+  /** The ledger position in an erasure entry's row; 0 for a key's. */
   public long erasedAt(int row) {
     return Math.max(0, -rows.longAt(row, SLOT_AT));
   }
@@ -169,7 +170,7 @@ public final class ShardTable {
         .array();
   }
 
-  /** A table of this one's first rows, which must be given the ledger's tombstones again. */
+  /** A table of this one's first rows, which must be given the ledger's erasure entries again. */
   ShardTable prefix(int count) {
     var shorter = new ShardTable();
     shorter.bind(registry);
@@ -190,7 +191,7 @@ public final class ShardTable {
     return rows.bytes();
   }
 
-  /** Every tombstone of this shard up to this ledger position has a row. */
+  /** Every erasure entry of this shard up to this ledger position has a row. */
   public long erasedThrough() {
     return erasedThrough;
   }
@@ -230,19 +231,24 @@ public final class ShardTable {
     }
   }
 
-  /** Records tombstones, and gives each one's slot. Repeating it gives the same. */
-  long[] erase(Tombstones tombstones) {
-    long[] slots = new long[tombstones.size()];
+  /** Records erasure entries, and gives each one's slot. Repeating it gives the same. */
+  long[] erase(ErasureEntries erasureEntries) {
+    long[] slots = new long[erasureEntries.size()];
     for (int i = 0; i < slots.length; i++) {
-      int row = find(tombstones.hi(i), tombstones.lo(i));
+      int row = find(erasureEntries.hi(i), erasureEntries.lo(i));
       slots[i] = row == RowTable.ABSENT ? NO_SLOT : slot(row);
       if (row == RowTable.ABSENT || erasedAt(row) == 0) {
-        newRow.clear().putLong(tombstones.hi(i)).putLong(tombstones.lo(i));
-        newRow.putLong(-tombstones.position(i)).putLong(slots[i]).putLong(0).putLong(0).putLong(0);
+        newRow.clear().putLong(erasureEntries.hi(i)).putLong(erasureEntries.lo(i));
+        newRow
+            .putLong(-erasureEntries.position(i))
+            .putLong(slots[i])
+            .putLong(0)
+            .putLong(0)
+            .putLong(0);
         add(newRow.array(), 0);
       }
     }
-    advanceTo(tombstones.through());
+    advanceTo(erasureEntries.through());
     return slots;
   }
 

@@ -20,8 +20,8 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
 /**
- * One pass over a table's rows and the ledger's tombstones, under a keyring that is fresh from the
- * keepers. Once it has run, any thread may ask for a proof.
+ * One pass over a table's rows and the ledger's erasure entries, under a keyring that is fresh from
+ * the keepers. Once it has run, any thread may ask for a proof.
  */
 final class TableCheck {
   private static final int STEP = 1 << 14;
@@ -29,7 +29,9 @@ final class TableCheck {
   /** The keyring in use, and the one that the keepers have just given. */
   record Keyrings(ShardKeyring held, ShardKeyring fresh) {}
 
-  /** The first tombstones, which include all that either the rows or the fresh keyring reflect. */
+  /**
+   * The first erasure entries, which include all that either the rows or the fresh keyring reflect.
+   */
   record Erasures(ErasedPeople people, long through, int shard, int shards) {}
 
   private final ShardTable table;
@@ -54,12 +56,12 @@ final class TableCheck {
 
   /** Does the work in steps of a few milliseconds, on so many threads at once. */
   CompletableFuture<?> run(Workers workers, int threads) {
-    // A tombstone is checked last, since the keyring in use may learn of it a moment late.
+    // An erasure entry is checked last, since the keyring in use may learn of it a moment late.
     return Futures.all(
             List.of(
                 inSteps(workers, 1, rows, this::chain),
                 inSteps(workers, threads, rows, this::checkRows)))
-        .thenCompose(_ -> inSteps(workers, threads, erasures.through, this::checkTombstones));
+        .thenCompose(_ -> inSteps(workers, threads, erasures.through, this::checkErasureEntries));
   }
 
   private interface Step {
@@ -116,8 +118,8 @@ final class TableCheck {
     }
   }
 
-  private void checkTombstones(long after, long through) {
-    LongStream.rangeClosed(after + 1, through).forEach(this::checkTombstone);
+  private void checkErasureEntries(long after, long through) {
+    LongStream.rangeClosed(after + 1, through).forEach(this::checkErasureEntry);
   }
 
   private void checkRow(int row, long hi, long lo) {
@@ -141,8 +143,8 @@ final class TableCheck {
         || (keyrings.fresh.reaches(slot) && !keyrings.held.reaches(slot));
   }
 
-  // The keepers puncture some time after the tombstone, and not while a zone is down.
-  private void checkTombstone(long position) {
+  // The keepers puncture some time after the erasure entry, and not while a zone is down.
+  private void checkErasureEntry(long position) {
     KeyId id = erasures.people.at(position);
     if (Identity.shardOf(id.hi(), erasures.shards) != erasures.shard) {
       return;

@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.env.Entropy;
 import io.shredlog.env.StoredFormat.NewerFormatException;
 import io.shredlog.envsim.SimWorld;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.ShardKeyring;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.keyshards.table.RowTable;
 import io.shredlog.raft.StateMachine;
 import io.shredlog.sealing.KeyIds;
@@ -118,7 +118,7 @@ class ShardFormatTest {
         LongStream.range(0, people.length)
             .flatMap(i -> LongStream.of(i + 1, people[(int) i], people[(int) i]))
             .toArray();
-    byte[] command = ShardFormat.erase(REGISTRY, new Tombstones(0, people.length, packed));
+    byte[] command = ShardFormat.erase(REGISTRY, new ErasureEntries(0, people.length, packed));
     return ShardFormat.apply(command, table).orElseThrow();
   }
 

@@ -144,7 +144,7 @@ final class Eraser {
                         !(Boolean.TRUE.equals(now.hasKey())
                             && was.reached(ErasureState.KEY_DESTROYED)),
                         () -> "P3: an erased person has a key: " + now);
-                truth.tombstoned(people.get(i), now.position());
+                truth.entered(people.get(i), now.position());
                 reported(people.get(i), now.state());
               }
             });

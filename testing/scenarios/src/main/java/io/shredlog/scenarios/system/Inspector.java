@@ -69,14 +69,14 @@ final class Inspector {
                     secret,
                     path,
                     machine.id(),
-                    truth.tombstone(secret.person()),
+                    truth.erasureEntry(secret.person()),
                     copiesOn(machine)));
   }
 
   /** An old image's plaintext may wait for its scrub, provided that the cluster lists it. */
   private boolean isListedAgain(SimMachine machine, int person) {
     return everRolledBack.contains(machine.id())
-        && copiesOn(machine).stream().anyMatch(copy -> copy.holdsUp(truth.tombstone(person)));
+        && copiesOn(machine).stream().anyMatch(copy -> copy.holdsUp(truth.erasureEntry(person)));
   }
 
   private List<PlaintextCopy> copiesOn(SimMachine machine) {
@@ -87,13 +87,13 @@ final class Inspector {
         .toList();
   }
 
-  /** Whether the disk shows someone whose tombstone is at or before a position. */
+  /** Whether the disk shows someone whose erasure entry is at or before a position. */
   boolean showsErased(SimMachine machine, long through) {
     var found = new ArrayList<Orders.Secret>();
     sightings.forEach(machine, (_, secret) -> found.add(secret));
     return found.stream()
         .filter(secret -> !truth.revisions().isRevised(secret))
-        .map(secret -> truth.tombstone(secret.person()))
+        .map(secret -> truth.erasureEntry(secret.person()))
         .anyMatch(at -> at > 0 && at <= through);
   }
 

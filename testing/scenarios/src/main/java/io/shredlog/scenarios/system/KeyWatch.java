@@ -2,7 +2,7 @@ package io.shredlog.scenarios.system;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.env.NodeId;
-import io.shredlog.keeper.Tombstones;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keyshards.shard.LookupRequest;
 import io.shredlog.keyshards.shard.LookupResults;
@@ -15,7 +15,7 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Overhears look-ups and the key shards' tombstones, for the races between the two. */
+/** Overhears look-ups and the key shards' erasure entries, for the races between the two. */
 final class KeyWatch {
   private final Site site;
   // The term of the shard's leader that first gave each key out.
@@ -35,9 +35,9 @@ final class KeyWatch {
               if (state.report() != null && state.report().slots().length > 0) {
                 roots.reported();
               }
-              return tombstones -> {
-                roots.fed(tombstones.through());
-                fed(leader, state.shard(), tombstones);
+              return erasureEntries -> {
+                roots.fed(erasureEntries.through());
+                fed(leader, state.shard(), erasureEntries);
               };
             });
   }
@@ -86,9 +86,9 @@ final class KeyWatch {
     }
   }
 
-  private void fed(NodeId leader, int shard, Tombstones tombstones) {
-    for (int i = 0; i < tombstones.size(); i++) {
-      Long made = madeInTerm.get(new KeyId(tombstones.hi(i), tombstones.lo(i)));
+  private void fed(NodeId leader, int shard, ErasureEntries erasureEntries) {
+    for (int i = 0; i < erasureEntries.size(); i++) {
+      Long made = madeInTerm.get(new KeyId(erasureEntries.hi(i), erasureEntries.lo(i)));
       if (made != null
           && site.status(leader, GroupKind.KEY_SHARD.group(shard))
               .filter(status -> status.leading() && status.term() < made)

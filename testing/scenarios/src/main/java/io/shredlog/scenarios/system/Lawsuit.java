@@ -140,7 +140,7 @@ final class Lawsuit {
         .thenAccept(left -> retryUnless(left.held() == 0));
   }
 
-  /** Its answer is of one moment: the person is still held, or has a tombstone. */
+  /** Its answer is of one moment: the person is still held, or has an erasure entry. */
   private CompletableFuture<?> askMeanwhile() {
     String id = anySpelling();
     return erase(id)
@@ -166,7 +166,7 @@ final class Lawsuit {
             });
   }
 
-  /** No spelling has a tombstone, for streams of either kind. */
+  /** No spelling has an erasure entry, for streams of either kind. */
   private void checkWhole(Node node) {
     Keys keys = Site.keys(node);
     if (keys.leased()) {

@@ -49,14 +49,14 @@ final class LeaseWatch {
             });
   }
 
-  /** Looks at the newest tombstones that a node has passed. */
+  /** Looks at the newest erasure entries that a node has passed. */
   private void checkOpenKeys(Node node) {
     if (Site.keys(node) instanceof Resolver keys) {
       long passed = keys.ledgerPosition();
       for (long position = Math.max(1, passed - NEWEST); position <= passed; position++) {
         site.violations()
             .require(
-                !keys.holdsOpenKey(keys.tombstoneAt(position)),
+                !keys.holdsOpenKey(keys.erasureEntryAt(position)),
                 () -> "P3: a key stayed open on a node that had passed its tombstone");
       }
     }

@@ -178,10 +178,10 @@ final class RegistryStagings {
     }
   }
 
-  /** Strangers are erased without pause, and tombstones travel slowly. No lease may lapse. */
+  /** Strangers are erased without pause, and erasure entries travel slowly. No lease may lapse. */
   void stormOfErasures() {
     site.demand("every node has a lease", this::allLeased, site::describeReplicas);
-    site.delayReplies(LedgerCalls.TOMBSTONES.name(), Duration.ofMillis(1200));
+    site.delayReplies(LedgerCalls.ERASURE_ENTRIES.name(), Duration.ofMillis(1200));
     // The larger storm is faster than the barrier's least pace.
     int perRequest = world.random().nextInt(10) == 0 ? 1200 : 10;
     var end = new AtomicLong();

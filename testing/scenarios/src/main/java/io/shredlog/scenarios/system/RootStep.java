@@ -2,7 +2,7 @@ package io.shredlog.scenarios.system;
 
 /** The steps of an erasure's change of root, as registry/keeper/README.md numbers them. */
 enum RootStep {
-  TOMBSTONE("the tombstone is committed"),
+  ERASURE_ENTRY("the tombstone is committed"),
   SLOTS("a shard has reported its slots"),
   DEPOSIT("too few keepers have the new root"),
   COMMIT("enough have it, and it is being committed"),

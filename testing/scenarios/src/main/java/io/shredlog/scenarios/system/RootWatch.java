@@ -42,7 +42,7 @@ final class RootWatch {
   private @Nullable Root committed;
   private @Nullable RootStep step;
   private long steppedAtNanos;
-  private long tombstones;
+  private long erasureEntries;
   private Consumer<RootStep> onStep = _ -> {};
   private BiConsumer<NodeId, PageId> onFetch = (_, _) -> {};
 
@@ -91,15 +91,15 @@ final class RootWatch {
 
   /** A shard has been sent the ledger through a position. */
   void fed(long through) {
-    if (through > tombstones && step().isEmpty()) {
-      enter(RootStep.TOMBSTONE);
+    if (through > erasureEntries && step().isEmpty()) {
+      enter(RootStep.ERASURE_ENTRY);
     }
-    tombstones = Math.max(tombstones, through);
+    erasureEntries = Math.max(erasureEntries, through);
   }
 
   /** A shard's report of slots is arriving. */
   void reported() {
-    if (step == RootStep.TOMBSTONE) {
+    if (step == RootStep.ERASURE_ENTRY) {
       enter(RootStep.SLOTS);
     }
   }

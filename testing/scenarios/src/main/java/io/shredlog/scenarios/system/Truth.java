@@ -41,7 +41,7 @@ final class Truth {
   private final List<NavigableMap<Long, Integer>> logs = new ArrayList<>();
   private final Map<Integer, Place> places = new HashMap<>();
   private final Map<Integer, ErasureState> erasures = new LinkedHashMap<>();
-  private final Map<Integer, Long> tombstones = new HashMap<>();
+  private final Map<Integer, Long> erasureEntries = new HashMap<>();
   private Set<Integer> history = Set.of();
   private final Set<Integer> sealedPeople = new HashSet<>();
   private int events;
@@ -213,13 +213,13 @@ final class Truth {
     return erasures;
   }
 
-  void tombstoned(int person, long position) {
-    tombstones.merge(person, position, Math::max);
+  void entered(int person, long position) {
+    erasureEntries.merge(person, position, Math::max);
   }
 
-  /** The ledger position of the person's tombstone, or 0. */
-  long tombstone(int person) {
-    return tombstones.getOrDefault(person, 0L);
+  /** The ledger position of the person's erasure entry, or 0. */
+  long erasureEntry(int person) {
+    return erasureEntries.getOrDefault(person, 0L);
   }
 
   ErasureState erasure(int person) {

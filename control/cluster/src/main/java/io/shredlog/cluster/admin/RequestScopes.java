@@ -3,8 +3,8 @@ package io.shredlog.cluster.admin;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Clock;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Loop;
+import io.shredlog.env.RequestScope;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -12,11 +12,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs requests that change something, each as an {@link Errand} that ends when its sender may have
- * given up. A closed connection shows that. But the closing may never be heard of, so a request
- * also ends if this node has been paused or cut off since it was sent. Thread-safe.
+ * Runs requests that change something, each as a {@link RequestScope} that ends when its sender may
+ * have given up. A closed connection shows that. But the closing may never be heard of, so a
+ * request also ends if this node has been paused or cut off since it was sent. Thread-safe.
  */
-public final class Errands {
+public final class RequestScopes {
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
   /** Half of what the command waits for a silent node. */
@@ -64,7 +64,7 @@ public final class Errands {
   private long cutOffAtNanos;
   private boolean informed;
 
-  public Errands(NodeContext node) {
+  public RequestScopes(NodeContext node) {
     clock = node.env().clock();
     loop = node.env().threads().sharedLoop();
     metadata = node.metadata();
@@ -80,7 +80,7 @@ public final class Errands {
     long arrivedNanos = clock.nanos() - sender.waited().toNanos();
     return () -> {
       if (sender.gone().getAsBoolean()) {
-        throw Errand.tooLate("The request's connection is closed, or half closed");
+        throw RequestScope.tooLate("The request's connection is closed, or half closed");
       }
       requirePresentSince(arrivedNanos);
     };
@@ -91,21 +91,22 @@ public final class Errands {
     Runnable requireWanted = watch(sender);
     Silence silence = sender.silence();
     if (silence != null && silence.cut()) {
-      throw Errand.tooLate("The request may have been held up by a cut of the network");
+      throw RequestScope.tooLate("The request may have been held up by a cut of the network");
     }
     Duration doubt = CLOSING_WAIT.minus(sender.waited());
     return silence != null && doubt.isPositive()
-        ? loop.sleep(doubt).thenCompose(_ -> Errand.run(requireWanted, work))
-        : Errand.run(requireWanted, work);
+        ? loop.sleep(doubt).thenCompose(_ -> RequestScope.run(requireWanted, work))
+        : RequestScope.run(requireWanted, work);
   }
 
   private synchronized void requirePresentSince(long arrivedNanos) {
     look();
     if (arrivedNanos - wokeAtNanos < BACKLOG_NANOS) {
-      throw Errand.tooLate("The request may have waited while this node was paused");
+      throw RequestScope.tooLate("The request may have waited while this node was paused");
     }
     if (arrivedNanos - cutOffAtNanos < 0) {
-      throw Errand.tooLate("This node has been cut off from its cluster since the request came");
+      throw RequestScope.tooLate(
+          "This node has been cut off from its cluster since the request came");
     }
   }
 

@@ -1,8 +1,8 @@
 package io.shredlog.cluster.metadata;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.Transaction;
 import io.shredlog.env.Codec;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction being written: what it has read of an image, and what it would change. */
-final class OpenTransaction implements Transaction {
+final class OpenEdit implements MetadataEdit {
   /**
    * The changes, to be made only if every read would still give the same.
    *
@@ -41,7 +41,7 @@ final class OpenTransaction implements Transaction {
   private StoredImage changed;
   private boolean hurried;
 
-  OpenTransaction(StoredImage base) {
+  OpenEdit(StoredImage base) {
     this.base = base;
     this.changed = base;
   }

@@ -9,20 +9,20 @@ import org.jspecify.annotations.Nullable;
  * given up. It follows that work through tasks, timers and calls, and is asked before each {@link
  * Method#changes change} leaves the node. Thread-safe.
  *
- * <p>A future that several requests share completes in at most one of their errands, so each of the
- * others waits for it through {@link #rejoin}.
+ * <p>A future that several requests share completes in at most one of their request scopes, so each
+ * of the others waits for it through {@link #rejoin}.
  */
-public final class Errand {
+public final class RequestScope {
   private static final String TOO_LATE = "so its sender may have given up. Send it again.";
 
-  private static final ThreadLocal<@Nullable Errand> CURRENT = new ThreadLocal<>();
+  private static final ThreadLocal<@Nullable RequestScope> CURRENT = new ThreadLocal<>();
 
   /** Null once the work is over: whatever it has left running is the node's own. */
   private volatile @Nullable Runnable requireWanted;
 
   private volatile boolean changeSent;
 
-  private Errand(Runnable requireWanted) {
+  private RequestScope(Runnable requireWanted) {
     this.requireWanted = requireWanted;
   }
 
@@ -34,8 +34,8 @@ public final class Errand {
   public static <T> CompletableFuture<T> run(
       Runnable requireWanted, Supplier<CompletableFuture<T>> work) {
     requireWanted.run();
-    var errand = new Errand(requireWanted);
-    return within(errand, work).whenComplete((_, _) -> errand.requireWanted = null);
+    var requestScope = new RequestScope(requireWanted);
+    return within(requestScope, work).whenComplete((_, _) -> requestScope.requireWanted = null);
   }
 
   /** The refusal, given what has happened, such as "The request's connection has closed". */
@@ -55,13 +55,13 @@ public final class Errand {
 
   /** Refuses if the calling task works for a request whose sender may have given up. */
   public static void requireWanted() {
-    Errand errand = CURRENT.get();
-    Runnable check = errand == null ? null : errand.requireWanted;
-    if (errand != null && check != null) {
+    RequestScope requestScope = CURRENT.get();
+    Runnable check = requestScope == null ? null : requestScope.requireWanted;
+    if (requestScope != null && check != null) {
       try {
         check.run();
       } catch (Refusal late) {
-        throw errand.changeSent ? Refusal.timedOut(late.getMessage()) : late;
+        throw requestScope.changeSent ? Refusal.timedOut(late.getMessage()) : late;
       }
     }
   }
@@ -69,9 +69,9 @@ public final class Errand {
   /** The same, just before a change is sent. */
   static void beforeChange() {
     requireWanted();
-    Errand errand = current();
-    if (errand != null) {
-      errand.changeSent = true;
+    RequestScope requestScope = current();
+    if (requestScope != null) {
+      requestScope.changeSent = true;
     }
   }
 
@@ -85,40 +85,40 @@ public final class Errand {
     runWithin(null, work);
   }
 
-  /** The task, as part of the caller's errand if it has one. */
+  /** The task, as part of the caller's request scope if it has one. */
   public static Runnable carry(Runnable task) {
-    Errand errand = current();
-    return errand == null ? task : () -> runWithin(errand, task);
+    RequestScope requestScope = current();
+    return requestScope == null ? task : () -> runWithin(requestScope, task);
   }
 
-  /** The same outcome, delivered in the caller's errand whoever completes the future. */
+  /** The same outcome, delivered in the caller's request scope whoever completes the future. */
   public static <T> CompletableFuture<T> rejoin(CompletableFuture<T> future) {
-    Errand errand = current();
-    if (errand == null) {
+    RequestScope requestScope = current();
+    if (requestScope == null) {
       return future;
     }
     var rejoined = new CompletableFuture<T>();
-    future.whenComplete((_, _) -> runWithin(errand, () -> Futures.forward(future, rejoined)));
+    future.whenComplete((_, _) -> runWithin(requestScope, () -> Futures.forward(future, rejoined)));
     return rejoined;
   }
 
-  static @Nullable Errand current() {
-    Errand errand = CURRENT.get();
-    return errand == null || errand.requireWanted == null ? null : errand;
+  static @Nullable RequestScope current() {
+    RequestScope requestScope = CURRENT.get();
+    return requestScope == null || requestScope.requireWanted == null ? null : requestScope;
   }
 
-  static void runWithin(@Nullable Errand errand, Runnable work) {
+  static void runWithin(@Nullable RequestScope requestScope, Runnable work) {
     within(
-        errand,
+        requestScope,
         () -> {
           work.run();
           return true;
         });
   }
 
-  private static <T> T within(@Nullable Errand errand, Supplier<T> work) {
-    Errand outer = CURRENT.get();
-    CURRENT.set(errand);
+  private static <T> T within(@Nullable RequestScope requestScope, Supplier<T> work) {
+    RequestScope outer = CURRENT.get();
+    CURRENT.set(requestScope);
     try {
       return work.get();
     } finally {

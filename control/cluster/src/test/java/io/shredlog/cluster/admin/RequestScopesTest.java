@@ -22,12 +22,12 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Node 4 is asked to delete a stream, which is then deleted and made again through node 1. */
-class ErrandsTest {
+class RequestScopesTest {
   private static final NodeId ASKED = new NodeId(4);
 
   private final SimWorld world = new SimWorld(7);
-  private final SimCluster<Errands> cluster =
-      new SimCluster<>(world, ClusterSettings.local("sim", 4, 4, 9092, false), Errands::new);
+  private final SimCluster<RequestScopes> cluster =
+      new SimCluster<>(world, ClusterSettings.local("sim", 4, 4, 9092, false), RequestScopes::new);
   private final AtomicBoolean gone = new AtomicBoolean();
 
   @BeforeEach
@@ -115,7 +115,7 @@ class ErrandsTest {
         cluster
             .services(4)
             .run(
-                Errands.Sender.LOCAL,
+                RequestScopes.Sender.LOCAL,
                 () -> metadata.update(tx -> tx.delete(StreamInfo.TABLE, "orders")));
     assertThatThrownBy(() -> world.await(late)).hasMessageContaining("not available");
 
@@ -147,7 +147,7 @@ class ErrandsTest {
     return cluster
         .services(4)
         .run(
-            new Errands.Sender(Duration.ZERO, gone::get),
+            new RequestScopes.Sender(Duration.ZERO, gone::get),
             () -> AuditedCall.call(node, "test", StreamRoutes.DELETE, deletion));
   }
 

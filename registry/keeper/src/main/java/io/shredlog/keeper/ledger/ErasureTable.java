@@ -5,8 +5,8 @@ import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import static java.nio.ByteOrder.BIG_ENDIAN;
 
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Identity;
-import io.shredlog.keeper.Tombstones;
 import io.shredlog.sealing.KeyId;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -19,9 +19,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.LongStream;
 
-/** Every tombstone, by position and by id, off the heap. Not thread-safe. */
-public final class TombstoneTable {
-  /** What a tombstone takes on average: its id, and a cell in an index that is over half full. */
+/** Every erasure entry, by position and by id, off the heap. Not thread-safe. */
+public final class ErasureTable {
+  /**
+   * What an erasure entry takes on average: its id, and a cell in an index that is over half full.
+   */
   public static final int BYTES_EACH = 24;
 
   private static final ValueLayout.OfLong HALF = JAVA_LONG.withOrder(BIG_ENDIAN);
@@ -42,10 +44,11 @@ public final class TombstoneTable {
   private final int[] cellsUsed = new int[PARTS];
   private int end;
 
-  // The tombstones after the end, through this position, are staged: indexed, but not yet shown.
+  // The erasure entries after the end, through this position, are staged: indexed, but not yet
+  // shown.
   private int filled;
 
-  /** The tombstones at one moment, which another thread may write out. */
+  /** The erasure entries at one moment, which another thread may write out. */
   record Frozen(List<MemorySegment> chunks, int end) {
     void writeTo(DataOutputStream out) throws IOException {
       out.writeInt(end);
@@ -56,7 +59,7 @@ public final class TombstoneTable {
     }
   }
 
-  TombstoneTable() {
+  ErasureTable() {
     Arrays.fill(parts, EMPTY_PART);
   }
 
@@ -65,7 +68,7 @@ public final class TombstoneTable {
     return end;
   }
 
-  /** The position of an id's tombstone, or 0. */
+  /** The position of an id's erasure entry, or 0. */
   public long positionOf(long hi, long lo) {
     long position = find(hi, lo);
     return position > end ? 0 : position;
@@ -82,17 +85,17 @@ public final class TombstoneTable {
     }
   }
 
-  /** The first of the tombstones in a range, at most {@code limit} of them. */
-  public Tombstones range(long after, long through, int limit) {
+  /** The first of the erasure entries in a range, at most {@code limit} of them. */
+  public ErasureEntries range(long after, long through, int limit) {
     return ofShard(after, Math.min(through, after + limit), 0, 1);
   }
 
   KeyId at(long position) {
-    Tombstones one = range(position - 1, position, 1);
+    ErasureEntries one = range(position - 1, position, 1);
     return new KeyId(one.hi(0), one.lo(0));
   }
 
-  /** How far the ledger runs on from a position with no tombstone of a shard. */
+  /** How far the ledger runs on from a position with no erasure entry of a shard. */
   public long emptyThrough(long after, int shard, int shards) {
     long through = after;
     while (through < end && !isOfShard(through + 1, shard, shards)) {
@@ -101,8 +104,8 @@ public final class TombstoneTable {
     return through;
   }
 
-  /** One shard's tombstones in a range, which is cut short at the end of the ledger. */
-  public Tombstones ofShard(long after, long through, int shard, int shards) {
+  /** One shard's erasure entries in a range, which is cut short at the end of the ledger. */
+  public ErasureEntries ofShard(long after, long through, int shard, int shards) {
     long last = Math.max(after, Math.min(through, end));
     var packed = LongStream.builder();
     for (long position = after + 1; position <= last; position++) {
@@ -110,7 +113,7 @@ public final class TombstoneTable {
         packed.add(position).add(half((int) position, 0)).add(half((int) position, 1));
       }
     }
-    return new Tombstones(after, last, packed.build().toArray());
+    return new ErasureEntries(after, last, packed.build().toArray());
   }
 
   /** Gives an id's position, which is a new and staged one if it had none. */
@@ -143,8 +146,8 @@ public final class TombstoneTable {
   }
 
   /** Shares what it can with the table that it will replace, since two may not fit in memory. */
-  static TombstoneTable read(DataInputStream in, TombstoneTable old) throws IOException {
-    var table = new TombstoneTable();
+  static ErasureTable read(DataInputStream in, ErasureTable old) throws IOException {
+    var table = new ErasureTable();
     int count = in.readInt();
     table.reserve(count);
     byte[] bytes = new byte[CHUNK_BYTES];

@@ -1,6 +1,7 @@
 package io.shredlog.partitions.replica;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.JsonTypeName;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat.NewerFormatException;
 import io.shredlog.partitions.PartitionState;
@@ -17,20 +18,20 @@ import java.util.stream.Stream;
 
 /** A command that takes no offsets. One that is repeated, or out of order, changes nothing. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-sealed interface Control {
+sealed interface StateChange {
   byte TYPE = 2;
 
   /** The type of a command that starts a file, which the store must tell without decoding. */
   byte FIRST_IN_FILE_TYPE = 3;
 
-  Codec<Control> CODEC = Codec.cbor(Control.class);
+  Codec<StateChange> CODEC = Codec.cbor(StateChange.class);
 
   /** The state after this command. */
   PartitionState applyTo(PartitionState state);
 
   /** Whether everything before the command is meant to be deleted, now or later. */
   default boolean startsFile() {
-    return this instanceof Marker || (this instanceof Trim trim && trim.all());
+    return this instanceof Boundary || (this instanceof Trim trim && trim.all());
   }
 
   default byte[] encode() {
@@ -39,7 +40,7 @@ sealed interface Control {
     return ByteBuffer.allocate(1 + body.length).put(type).put(body).array();
   }
 
-  static Control in(Entry entry) {
+  static StateChange in(Entry entry) {
     byte[] payload = entry.payload();
     if (payload[0] != TYPE && payload[0] != FIRST_IN_FILE_TYPE) {
       throw new NewerFormatException("A partition's command", payload[0], FIRST_IN_FILE_TYPE);
@@ -51,7 +52,7 @@ sealed interface Control {
     return Stream.concat(list.stream(), Stream.of(more)).toList();
   }
 
-  record Attach(AttachedPolicy policy) implements Control {
+  record Attach(AttachedPolicy policy) implements StateChange {
     @Override
     public PartitionState applyTo(PartitionState state) {
       AttachedPolicy newest = state.policy();
@@ -63,13 +64,15 @@ sealed interface Control {
           state.startOffset(),
           state.endOffset(),
           plus(state.policies(), policy.at(state.endOffset())),
-          state.markers(),
+          state.boundaries(),
           state.oldestGeneration(),
           state.expiredOffset());
     }
   }
 
-  record Marker(int generation) implements Control {
+  /** Ends a generation. The manual calls its offset the marker. */
+  @JsonTypeName("Marker")
+  record Boundary(int generation) implements StateChange {
     @Override
     public PartitionState applyTo(PartitionState state) {
       if (generation != state.generation() + 1 || state.policyOf(generation) == null) {
@@ -79,13 +82,13 @@ sealed interface Control {
           state.startOffset(),
           state.endOffset(),
           state.policies(),
-          plus(state.markers(), state.endOffset()),
+          plus(state.boundaries(), state.endOffset()),
           state.oldestGeneration(),
           state.expiredOffset());
     }
   }
 
-  record Retire(int before) implements Control {
+  record Retire(int before) implements StateChange {
     @Override
     public PartitionState applyTo(PartitionState state) {
       if (before <= state.oldestGeneration() || before > state.generation()) {
@@ -95,7 +98,7 @@ sealed interface Control {
           state.startOffset(),
           state.endOffset(),
           state.policies(),
-          state.markers(),
+          state.boundaries(),
           before,
           state.startOffset());
     }
@@ -108,7 +111,7 @@ sealed interface Control {
    * @param index no entry before this one holds a later offset
    * @param all whether it was the log's end when the trim was decided
    */
-  record Trim(long offset, long index, boolean all) implements Control {
+  record Trim(long offset, long index, boolean all) implements StateChange {
     /** Drops nothing, and starts a file. */
     static final Trim NEW_FILE = new Trim(-1, 0, true);
 
@@ -126,7 +129,7 @@ sealed interface Control {
    * Drops the events from one offset up to another, all but the sealed batches given. It leaves no
    * unexpired events before it, and splits no earlier one's batches.
    */
-  record Keep(int generation, long from, long to, byte[] batches) implements Control {
+  record Keep(int generation, long from, long to, byte[] batches) implements StateChange {
     boolean fits(PartitionState state) {
       return generation == state.oldestGeneration()
           && from <= state.expiredOffset()
@@ -150,7 +153,7 @@ sealed interface Control {
    * Says, before events are dropped, from which offset on none of each of some entity types is, up
    * to another. See {@link DeletedTypes}.
    */
-  record Absent(Map<String, Long> fromByType, long to) implements Control {
+  record Absent(Map<String, Long> fromByType, long to) implements StateChange {
     static final Absent NOTHING_KNOWN = new Absent(Map.of(), 0);
 
     @Override
@@ -169,7 +172,7 @@ sealed interface Control {
   }
 
   /** Says that the offsets below one were an earlier stream's, and never had an event here. */
-  record Begin(long offset) implements Control {
+  record Begin(long offset) implements StateChange {
     @Override
     public PartitionState applyTo(PartitionState state) {
       return state;
@@ -183,7 +186,7 @@ sealed interface Control {
    * @param shelfMillis if not 0, they are first kept on the {@link ProducerShelf} for this long
    * @param passedMillis the time that has passed for those already there
    */
-  record Forget(long offset, long shelfMillis, long passedMillis) implements Control {
+  record Forget(long offset, long shelfMillis, long passedMillis) implements StateChange {
     @Override
     public PartitionState applyTo(PartitionState state) {
       return state;
@@ -195,7 +198,8 @@ sealed interface Control {
    *
    * @param batch the event alone, sealed under their keys
    */
-  record Assign(int generation, long offset, List<KeyId> owners, byte[] batch) implements Control {
+  record Assign(int generation, long offset, List<KeyId> owners, byte[] batch)
+      implements StateChange {
     @Override
     public PartitionState applyTo(PartitionState state) {
       return state;
@@ -203,7 +207,7 @@ sealed interface Control {
   }
 
   /** For the partition's history. */
-  record Note(byte[] bytes) implements Control {
+  record Note(byte[] bytes) implements StateChange {
     @Override
     public PartitionState applyTo(PartitionState state) {
       return state;

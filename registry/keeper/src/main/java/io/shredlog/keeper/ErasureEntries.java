@@ -5,15 +5,16 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * The ledger's tombstones after one position and through another, in order: all of them, or those
- * of one shard. Positions are dense from 1, with one for each erased key id.
+ * The ledger's erasure entries after one position and through another, in order: all of them, or
+ * those of one shard. Positions are dense from 1, with one for each erased key id.
  *
  * @param packed the position and the id's two halves, for each in turn
  */
-public record Tombstones(long after, long through, long[] packed) {
+public record ErasureEntries(long after, long through, long[] packed) {
   public static final int LONGS_EACH = 3;
 
-  public static final Codec<Tombstones> CODEC = Codec.of(Tombstones::toBytes, Tombstones::read);
+  public static final Codec<ErasureEntries> CODEC =
+      Codec.of(ErasureEntries::toBytes, ErasureEntries::read);
 
   public int size() {
     return packed.length / LONGS_EACH;
@@ -32,8 +33,8 @@ public record Tombstones(long after, long through, long[] packed) {
   }
 
   /** Those from one index up to another, as a range of positions with no others in it. */
-  public Tombstones slice(int from, int to) {
-    return new Tombstones(
+  public ErasureEntries slice(int from, int to) {
+    return new ErasureEntries(
         from == 0 ? after : position(from - 1),
         to == size() ? through : position(to - 1),
         Arrays.copyOfRange(packed, from * LONGS_EACH, to * LONGS_EACH));
@@ -45,10 +46,10 @@ public record Tombstones(long after, long through, long[] packed) {
     return out.array();
   }
 
-  private static Tombstones read(byte[] bytes) {
+  private static ErasureEntries read(byte[] bytes) {
     var in = ByteBuffer.wrap(bytes).asLongBuffer();
-    var tombstones = new Tombstones(in.get(), in.get(), new long[in.remaining()]);
-    in.get(tombstones.packed);
-    return tombstones;
+    var erasureEntries = new ErasureEntries(in.get(), in.get(), new long[in.remaining()]);
+    in.get(erasureEntries.packed);
+    return erasureEntries;
   }
 }

@@ -6,7 +6,7 @@ import io.shredlog.sealing.KeyId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class ManyTombstonesTest {
+class ManyErasureEntriesTest {
   @Test
   void theErasedAndNobodyElseAreFoundWithAndWithoutTheFilter() {
     var registry = new Registry(1);

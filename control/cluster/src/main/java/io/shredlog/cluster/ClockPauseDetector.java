@@ -1,12 +1,12 @@
 package io.shredlog.cluster;
 
 import io.shredlog.env.Env;
-import io.shredlog.env.Errand;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RequestScope;
 import io.shredlog.env.Rpc;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -38,8 +38,8 @@ import org.slf4j.LoggerFactory;
  * restarted since still counts, as it may have been awake in the pause. A node that has lately
  * heard fewer than half has no lease from them.
  */
-public final class Wakefulness {
-  private static final Logger LOG = LoggerFactory.getLogger(Wakefulness.class);
+public final class ClockPauseDetector {
+  private static final Logger LOG = LoggerFactory.getLogger(ClockPauseDetector.class);
   private static final int WITNESSES = 6;
   private static final Duration ASK_ALL_EVERY = Duration.ofSeconds(1);
 
@@ -103,7 +103,7 @@ public final class Wakefulness {
   private long awaited = NO_ROUND;
 
   /** {@code lease} is the longest that this node holds. */
-  public Wakefulness(NodeContext node, Duration lease) {
+  public ClockPauseDetector(NodeContext node, Duration lease) {
     env = node.env();
     metadata = node.metadata();
     directory = node.leaders().keepers();
@@ -145,7 +145,7 @@ public final class Wakefulness {
     var waiter = new Waiter(mark, now, new CompletableFuture<>());
     waiters.add(waiter);
     askSoon();
-    return Errand.rejoin(waiter.awake);
+    return RequestScope.rejoin(waiter.awake);
   }
 
   private void askSoon() {

@@ -1,7 +1,7 @@
 package io.shredlog.cluster;
 
 /** Changes that happen together or not at all. Reads see the transaction's own writes. */
-public interface Transaction extends Rows {
+public interface MetadataEdit extends Rows {
   <V> void put(Table<V> table, String key, V row);
 
   void delete(Table<?> table, String key);

@@ -14,24 +14,26 @@ import java.util.stream.Stream;
  *     however those shrink
  * @param circles the other voters of each of its groups, by number, with no set twice
  */
-record Company(List<NodeId> peers, List<NodeId> heard, int harmless, List<List<Integer>> circles) {
-  static final Company NONE = new Company(List.of(), List.of(), Integer.MAX_VALUE, List.of());
+record CommitPeers(
+    List<NodeId> peers, List<NodeId> heard, int harmless, List<List<Integer>> circles) {
+  static final CommitPeers NONE =
+      new CommitPeers(List.of(), List.of(), Integer.MAX_VALUE, List.of());
 
   /** Earlier releases stored no circles. */
-  Company {
+  CommitPeers {
     circles = Objects.requireNonNullElse(circles, List.of());
   }
 
-  Company and(Company other) {
-    return new Company(
+  CommitPeers and(CommitPeers other) {
+    return new CommitPeers(
         union(peers, other.peers),
         union(heard, other.heard),
         Math.min(harmless, other.harmless),
         Stream.concat(circles.stream(), other.circles.stream()).distinct().toList());
   }
 
-  Company withNoneHeard() {
-    return new Company(peers, List.of(), harmless, circles);
+  CommitPeers withNoneHeard() {
+    return new CommitPeers(peers, List.of(), harmless, circles);
   }
 
   List<NodeId> all() {

@@ -27,7 +27,7 @@ import java.util.concurrent.ConcurrentSkipListSet;
  * What the keepers have seen of the metadata. They are never restored from images, so they can tell
  * when the controller has been.
  */
-public record KeepersWord(Env env, String cluster) {
+public record KeeperMetadataQuorum(Env env, String cluster) {
   private static final Duration ASK_LIMIT = Duration.ofSeconds(1);
   private static final Duration LODGE_AGAIN_AFTER = Duration.ofMillis(300);
   private static final Duration FETCH_LIMIT = Duration.ofSeconds(5);
