@@ -18,7 +18,7 @@ public record Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes,
     EMPTY_BATCH,
     /** By a transaction's marker at the last such offset, which the client also commits past. */
     MARKER,
-    /** Only at the log's end, where it is given its own offset as the stable one. */
+    /** Only at the log's end, as {@link Part#unwantedFrom} says. */
     AT_THE_END
   }
 
@@ -42,7 +42,8 @@ public record Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes,
    * One partition's events, as whole v2 batches, uncompressed or in the reader's codec. The first
    * may start before the offset asked for. The buffers are shared: don't change their bytes.
    *
-   * @param stableOffset the high watermark or, for a reader that skips only at the end and has
+   * @param highWatermark the partition's stable end
+   * @param unwantedFrom the high watermark or, for a reader that skips only at the end and has
    *     nothing left to read, its own offset, from which it may be moved to the high watermark
    */
   public record Part(
@@ -50,7 +51,7 @@ public record Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes,
       Outcome outcome,
       long logStartOffset,
       long highWatermark,
-      long stableOffset,
+      long unwantedFrom,
       List<ByteBuffer> batches) {}
 
   /** An answer that may still be withdrawn. */

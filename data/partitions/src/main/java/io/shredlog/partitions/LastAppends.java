@@ -52,17 +52,17 @@ public final class LastAppends {
   private long nanosSince(GroupId group) {
     Partition partition = partitions.requireLed(group);
     PartitionState state = partition.state();
-    if (state.startOffset() == state.endOffset()) {
+    if (state.startOffset() == state.appendedEnd()) {
       return Long.MAX_VALUE;
     }
     End end = ends.get(partition);
-    return end != null && end.offset == state.endOffset() ? clock.nanos() - end.seenNanos : 0;
+    return end != null && end.offset == state.appendedEnd() ? clock.nanos() - end.seenNanos : 0;
   }
 
   private void look() {
     var now = new HashMap<Partition, End>();
     for (Partition partition : partitions.hosted()) {
-      long offset = partition.state().endOffset();
+      long offset = partition.state().appendedEnd();
       End before = ends.get(partition);
       now.put(
           partition,

@@ -2,6 +2,7 @@ package io.shredlog.partitions;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -12,23 +13,40 @@ import org.jspecify.annotations.Nullable;
  * Generation 0 is plaintext. A stream that is created with a policy has generation 1 from offset 0.
  *
  * @param startOffset the first offset that consumers can read
- * @param endOffset the offset after the last committed event
+ * @param appendedEnd the offset after the last event that Raft has committed
  * @param policies every policy attached, oldest first
  * @param boundaries where each generation's sealing began, generation 1 first
  * @param oldestGeneration the generations before this one are retired
  * @param expiredOffset retention has left nothing of the oldest generation below this but the
  *     events of people under a legal hold
+ * @param movedOffset what is left of the oldest generation below this has been copied to a later
+ *     place in the log, and is read from there. It is no lower than the expired offset.
+ * @param firstOpenOffset the first offset of any open transaction's events
  */
 public record PartitionState(
     long startOffset,
-    long endOffset,
+    @JsonProperty("endOffset") long appendedEnd,
     List<AttachedPolicy> policies,
     @JsonProperty("markers") List<Long> boundaries,
     int oldestGeneration,
-    long expiredOffset) {
-  /** Release 0.1.0 stored no expired offset. */
+    long expiredOffset,
+    long movedOffset,
+    @Nullable Long firstOpenOffset) {
+  /** Release 0.1.0 stored no expired offset, and those before 0.4.0 no moved one. */
   public PartitionState {
     expiredOffset = Math.max(expiredOffset, startOffset);
+    movedOffset = Math.max(movedOffset, expiredOffset);
+  }
+
+  /** A partition that has had no event, all of whose generations begin at offset 0. */
+  public static PartitionState empty(List<AttachedPolicy> policies, int generation) {
+    return new PartitionState(
+        0, 0, policies, Collections.nCopies(generation, 0L), generation, 0, 0, null);
+  }
+
+  /** Where the log ends for whoever reads it: no event below this is in an open transaction. */
+  public long stableEnd() {
+    return firstOpenOffset == null ? appendedEnd : firstOpenOffset;
   }
 
   /**
@@ -122,17 +140,82 @@ public record PartitionState(
   /** This state after more events. */
   public PartitionState endingAt(long offset) {
     return new PartitionState(
-        startOffset, offset, policies, boundaries, oldestGeneration, expiredOffset);
+        startOffset,
+        offset,
+        policies,
+        boundaries,
+        oldestGeneration,
+        expiredOffset,
+        movedOffset,
+        firstOpenOffset);
+  }
+
+  /** This state with the first offset of any open transaction's events, or with none open. */
+  public PartitionState openFrom(@Nullable Long offset) {
+    return new PartitionState(
+        startOffset,
+        appendedEnd,
+        policies,
+        boundaries,
+        oldestGeneration,
+        expiredOffset,
+        movedOffset,
+        offset);
   }
 
   /** This state after retention. */
   public PartitionState expiring(long start, long expired) {
-    return new PartitionState(start, endOffset, policies, boundaries, oldestGeneration, expired);
+    return new PartitionState(
+        start,
+        appendedEnd,
+        policies,
+        boundaries,
+        oldestGeneration,
+        expired,
+        movedOffset,
+        firstOpenOffset);
+  }
+
+  public PartitionState withPolicies(List<AttachedPolicy> attached) {
+    return new PartitionState(
+        startOffset,
+        appendedEnd,
+        attached,
+        boundaries,
+        oldestGeneration,
+        expiredOffset,
+        movedOffset,
+        firstOpenOffset);
+  }
+
+  public PartitionState withBoundaries(List<Long> offsets) {
+    return new PartitionState(
+        startOffset,
+        appendedEnd,
+        policies,
+        offsets,
+        oldestGeneration,
+        expiredOffset,
+        movedOffset,
+        firstOpenOffset);
+  }
+
+  /** This state without the generations before one, which holds all that they had left. */
+  public PartitionState retiredBefore(int generation) {
+    return new PartitionState(
+        startOffset,
+        appendedEnd,
+        policies,
+        boundaries,
+        generation,
+        startOffset,
+        startOffset,
+        firstOpenOffset);
   }
 
   /** The first offset for which a generation needs its history's files or its own entries. */
   public long storedFrom(int generation) {
-    return generation == oldestGeneration ? expiredOffset : startOffset;
+    return generation == oldestGeneration ? movedOffset : startOffset;
   }
 
   /** The newest policy, if any. */

@@ -94,6 +94,6 @@ class CrowdedAppendTest {
         .contains(Outcome.TOO_LARGE)
         .doesNotContain(Outcome.OK);
     assertThat(results.getLast().message()).contains("together");
-    assertThat(log.replica(log.leader()).state().endOffset()).isZero();
+    assertThat(log.replica(log.leader()).state().appendedEnd()).isZero();
   }
 }

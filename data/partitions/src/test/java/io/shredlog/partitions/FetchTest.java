@@ -206,11 +206,11 @@ class FetchTest {
     assertThat(log.fetch("refunds", 0).batches())
         .as("some clients stall on an empty batch")
         .isEmpty();
-    assertThat(log.fetch("refunds", 0).stableOffset())
+    assertThat(log.fetch("refunds", 0).unwantedFrom())
         .as("so they are told that they are at the end")
         .isZero();
     log.append(event("refund", "ada"));
-    assertThat(log.fetch("refunds", 0).stableOffset()).isEqualTo(6001);
+    assertThat(log.fetch("refunds", 0).unwantedFrom()).isEqualTo(6001);
     assertThat(log.read("refunds", 0)).extracting(Event::offset).containsExactly(6000L);
 
     log.declare("refunds", OPEN, 1, "order");

@@ -35,12 +35,12 @@ class LargeEventsTest {
     log.cluster.startAll();
     log.world.runFor(Duration.ofSeconds(30));
     assertThat(read).as("a reader of the same event").isNotDone();
-    assertThat(log.replica(fresh).state().endOffset())
+    assertThat(log.replica(fresh).state().appendedEnd())
         .as("events scrubbed and sent while the budget was full")
         .isZero();
 
     otherWork.complete(null);
-    log.world.runUntil("it has the event", () -> log.replica(fresh).state().endOffset() == 1);
+    log.world.runUntil("it has the event", () -> log.replica(fresh).state().appendedEnd() == 1);
   }
 
   @Test
@@ -66,7 +66,7 @@ class LargeEventsTest {
     log.cluster.machine(fresh).replaceDisk(new SimDisk());
     log.cluster.startAll();
     log.world.runFor(Duration.ofSeconds(30));
-    assertThat(log.replica(fresh).state().endOffset()).isEqualTo(100);
+    assertThat(log.replica(fresh).state().appendedEnd()).isEqualTo(100);
     assertThat(read).isNotDone();
     assertThat(search).isNotDone();
 

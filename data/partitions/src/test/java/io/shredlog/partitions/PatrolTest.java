@@ -90,7 +90,7 @@ class PatrolTest {
     disk.makeUnreadable(files.getLast(), 40);
     log.cluster.startAll();
     log.world.runFor(A_ROUND);
-    assertThat(log.replica(leader).state().endOffset()).isEqualTo(60);
+    assertThat(log.replica(leader).state().appendedEnd()).isEqualTo(60);
   }
 
   @Test

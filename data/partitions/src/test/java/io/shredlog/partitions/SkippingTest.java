@@ -357,7 +357,7 @@ class SkippingTest {
         .intercept((_, _, method, _) -> method.equals("log.final-offset") ? null : Duration.ZERO);
     makeAgain(log);
     log.append("old");
-    long used = log.replica(log.leader()).state().endOffset();
+    long used = log.replica(log.leader()).state().appendedEnd();
     makeAgain(log);
     log.append("first", "second");
 

@@ -95,7 +95,7 @@ class UpkeepTest {
     log.append(order("ada"), order("bob"));
     int leader = log.leader();
     int away = log.follower();
-    log.world.runUntil("it has the events", () -> log.replica(away).state().endOffset() == 2);
+    log.world.runUntil("it has the events", () -> log.replica(away).state().appendedEnd() == 2);
     log.cluster.machine(away).kill();
     assertThat(log.onDisk(away, "Oslo")).isTrue();
     log.world.runFor(Duration.ofSeconds(5));

@@ -89,7 +89,7 @@ class BackupTest {
     var restored =
         drill.services(drill.leader()).partitions().find(new PartitionId(Site.STREAM, 0));
     assertThat(restored.orElseThrow().state().startOffset()).isEqualTo(2);
-    assertThat(restored.orElseThrow().state().endOffset()).isEqualTo(3);
+    assertThat(restored.orElseThrow().state().appendedEnd()).isEqualTo(3);
   }
 
   @Test
@@ -447,7 +447,7 @@ class BackupTest {
     Site drill = owner.attached().restore(store);
     var state =
         drill.services(drill.leader()).partitions().find(Site.PARTITION).orElseThrow().state();
-    assertThat(List.of(state.startOffset(), state.endOffset())).containsExactly(1L, 2L);
+    assertThat(List.of(state.startOffset(), state.appendedEnd())).containsExactly(1L, 2L);
     assertThat(drill.node().metadata().image().all(StreamInfo.TABLE)).hasSize(1);
   }
 }

@@ -278,7 +278,7 @@ class RestoredTogetherTest {
                   .find(Site.PARTITION)
                   .orElseThrow()
                   .state()
-                  .endOffset()
+                  .appendedEnd()
               - 1;
     }
   }

@@ -427,7 +427,7 @@ final class Site implements AdminCalls, JobHost {
   }
 
   Site takeOver(MemoryStore newestKeys, Site survivors) {
-    gapAt = services(leader()).partitions.find(PARTITION).orElseThrow().state().endOffset();
+    gapAt = services(leader()).partitions.find(PARTITION).orElseThrow().state().appendedEnd();
     var repository = new Repository(newestKeys);
     var job = new TakeoverJob(this, this);
     job.fence(repository, repository.newest(), survivors);
@@ -643,7 +643,7 @@ final class Site implements AdminCalls, JobHost {
     var events = new ArrayList<Event>();
     Partition partition = services(leader()).partitions.find(PARTITION).orElseThrow();
     var view = new View(partition.state().generation(), false, false).masking(masking);
-    long end = partition.state().endOffset();
+    long end = partition.state().appendedEnd();
     for (long next = partition.state().startOffset(); next < end; ) {
       var page = new EventPage();
       world.await(partition.readInto(page, view, next, end, 1 << 20));

@@ -77,7 +77,7 @@ public final class NoticeService {
     if (topic == null || !topic.replica().hasLeaderLease()) {
       return Futures.done();
     }
-    long published = topic.state().endOffset();
+    long published = topic.state().appendedEnd();
     // A topic that can't be written must not keep old ids readable, so neither waits for the other.
     return CompletableFuture.allOf(
         publisher

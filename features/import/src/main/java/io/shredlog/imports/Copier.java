@@ -110,7 +110,7 @@ final class Copier implements ImportTask {
   /** A leader that was paused may ask for what its successor has long since copied. */
   private void requireStillNeeded(@Nullable Partition partition, long offset) {
     source.await(Objects.requireNonNull(partition).replica().confirmLeadership());
-    if (partition.state().endOffset() > offset) {
+    if (partition.state().appendedEnd() > offset) {
       throw Refusal.unavailable("The log has gone on without this reader, which starts again.");
     }
   }
@@ -119,7 +119,7 @@ final class Copier implements ImportTask {
     Map<Integer, Long> points = new HashMap<>();
     partitions.forEach(
         (index, partition) -> {
-          long end = partition.state().endOffset();
+          long end = partition.state().appendedEnd();
           long start = row.startOffsets().get(index);
           points.put(index, Math.max(end, start));
           if (end == 0) {

@@ -138,13 +138,13 @@ final class SourceChecker implements ImportTask {
     Map<Integer, Long> points = new HashMap<>();
     partitions.forEach(
         (index, partition) -> {
-          copiedFirst.put(index, partition.state().endOffset());
+          copiedFirst.put(index, partition.state().appendedEnd());
           forgetIfLost(partition);
           // Only what was copied may be skipped: the copier must be left to notice a loss.
-          long trimmed = Math.min(earliest.get(index), partition.state().endOffset());
+          long trimmed = Math.min(earliest.get(index), partition.state().appendedEnd());
           CheckProgress checked =
               CheckProgress.of(metadata.image(), row, index)
-                  .skippedTo(Math.max(trimmed, partition.state().expiredOffset()));
+                  .skippedTo(Math.max(trimmed, partition.state().movedOffset()));
           progress.put(index, checked);
           points.put(index, checked.through());
         });
@@ -156,7 +156,7 @@ final class SourceChecker implements ImportTask {
     int index = partition.id().index();
     CheckProgress checked = CheckProgress.of(metadata.image(), row, index);
     if (checked.through()
-        > Math.max(partition.state().endOffset(), row.startOffsets().get(index))) {
+        > Math.max(partition.state().appendedEnd(), row.startOffsets().get(index))) {
       source.await(partition.replica().confirmLeadership());
       source.await(metadata.update(tx -> tx.delete(CheckProgress.TABLE, checked.key())));
     }
@@ -174,7 +174,7 @@ final class SourceChecker implements ImportTask {
             () -> source.await(led.partitions().learnOfErasures()));
     for (long offset = run.from(); offset < run.to(); ) {
       source.await(partition.readInto(ours, view, offset, run.to(), PAGE_BYTES));
-      if (partition.state().expiredOffset() > offset) {
+      if (partition.state().movedOffset() > offset) {
         throw Refusal.unavailable("Retention has overtaken the comparison, which will skip ahead.");
       }
       comparison.add(ours.events(), ours::type);
@@ -191,7 +191,7 @@ final class SourceChecker implements ImportTask {
   }
 
   private static void awaitCopied(Partition partition, long offset) {
-    while (partition.state().endOffset() < offset) {
+    while (partition.state().appendedEnd() < offset) {
       if (!partition.replica().status().leading() || Thread.currentThread().isInterrupted()) {
         throw Refusal.notLeader(null);
       }

@@ -84,7 +84,7 @@ class HoldsTest {
     quayside.eventually(
         "all has expired",
         PATIENCE,
-        () -> state(quayside).expiredOffset() == state(quayside).endOffset());
+        () -> state(quayside).expiredOffset() == state(quayside).appendedEnd());
     quayside.world.runFor(Duration.ofSeconds(25));
     assertEquals(wanted, quayside.read("app", 0, state(quayside).startOffset()));
   }

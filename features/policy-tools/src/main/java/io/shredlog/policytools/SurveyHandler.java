@@ -167,13 +167,13 @@ final class SurveyHandler {
     }
 
     CompletableFuture<SurveyPage> step() {
-      long end = Math.min(state.endOffset(), request.endOffset());
+      long end = Math.min(state.stableEnd(), request.endOffset());
       if (end <= next
           || (next > request.offset()
               && node.env().clock().nanos() - startedAtNanos > PAGE_NANOS)) {
         return CompletableFuture.completedFuture(
             new SurveyPage(
-                surveyor.survey(), next, state.startOffset(), state.endOffset(), partitionCount));
+                surveyor.survey(), next, state.startOffset(), state.stableEnd(), partitionCount));
       }
       var view = new View(state.oldestGeneration(), true, true).masking(View.Masking.BUT_FINDINGS);
       return partition

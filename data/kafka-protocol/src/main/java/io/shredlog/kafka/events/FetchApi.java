@@ -146,8 +146,8 @@ public final class FetchApi {
       guard.requireCurrent();
     }
     List<ByteBuffer> batches = part.batches();
-    if (part.outcome() == Outcome.OK && part.stableOffset() < part.highWatermark()) {
-      batches = List.of(FilteredBatches.placeholder(part.stableOffset(), part.highWatermark()));
+    if (part.outcome() == Outcome.OK && part.unwantedFrom() < part.highWatermark()) {
+      batches = List.of(FilteredBatches.placeholder(part.unwantedFrom(), part.highWatermark()));
     } else if (StreamInfo.require(image, part.partition().stream()).appendTime()) {
       batches = batches.stream().flatMap(batch -> AppendTime.split(batch).stream()).toList();
     }
@@ -200,7 +200,7 @@ public final class FetchApi {
               part.outcome(),
               part.logStartOffset(),
               part.highWatermark(),
-              part.stableOffset(),
+              part.unwantedFrom(),
               part.batches().subList(0, kept)));
     }
     return fitted;
@@ -224,7 +224,7 @@ public final class FetchApi {
         } else {
           line.setErrorCode(part.outcome().kafkaCode())
               .setHighWatermark(part.highWatermark())
-              .setLastStableOffset(part.stableOffset())
+              .setLastStableOffset(part.highWatermark())
               .setLogStartOffset(part.logStartOffset())
               .setRecords(new Batches(part.batches()));
         }

@@ -105,7 +105,7 @@ record NewEpochCheck(
   private CompletableFuture<OptionalLong> first(
       long offset, EventPage page, boolean opened, IntPredicate test) {
     PartitionState state = partition.state();
-    long from = Math.max(offset, Math.max(state.startOffset(), state.expiredOffset()));
+    long from = Math.max(offset, Math.max(state.startOffset(), state.movedOffset()));
     Stretch next = earlier.stream().filter(one -> one.endOffset() > from).findFirst().orElse(null);
     if (next == null) {
       return CompletableFuture.completedFuture(OptionalLong.empty());

@@ -42,7 +42,7 @@ record RepeatCheck(LocalPartition partition, Submission batch, AppendPath path) 
 
   private boolean hasExpired(long offset) {
     PartitionState state = partition.state();
-    return offset < Math.max(state.startOffset(), state.expiredOffset());
+    return offset < Math.max(state.startOffset(), state.movedOffset());
   }
 
   private Result unreadable(Throwable error) {

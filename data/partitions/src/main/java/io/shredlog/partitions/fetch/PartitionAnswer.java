@@ -62,7 +62,7 @@ record PartitionAnswer(
     // Its end offset may be behind what another leader has acknowledged.
     Outcome result = vouched || partition.serves() ? outcome : Outcome.NOT_LEADER;
     List<ByteBuffer> batches = new ArrayList<>();
-    long stableOffset = state.endOffset();
+    long unwantedFrom = state.stableEnd();
     int valid = 0;
     if (result == Outcome.OK && route.equals(routeNow) && isCurrent()) {
       long covered = want.offset();
@@ -81,8 +81,8 @@ record PartitionAnswer(
       } else if (reader.skipping() == Fetch.Skipping.MARKER
           && end > Math.max(afterLastEvent, want.offset())) {
         batches.add(FilteredBatches.marker(end - 1));
-      } else if (batches.isEmpty() && end == state.endOffset()) {
-        stableOffset = want.offset();
+      } else if (batches.isEmpty() && end == state.stableEnd()) {
+        unwantedFrom = want.offset();
       }
       progress.sent(
           want.offset(),
@@ -94,8 +94,8 @@ record PartitionAnswer(
             want.partition(),
             result,
             state.startOffset(),
-            state.endOffset(),
-            stableOffset,
+            state.stableEnd(),
+            unwantedFrom,
             batches);
     return new Released(part, cuts.subList(0, valid));
   }

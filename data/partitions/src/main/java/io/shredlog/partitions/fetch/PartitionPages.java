@@ -72,8 +72,8 @@ final class PartitionPages {
     this.path = path;
     this.partition = partition;
     this.audience = audience;
-    pacedHorizon = new ReadLimit(() -> partition.state().endOffset());
-    quickHorizon = new ReadLimit(() -> partition.state().endOffset());
+    pacedHorizon = new ReadLimit(() -> partition.state().stableEnd());
+    quickHorizon = new ReadLimit(() -> partition.state().stableEnd());
     sweep();
   }
 
@@ -82,7 +82,7 @@ final class PartitionPages {
   }
 
   void sweep() {
-    recentEnds.addLast(partition.state().endOffset());
+    recentEnds.addLast(partition.state().stableEnd());
     long old = recentEnds.size() > TAIL_SWEEPS ? recentEnds.removeFirst() : recentEnds.getFirst();
     // The slack stops at migrated history, which may be a few very large events.
     PartitionState state = partition.state();

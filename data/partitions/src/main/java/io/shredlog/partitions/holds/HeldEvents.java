@@ -99,7 +99,7 @@ public final class HeldEvents {
     return Repeat.on(
             workers,
             () ->
-                next >= to || (hasEnough() && next > partition.state().expiredOffset())
+                next >= to || (hasEnough() && next > partition.state().movedOffset())
                     ? Repeat.STOP
                     : partition
                         .largeEvents()

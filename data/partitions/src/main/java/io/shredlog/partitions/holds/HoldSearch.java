@@ -155,7 +155,7 @@ public final class HoldSearch {
     /** Reads on to the present end, once any earlier call's reading has ended. */
     CompletableFuture<Found> resume() {
       PartitionState state = partition.state();
-      long end = Math.min(question.before, state.endOffset());
+      long end = Math.min(question.before, state.appendedEnd());
       if (state.policy() == null) {
         return CompletableFuture.completedFuture(
             new Found(true, List.of(), state.startOffset() < end, null, null));

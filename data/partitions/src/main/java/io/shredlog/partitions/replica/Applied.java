@@ -67,8 +67,7 @@ record Applied(
         origin.policy() == null
             ? List.of()
             : List.of(new AttachedPolicy(generation, 1, origin.policy()));
-    var state =
-        new PartitionState(0, 0, policies, Collections.nCopies(generation, 0L), generation, 0);
+    PartitionState state = PartitionState.empty(policies, generation);
     List<Long> boundaryIndexes = Collections.nCopies(generation, 1L);
     return new Applied(
         state, 0, boundaryIndexes, 1, -1, Tally.ZERO, 0, List.of(), List.of(), false);
@@ -79,7 +78,7 @@ record Applied(
   }
 
   Applied after(long entryIndex, long term, EventsEntry events) {
-    if (events.baseOffset() != state.endOffset()) {
+    if (events.baseOffset() != state.appendedEnd()) {
       throw new IllegalStateException("entry " + entryIndex + " does not follow on in offsets");
     }
     return new Applied(
@@ -108,7 +107,7 @@ record Applied(
       left = keptAfter(entryIndex, copy);
       owed = true;
     } else if (control instanceof StateChange.Trim trim && trim.fits(state)) {
-      long unneeded = trim.offset() == next.endOffset() ? entryIndex : trim.index();
+      long unneeded = trim.offset() == next.appendedEnd() ? entryIndex : trim.index();
       keep = Math.max(keep, kept.stream().mapToLong(KeptEvents::index).reduce(unneeded, Math::min));
       owed = false;
     }

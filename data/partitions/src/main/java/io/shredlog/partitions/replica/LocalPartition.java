@@ -188,7 +188,7 @@ public final class LocalPartition implements Partition {
   /** How far its original had expired, if it was restored with events that a hold had kept. */
   long inheritedExpiry() {
     long saved = SavedOffset.EXPIRED.of(host.node.metadata().image(), streamId(), id().index());
-    return Math.min(saved, state().endOffset());
+    return Math.min(saved, state().appendedEnd());
   }
 
   /** Where to read from an offset: further on, if no event of these types was deleted between. */
@@ -289,7 +289,7 @@ public final class LocalPartition implements Partition {
 
   private long savedTrim(PartitionState state) {
     long saved = SavedOffset.TRIMMED.of(host.node.metadata().image(), streamId(), id().index());
-    return Math.min(saved, state.endOffset());
+    return Math.min(saved, state.appendedEnd());
   }
 
   @Override

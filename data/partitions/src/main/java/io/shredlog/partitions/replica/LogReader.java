@@ -32,7 +32,7 @@ final class LogReader {
       Applied applied, long offset, long endOffset, int maxBytes, int largestEventBytes) {
     PartitionState state = applied.state();
     int generation = state.generationAt(offset);
-    long end = generation < state.generation() ? state.boundary(generation + 1) : state.endOffset();
+    long end = generation < state.generation() ? state.boundary(generation + 1) : state.stableEnd();
     end = Math.min(end, endOffset);
     List<StoredBatch> batches = new ArrayList<>();
     long next = offset;
@@ -63,7 +63,7 @@ final class LogReader {
   StoredPage readKept(Applied applied, long offset, int largestEventBytes) {
     List<KeptEvents> next =
         applied.kept().stream().filter(kept -> kept.to() > offset).limit(2).toList();
-    long end = next.size() == 2 ? next.getLast().from() : applied.state().expiredOffset();
+    long end = next.size() == 2 ? next.getLast().from() : applied.state().movedOffset();
     if (next.isEmpty()) {
       return new StoredPage(List.of(), end);
     }
@@ -86,7 +86,7 @@ final class LogReader {
         }
       }
     }
-    return applied.state().endOffset();
+    return applied.state().stableEnd();
   }
 
   /** The last entry, committed or not, before the first that reaches an offset. */

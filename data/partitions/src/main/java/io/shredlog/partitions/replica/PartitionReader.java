@@ -94,7 +94,7 @@ public final class PartitionReader {
     if (generation < state.oldestGeneration()
         || generation > state.generation()
         || offset < state.startOffset()
-        || offset >= state.endOffset()) {
+        || offset >= state.stableEnd()) {
       return CompletableFuture.failedFuture(LogReader.lacking());
     }
     if (offset < state.storedFrom(generation)) {
@@ -271,7 +271,7 @@ public final class PartitionReader {
     Applied applied = machine.applied();
     if (timestamp == Partitions.EARLIEST || timestamp == Partitions.LATEST) {
       PartitionState state = applied.state();
-      long offset = timestamp == Partitions.EARLIEST ? state.startOffset() : state.endOffset();
+      long offset = timestamp == Partitions.EARLIEST ? state.startOffset() : state.stableEnd();
       return CompletableFuture.completedFuture(new FoundOffset(Outcome.OK, offset, -1));
     }
     return new TimeSearch(partition, reader, env.threads().live(), applied, timestamp)

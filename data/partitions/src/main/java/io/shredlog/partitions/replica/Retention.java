@@ -45,7 +45,7 @@ final class Retention {
     long cutoff = epochMillis - stream.retentionMillis();
     long future = epochMillis + Appender.FURTHEST_AHEAD.toMillis();
     Duration period = Duration.ofMillis(stream.retentionMillis());
-    long aged = age.olderThan(period, nanos, state.endOffset());
+    long aged = age.olderThan(period, nanos, state.appendedEnd());
     return due(
             stream,
             applied,
@@ -114,7 +114,7 @@ final class Retention {
       index = file.lastIndex() + 1;
     }
     return offset > state.expiredOffset() || applied.trimOwed()
-        ? Optional.of(new StateChange.Trim(offset, index, offset == state.endOffset()))
+        ? Optional.of(new StateChange.Trim(offset, index, offset == state.appendedEnd()))
         : Optional.empty();
   }
 
@@ -125,7 +125,7 @@ final class Retention {
             .takeWhile(file -> file.lastIndex() <= settledIndex && file.endOffset() <= offset)
             .mapToLong(file -> file.lastIndex() + 1)
             .reduce(applied.keepFrom(), Math::max);
-    return new StateChange.Trim(offset, index, offset == applied.state().endOffset());
+    return new StateChange.Trim(offset, index, offset == applied.state().appendedEnd());
   }
 
   /** Held events don't count toward a limit of size, or they would push live ones out. */

@@ -100,7 +100,7 @@ final class Sequencer {
     this.machine = machine;
     this.space = space;
     draft = machine.applied().state();
-    termStart = draft.endOffset();
+    termStart = draft.appendedEnd();
     hasClientEvents = machine.applied().hasClientEvents();
     recoveries = machine.applied().recoveriesBy(term);
     lastProposal = CompletableFuture.completedFuture(draft);
@@ -115,7 +115,7 @@ final class Sequencer {
   /** See {@link LocalPartition#isPastEnd}. Any thread may ask. */
   boolean isPastEnd(long offset) {
     Applied applied = machine.applied();
-    long end = applied.state().endOffset();
+    long end = applied.state().appendedEnd();
     return offset > end
         && (applied.hasClientEvents()
             || (end == machine.firstOffset() && !awaitsLoad.getAsBoolean()))
@@ -131,16 +131,17 @@ final class Sequencer {
   }
 
   private Optional<CompletableFuture<Result>> load(Origin.Stretch stretch, Offer.Content content) {
-    if (!hasClientEvents && stretch.endOffset() <= draft.endOffset()) {
+    if (!hasClientEvents && stretch.endOffset() <= draft.appendedEnd()) {
       return Optional.of(once(lastProposal, stretch.fromOffset()));
     }
     boolean follows =
-        draft.endOffset() == stretch.fromOffset() || (stretch.opens() && draft.endOffset() == 0);
+        draft.appendedEnd() == stretch.fromOffset()
+            || (stretch.opens() && draft.appendedEnd() == 0);
     return admit(
         content,
         follows && !hasClientEvents ? null : MISPLACED,
         entry -> {
-          if (draft.endOffset() < stretch.fromOffset()) {
+          if (draft.appendedEnd() < stretch.fromOffset()) {
             propose(EventsEntry.gap(new Origin.Stretch(0, stretch.fromOffset(), false)));
             propose(new StateChange.Trim(stretch.fromOffset(), 1, true));
           }
@@ -199,7 +200,7 @@ final class Sequencer {
    * the partition has none.
    */
   void forgetIdleProducers(long nowNanos) {
-    long end = machine.applied().state().endOffset();
+    long end = machine.applied().state().appendedEnd();
     long early = leastIdle.olderThan(room.leastIdle, nowNanos, end);
     long usual = usualIdle.olderThan(room.usualIdle, nowNanos, end);
     Producers producers = machine.producers();
@@ -276,11 +277,11 @@ final class Sequencer {
 
   /** Whether a recovery or a takeover came after that offset, and may have lost batches. */
   private boolean lostEventsSince(long offset) {
-    return skipsOwed() > 0 || draft.endOffset() / LostOffsets.SKIP > offset / LostOffsets.SKIP;
+    return skipsOwed() > 0 || draft.appendedEnd() / LostOffsets.SKIP > offset / LostOffsets.SKIP;
   }
 
   private long skipsOwed() {
-    return recoveries + (hasClientEvents ? 0 : firstSkipsFrom.applyAsLong(draft.endOffset()));
+    return recoveries + (hasClientEvents ? 0 : firstSkipsFrom.applyAsLong(draft.appendedEnd()));
   }
 
   /**
@@ -293,7 +294,7 @@ final class Sequencer {
 
   private CompletableFuture<Result> acknowledgeRepeat(long baseOffset) {
     PartitionState committed = machine.applied().state();
-    return baseOffset < committed.endOffset()
+    return baseOffset < committed.appendedEnd()
         ? CompletableFuture.completedFuture(written(baseOffset, committed))
         : once(lastProposal, baseOffset);
   }
@@ -306,7 +307,7 @@ final class Sequencer {
 
   private CompletableFuture<Result> write(EventsEntry entry, @Nullable ProducerWindow before) {
     begin();
-    if (draft.endOffset() == 0 && firstOffset() > 0) {
+    if (draft.appendedEnd() == 0 && firstOffset() > 0) {
       // No load came. The start stays at 0, where clients have been told that it is.
       propose(EventsEntry.gap(new Origin.Stretch(0, firstOffset(), false)));
     }
@@ -315,11 +316,11 @@ final class Sequencer {
     // doesn't.
     long skips = skipsOwed();
     if (skips > 0) {
-      long end = draft.endOffset();
+      long end = draft.appendedEnd();
       propose(EventsEntry.gap(new Origin.Stretch(end, end + skips * LostOffsets.SKIP, false)));
       recoveries = 0;
     }
-    long baseOffset = draft.endOffset();
+    long baseOffset = draft.appendedEnd();
     entry.placeAt(baseOffset);
     hasClientEvents = true;
     long producerId = entry.sequence().producerId();
@@ -342,10 +343,10 @@ final class Sequencer {
 
   /** Passes over the offsets at which consumers of a deleted stream may still stand. */
   void begin() {
-    long offset = hasClientEvents || beginning ? 0 : owedBeginning(draft.endOffset());
+    long offset = hasClientEvents || beginning ? 0 : owedBeginning(draft.appendedEnd());
     if (offset > 0) {
       beginning = true;
-      if (draft.endOffset() == 0) {
+      if (draft.appendedEnd() == 0) {
         propose(EventsEntry.gap(new Origin.Stretch(0, offset, false)));
       }
       propose(new StateChange.Begin(offset));
@@ -357,7 +358,7 @@ final class Sequencer {
   boolean hasBegun() {
     Applied applied = machine.applied();
     return applied.hasClientEvents()
-        || (owedBeginning(applied.state().endOffset()) == 0 && !beginning);
+        || (owedBeginning(applied.state().appendedEnd()) == 0 && !beginning);
   }
 
   /** Where a log with no clients' events has yet to begin, or 0. A leader may have got half way. */
@@ -393,7 +394,7 @@ final class Sequencer {
 
   /** See {@link Proposals#nextOffset}. */
   CompletableFuture<Long> nextOffset() {
-    long next = draft.endOffset() + skipsOwed() * LostOffsets.SKIP;
+    long next = draft.appendedEnd() + skipsOwed() * LostOffsets.SKIP;
     return settle().thenApply(_ -> next);
   }
 

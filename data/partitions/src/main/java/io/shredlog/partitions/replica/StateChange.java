@@ -60,13 +60,7 @@ sealed interface StateChange {
       if (ahead < 0 || ahead > 1 || (newest != null && newest.version() >= policy.version())) {
         return state;
       }
-      return new PartitionState(
-          state.startOffset(),
-          state.endOffset(),
-          plus(state.policies(), policy.at(state.endOffset())),
-          state.boundaries(),
-          state.oldestGeneration(),
-          state.expiredOffset());
+      return state.withPolicies(plus(state.policies(), policy.at(state.appendedEnd())));
     }
   }
 
@@ -78,13 +72,7 @@ sealed interface StateChange {
       if (generation != state.generation() + 1 || state.policyOf(generation) == null) {
         return state;
       }
-      return new PartitionState(
-          state.startOffset(),
-          state.endOffset(),
-          state.policies(),
-          plus(state.boundaries(), state.endOffset()),
-          state.oldestGeneration(),
-          state.expiredOffset());
+      return state.withBoundaries(plus(state.boundaries(), state.appendedEnd()));
     }
   }
 
@@ -94,13 +82,7 @@ sealed interface StateChange {
       if (before <= state.oldestGeneration() || before > state.generation()) {
         return state;
       }
-      return new PartitionState(
-          state.startOffset(),
-          state.endOffset(),
-          state.policies(),
-          state.boundaries(),
-          before,
-          state.startOffset());
+      return state.retiredBefore(before);
     }
   }
 
@@ -116,7 +98,7 @@ sealed interface StateChange {
     static final Trim NEW_FILE = new Trim(-1, 0, true);
 
     boolean fits(PartitionState state) {
-      return offset >= state.expiredOffset() && offset <= state.endOffset() && !state.migrating();
+      return offset >= state.expiredOffset() && offset <= state.stableEnd() && !state.migrating();
     }
 
     @Override
@@ -133,7 +115,7 @@ sealed interface StateChange {
     boolean fits(PartitionState state) {
       return generation == state.oldestGeneration()
           && from <= state.expiredOffset()
-          && to <= state.endOffset()
+          && to <= state.stableEnd()
           && !state.migrating();
     }
 

@@ -50,7 +50,8 @@ final class Successions {
         handedOver
             && applied.appendTerm() == termBefore
             && Releases.allows(host.node.metadata().image(), Release.V0_4);
-    owed = first || seenTo ? null : new Note(group, term, startIndex, applied.state().endOffset());
+    owed =
+        first || seenTo ? null : new Note(group, term, startIndex, applied.state().appendedEnd());
     leaving = Futures.done();
   }
 

@@ -86,14 +86,14 @@ final class TimeSearch {
     int generation = state.oldestGeneration();
     long boundary = state.boundary(generation);
     long offset = earliest;
-    boolean indexed = offset >= state.expiredOffset();
+    boolean indexed = offset >= state.movedOffset();
     if (indexed && offset < boundary) {
       offset = Math.clamp(partition.history().offsetNear(generation, timestamp), offset, boundary);
     }
     if (indexed && offset >= boundary) {
       offset = Math.max(offset, log.offsetNear(applied, timestamp, largestEventBytes));
     }
-    if (offset >= state.endOffset()) {
+    if (offset >= state.stableEnd()) {
       return CompletableFuture.completedFuture(
           new Step(new FoundOffset(Outcome.OK, -1, -1), offset));
     }

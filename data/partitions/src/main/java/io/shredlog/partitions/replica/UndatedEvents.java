@@ -37,7 +37,7 @@ final class UndatedEvents {
   void noteRefused(boolean refused) {
     ticksRefused = refused ? Math.min(ticksRefused + 1, TICKS_IN_FLIGHT + 1) : 0;
     if (ticksRefused <= TICKS_IN_FLIGHT) {
-      checkedFrom = partition.state().endOffset();
+      checkedFrom = partition.state().appendedEnd();
     }
   }
 

@@ -60,7 +60,7 @@ final class DeliveryCheck {
             state.policies().size());
     Sample sample = earlier.get(key);
     if (sample == null) {
-      sample = new Sample(state.endOffset(), Map.of(), 0);
+      sample = new Sample(state.stableEnd(), Map.of(), 0);
     }
     if (progress.position() >= sample.endOffset()) {
       for (Map.Entry<String, Long> event : sample.offsetByType().entrySet()) {
@@ -72,7 +72,7 @@ final class DeliveryCheck {
           raise(partition, consumer, type, event.getValue());
         }
       }
-      sample = new Sample(sample.fromOffset(), latest, state.endOffset());
+      sample = new Sample(sample.fromOffset(), latest, state.stableEnd());
     }
     samples.put(key, sample);
   }

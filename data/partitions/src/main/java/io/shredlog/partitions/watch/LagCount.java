@@ -75,7 +75,7 @@ final class LagCount {
   }
 
   private Queue queueAt(LocalPartition partition, Backlog.Place place) {
-    long end = partition.state().endOffset();
+    long end = partition.state().stableEnd();
     boolean recent = place.offset() >= end || ends.isRecent(partition, place.offset());
     return new Queue(new Backlog(place), place.offset(), end, recent, new ArrayList<>());
   }

@@ -19,7 +19,7 @@ final class RecentEnds {
   /** To be called once a {@link #PERIOD}. */
   synchronized void sample(Replicas replicas) {
     Map<GroupId, Long> ends = new HashMap<>();
-    replicas.all().forEach(one -> ends.put(one.replica().id(), one.state().endOffset()));
+    replicas.all().forEach(one -> ends.put(one.replica().id(), one.state().stableEnd()));
     samples.addLast(ends);
     if (samples.size() > SAMPLES) {
       samples.removeFirst();

@@ -82,7 +82,7 @@ final class StallCheck {
       RecentCommits commits,
       Map<String, Standstill> inherited) {
     long now = node.env().clock().nanos();
-    long end = partition.state().endOffset();
+    long end = partition.state().stableEnd();
     Map<String, Standstill> still = new LinkedHashMap<>();
     for (Standing standing : standings) {
       if (standing.offset() >= end) {

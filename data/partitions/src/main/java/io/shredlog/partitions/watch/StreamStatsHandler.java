@@ -169,7 +169,7 @@ public final class StreamStatsHandler {
         partition.id().index(),
         node.self().name(),
         state.startOffset(),
-        state.endOffset(),
+        state.appendedEnd(),
         state.boundaries().isEmpty() ? null : state.boundaries().getLast(),
         partition.logBytes() + partition.history().bytes(),
         tally.lateWrites(),

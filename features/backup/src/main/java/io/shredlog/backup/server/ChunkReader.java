@@ -98,7 +98,7 @@ final class ChunkReader {
               page -> copy(stream, offset, page, largestEventBytes), env.threads().bulk());
     }
     long end =
-        stored || state.generation() < generation ? state.endOffset() : state.boundary(generation);
+        stored || state.generation() < generation ? state.stableEnd() : state.boundary(generation);
     var quarantine =
         new StoredQuarantine(
             partition, generation, quarantines.currentKey(stream.id()), largestEventBytes);
@@ -153,10 +153,10 @@ final class ChunkReader {
             .map(at -> new Assigned(at, partition.assignedTo(at).stream().map(KeyId::hex).toList()))
             .toList();
     Deletions deletions = partition.deletions();
-    boolean keepsHeld = state.expiredOffset() > state.startOffset();
+    boolean keepsHeld = state.movedOffset() > state.startOffset();
     return new Bounds(
         state.startOffset(),
-        state.endOffset(),
+        state.stableEnd(),
         keepsHeld ? null : Sha256.hex(past.getBytes(UTF_8)),
         assigned.isEmpty() ? null : assigned,
         deletions.equals(Deletions.NONE) ? null : deletions);

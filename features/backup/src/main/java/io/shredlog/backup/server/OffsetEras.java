@@ -56,7 +56,7 @@ final class OffsetEras {
   private void look() {
     long reached =
         partitions.hosted().stream()
-            .mapToLong(partition -> partition.state().endOffset() / LostOffsets.SKIP)
+            .mapToLong(partition -> partition.state().appendedEnd() / LostOffsets.SKIP)
             .filter(era -> era <= LAST_ERA)
             .max()
             .orElse(0);

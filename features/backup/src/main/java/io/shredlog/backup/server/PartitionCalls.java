@@ -324,10 +324,10 @@ final class PartitionCalls {
   private CompletableFuture<Nothing> inherit(Partition partition, LoadDeletions load) {
     requireRestoring();
 
-    if (load.deletions().firstOffset() > partition.state().endOffset()) {
+    if (load.deletions().firstOffset() > partition.state().appendedEnd()) {
       throw Refusal.invalid("The first offset is past the partition's end.");
     }
-    long expired = Math.min(load.deletions().expiredTo(), partition.state().endOffset());
+    long expired = Math.min(load.deletions().expiredTo(), partition.state().appendedEnd());
     return partition
         .commands()
         .inherit(load.deletions())

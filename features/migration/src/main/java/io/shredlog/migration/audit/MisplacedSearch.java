@@ -113,7 +113,7 @@ public final class MisplacedSearch {
     policy = newest;
     everything = query.everything();
     misplacement = judgeOf(state, policy.generation(), everything);
-    end = Math.min(query.endOffset(), state.endOffset());
+    end = Math.min(query.endOffset(), state.appendedEnd());
     next =
         policy.generation() > state.generation()
             ? end
@@ -166,7 +166,7 @@ public final class MisplacedSearch {
   /** A generation that is being built has deleted nothing. */
   private long deletedBefore() {
     PartitionState now = partition.state();
-    return policy.generation() == now.oldestGeneration() && isInDoubt(0) ? now.expiredOffset() : 0;
+    return policy.generation() == now.oldestGeneration() && isInDoubt(0) ? now.movedOffset() : 0;
   }
 
   private boolean isInDoubt(long offset) {
@@ -179,8 +179,8 @@ public final class MisplacedSearch {
     PartitionState now = partition.state();
     // A takeover's loss shows in the offsets only from the next append.
     return now.startOffset() == 0
-        && now.expiredOffset() == 0
-        && now.endOffset() < LostOffsets.SKIP
+        && now.movedOffset() == 0
+        && now.appendedEnd() < LostOffsets.SKIP
         && !LostOffsets.marked(node.metadata().image(), partition.streamId());
   }
 

@@ -71,7 +71,7 @@ public final class RemainsSearch {
       throw Refusal.unavailable("The replica has yet to take up the latest orders.");
     }
     // Until it has applied the deletion, its log may have deleted events past where a search ends.
-    if (state.expiredOffset() < search.endOffset()) {
+    if (state.movedOffset() < search.endOffset()) {
       throw Refusal.unavailable("The replica has yet to catch up.");
     }
     policy = newest;

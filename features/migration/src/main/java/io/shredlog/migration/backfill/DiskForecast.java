@@ -143,7 +143,7 @@ public final class DiskForecast {
       throw Refusal.unavailable("A replica is behind. Try again.");
     }
     long start = state.startOffset();
-    long end = state.generation() < generation ? state.endOffset() : state.boundary(generation);
+    long end = state.generation() < generation ? state.appendedEnd() : state.boundary(generation);
     double lacking = shareLacking(history, generation);
     List<Piece> pieces = new ArrayList<>();
     history

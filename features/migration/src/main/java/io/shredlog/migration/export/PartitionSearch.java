@@ -84,7 +84,7 @@ final class PartitionSearch {
     this.text = new EventText(schemas, rules);
     this.next = Math.max(place.offset(), state.startOffset());
     this.end =
-        Math.min(Objects.requireNonNullElse(place.endOffset(), Long.MAX_VALUE), state.endOffset());
+        Math.min(Objects.requireNonNullElse(place.endOffset(), Long.MAX_VALUE), state.stableEnd());
     this.deadlineNanos = env.clock().nanos() + ENOUGH_TIME.toNanos();
   }
 

@@ -68,7 +68,7 @@ final class QuarantinedEvents {
   CompletableFuture<Found> list(Place from) {
     next = Math.max(from.offset(), state.startOffset());
     long end =
-        Math.min(Objects.requireNonNullElse(from.endOffset(), Long.MAX_VALUE), state.endOffset());
+        Math.min(Objects.requireNonNullElse(from.endOffset(), Long.MAX_VALUE), state.stableEnd());
     long deadline = env.clock().nanos() + ENOUGH_TIME.toNanos();
     var found = new ArrayList<Quarantined>();
     return Repeat.on(
@@ -198,7 +198,7 @@ final class QuarantinedEvents {
 
   /** A batch with one event as a generation stores it, or no bytes if it is gone. */
   CompletableFuture<byte[]> stored(int generation, long offset) {
-    if (offset < state.startOffset() || offset >= state.endOffset()) {
+    if (offset < state.startOffset() || offset >= state.stableEnd()) {
       return CompletableFuture.completedFuture(new byte[0]);
     }
     var view = new View(generation, false, false).masking(View.Masking.NONE);
@@ -231,7 +231,7 @@ final class QuarantinedEvents {
 
   /** Leaves the opened event alone in the page. */
   private CompletableFuture<Void> open(long offset) {
-    if (offset < state.startOffset() || offset >= state.endOffset() || quarantineKeys.isEmpty()) {
+    if (offset < state.startOffset() || offset >= state.stableEnd() || quarantineKeys.isEmpty()) {
       throw notThere();
     }
     return read(false, offset, offset + 1)

@@ -73,7 +73,7 @@ public record LocalCopy(NodeContext node, StreamInfo stream, List<History> repli
     try {
       return partition
           .files()
-          .segmentsBelow(state.generation() == 0 ? state.endOffset() : state.boundary(1));
+          .segmentsBelow(state.generation() == 0 ? state.appendedEnd() : state.boundary(1));
     } catch (Refusal behind) {
       return null;
     }

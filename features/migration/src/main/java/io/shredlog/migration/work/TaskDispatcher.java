@@ -92,7 +92,7 @@ public final class TaskDispatcher {
             build,
             policyVersion(state),
             this::holdsSchema,
-            state.endOffset(),
+            state.appendedEnd(),
             members.voters().size(),
             now());
     TaskClaims taskClaims = taskClaims(history, build);
@@ -157,7 +157,7 @@ public final class TaskDispatcher {
       return PartitionProgress.withoutHistory(policyVersion, ordered.orders().round());
     }
     if (build == null) {
-      return PartitionProgress.unplanned(policyVersion, state.endOffset() - state.startOffset());
+      return PartitionProgress.unplanned(policyVersion, state.appendedEnd() - state.startOffset());
     }
     long total = 0;
     long verified = 0;

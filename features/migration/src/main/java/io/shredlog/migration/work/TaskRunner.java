@@ -123,7 +123,7 @@ public final class TaskRunner {
     return switch (task.kind()) {
       case SEAL -> true;
       case AUDIT, CONFIRM_KEYS -> build.ranges().get(task.index()).file() != null;
-      case AUDIT_TAIL -> history.partition().state().endOffset() >= task.to();
+      case AUDIT_TAIL -> history.partition().state().stableEnd() >= task.to();
     };
   }
 

@@ -209,7 +209,7 @@ final class Catastrophes {
     List<Partition> survivors =
         site.logNodes().stream().flatMap(node -> Site.partitions(node).find(id).stream()).toList();
     if (survivors.size() == 1) {
-      business.losses().mayEndAt(index, survivors.getFirst().state().endOffset());
+      business.losses().mayEndAt(index, survivors.getFirst().state().appendedEnd());
     }
   }
 

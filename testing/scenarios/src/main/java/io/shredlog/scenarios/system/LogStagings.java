@@ -126,7 +126,7 @@ final class LogStagings {
     site.shun(leader);
     world.network().isolate(leader);
     world.machine(leader).pause();
-    long end = deposed.state().endOffset();
+    long end = deposed.state().appendedEnd();
     if (site.within(Duration.ofSeconds(30), () -> cast.truth().end(0) > end)
         && deposed.replica().status().leading()) {
       site.reached(Trap.DEPOSED_LEADER_FETCH);
