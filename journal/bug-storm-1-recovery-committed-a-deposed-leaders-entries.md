@@ -56,6 +56,20 @@ Every five minutes one node deletes the notes of partitions that are gone, and t
 **Cost.** A steady append reads two more fields. After a failover, a partition's first append waits for one commit among the keepers, and for their election if they lost their leader too. While the ledger can't write, such a partition refuses appends.
 `partition recover` needs the ledger's leader. A note takes about 150 bytes.
 
-**What is left.** A successor that ran 0.3.0 left no note. And an image that has a replaced event keeps it if the partition has since had more than eight notes and a sweep.
+## Where no note can be had
 
-What is left has an expected failure in `DeposedLeaderTest`, for the image only.
+Two cases were left, and both were silent. The sweep deleted the note that an old image needed. And a successor that ran 0.3.0 left none.
+
+**Fix.** The sweep merges notes in place of deleting them: the newest that it passes takes the lowest offset of them all. An image from before then keeps what it knows to be committed, and what all those leaders inherited, and leaves out the rest.
+
+For a successor on 0.3.0 the fact is on no disk that is left, as the start of this section shows. So every recovery now names the offset from which it keeps events that its survivor never saw committed, and the one from which it leaves them out (`RecoveryDoubts`).
+
+| weighed | why not |
+|---|---|
+| Keep every note, packed | It is exact, but grows for ever: 24 bytes for each partition at each failover, so 240 MB in the keepers' memory after 1,000 failovers of 10,000 partitions. |
+| Leave the tail out wherever 0.3.0 may have led | Nearly every survivor's last 2 s are such a tail, and were acknowledged. That is clocks-2 again. |
+| Name the tail only in a cluster that has run 0.3.0 | It needs another stored fact, and the offset is worth knowing anyway. |
+
+**Tests.** In `DeposedLeaderTest`, `anImageLosesItsReplacedEventThoughTheNoteOfThatHasBeenSwept`, which was an expected failure, and `aRecoveryNamesWhatASuccessorThatLeftNoNoteMayHaveReplaced`.
+
+**Cost.** A recovery from such an old image, which loses everything since, may also lose the image's last 2 s. A partition keeps one more note for each recovery in its past.

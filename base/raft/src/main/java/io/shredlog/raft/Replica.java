@@ -81,9 +81,9 @@ public interface Replica<R> {
   /**
    * The operator's way out when a majority is lost for good: makes this replica the only voter, and
    * the other members learners. Whatever it lacks is lost. It is a {@code CONFLICT} while the
-   * replica knows of a leader.
+   * replica knows of a leader. Gives its machine's {@linkplain StateMachine#doubts doubts}.
    */
-  CompletableFuture<Void> recoverAlone();
+  CompletableFuture<List<String>> recoverAlone();
 
   /**
    * The same for a group of which every replica is empty. It is a {@code CONFLICT} on any other.

@@ -105,4 +105,14 @@ public interface StateMachine<R> {
   default CompletableFuture<List<Succession>> successions() {
     return CompletableFuture.completedFuture(List.of());
   }
+
+  /**
+   * What a recovery from this log can't vouch for, in sentences for the operator. It may block.
+   *
+   * @param committed how far the log is known to be committed
+   * @param kept the last entry that the recovery keeps
+   */
+  default List<String> doubts(LogStore log, long committed, long kept) {
+    return List.of();
+  }
 }

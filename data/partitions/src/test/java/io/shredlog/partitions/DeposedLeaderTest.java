@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ledger.LedgerCalls;
+import io.shredlog.raft.Replica;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +27,7 @@ class DeposedLeaderTest {
   private final LogWorld log = LogWorld.plaintext(1);
   private int survivor;
   private List<Integer> others;
+  private List<String> doubts = List.of();
 
   @BeforeEach
   void append() {
@@ -132,7 +133,6 @@ class DeposedLeaderTest {
   }
 
   @Test
-  @KnownBug("storm-1")
   void anImageLosesItsReplacedEventThoughTheNoteOfThatHasBeenSwept() {
     logBehindCut();
     log.cluster.machine(survivor).cutPower();
@@ -152,6 +152,32 @@ class DeposedLeaderTest {
     log.world.runFor(ofSeconds(6));
 
     assertThat(recovered()).noneMatch(event -> event.endsWith("never committed"));
+    assertThat(doubts).last().asString().contains("leaves out its events from offset 1 on");
+  }
+
+  @Test
+  void aRecoveryNamesWhatASuccessorThatLeftNoNoteMayHaveReplaced() {
+    logBehindCut();
+    awaitSuccessor();
+    log.append("in its place");
+    notes()
+        .forEach(
+            name ->
+                log.world.await(
+                    log.keys(others.getFirst()).tables().ledger().note(name, new byte[0])));
+
+    recovered();
+
+    assertThat(doubts)
+        .singleElement()
+        .asString()
+        .contains("keeps its events from offset 1 on", "0.3.0");
+  }
+
+  @Test
+  void aSurvivorThatSawEverythingCommittedHasNoDoubts() {
+    assertThat(recovered()).containsExactly("0 old", NEW);
+    assertThat(doubts).isEmpty();
   }
 
   private Set<String> notes() {
@@ -200,7 +226,8 @@ class DeposedLeaderTest {
     log.world.network().heal();
     log.cluster.startAll();
     log.world.runFor(ofSeconds(10));
-    log.world.await(log.replica(survivor).replica().recoverAlone());
+    Replica<?> replica = log.replica(survivor).replica();
+    doubts = log.world.await(replica.recoverAlone());
     log.world.runFor(ofSeconds(10));
     log.append("new");
     return log.read("reader", 0).stream()

@@ -47,6 +47,17 @@ public final class RecoveryCommands {
                     view.lastIndex()));
   }
 
+  private static String doubts(List<Survey> surveys) {
+    return surveys.stream()
+        .flatMap(
+            survey ->
+                survey.doubts().stream()
+                    .map(
+                        doubt ->
+                            "\n" + survey.group().name() + " on " + survey.best() + ": " + doubt))
+        .collect(Collectors.joining());
+  }
+
   /** A command about one partition. */
   abstract static class Targeted extends ClusterCommand {
     @Parameters(paramLabel = "STREAM", arity = "0..1", description = "The stream.")
@@ -95,13 +106,14 @@ public final class RecoveryCommands {
               lost.isEmpty()
                   ? "No partition needs recovery."
                   : Text.table(
-                      List.of("GROUP", "GOES ON FROM"),
-                      lost,
-                      survey ->
-                          List.of(
-                              survey.group().name(),
-                              Objects.requireNonNullElse(
-                                  survey.best(), "none: no replica with any of it answered"))));
+                          List.of("GROUP", "GOES ON FROM"),
+                          lost,
+                          survey ->
+                              List.of(
+                                  survey.group().name(),
+                                  Objects.requireNonNullElse(
+                                      survey.best(), "none: no replica with any of it answered")))
+                      + doubts(lost));
     }
   }
 
@@ -146,7 +158,8 @@ public final class RecoveryCommands {
           () ->
               "The partition goes on from "
                   + survey.best()
-                  + ". A node that returns with events that this lacks will discard them.");
+                  + ". A node that returns with events that this lacks will discard them."
+                  + doubts(List.of(survey)));
     }
   }
 }

@@ -335,7 +335,13 @@ public final class RaftCore {
         });
   }
 
-  private long lastStanding(List<Succession> successions) {
+  /** How far the log is known to be committed, from this run or an earlier one. */
+  public long knownCommitted() {
+    return committedEntries.lastIndex();
+  }
+
+  /** The last entry that none of these leaders replaced. */
+  public long lastStanding(List<Succession> successions) {
     return Math.min(
         log.lastIndex(),
         Succession.lastStanding(successions, log.lastTerm(), committedEntries.lastIndex()));

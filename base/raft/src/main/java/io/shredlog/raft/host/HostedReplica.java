@@ -314,8 +314,19 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   @Override
-  public CompletableFuture<Void> recoverAlone() {
-    return machine.successions().thenCompose(successions -> recover(false, successions));
+  public CompletableFuture<List<String>> recoverAlone() {
+    return machine
+        .successions()
+        .thenCompose(
+            successions ->
+                onLoop(() -> doubts(successions))
+                    .thenCompose(doubts -> recover(false, successions).thenApply(_ -> doubts)));
+  }
+
+  private CompletableFuture<List<String>> doubts(List<Succession> successions) {
+    long committed = core.knownCommitted();
+    long kept = core.lastStanding(successions);
+    return env.threads().disk().submit(() -> machine.doubts(store, committed, kept));
   }
 
   @Override

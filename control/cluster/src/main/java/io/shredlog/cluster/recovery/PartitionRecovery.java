@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
@@ -60,8 +61,25 @@ public final class PartitionRecovery {
    * A group's replicas.
    *
    * @param best the node whose log is furthest ahead, which a recovery keeps
+   * @param doubts after a recovery, what it can't vouch for
    */
-  public record Survey(GroupId group, List<ReplicaView> replicas, @Nullable String best) {}
+  public record Survey(
+      GroupId group, List<ReplicaView> replicas, @Nullable String best, List<String> doubts) {
+    /** Release 0.3.0 names no doubts. */
+    public Survey {
+      doubts = Objects.requireNonNullElse(doubts, List.of());
+    }
+  }
+
+  private record Recovered(List<String> doubts) {
+    Recovered {
+      doubts =
+          Objects.requireNonNullElse(
+              doubts,
+              List.of(
+                  "It runs release 0.3.0, which doesn't say whether it keeps entries that it never saw committed."));
+    }
+  }
 
   public static final Route<Target, Survey> SHOW =
       Route.query(
@@ -97,8 +115,8 @@ public final class PartitionRecovery {
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Method<GroupId, ReplicaStatus> STATUS =
       Method.of("recovery.status", Method.Lane.CONTROL, GroupId.class, ReplicaStatus.class);
-  private static final Method<GroupId, Nothing> GO_ALONE =
-      Method.of("recovery.alone", Method.Lane.CONTROL, GroupId.class, Nothing.class).asChange();
+  private static final Method<GroupId, Recovered> GO_ALONE =
+      Method.of("recovery.alone", Method.Lane.CONTROL, GroupId.class, Recovered.class).asChange();
 
   private static final Method<GroupId, Nothing> GO_EMPTY =
       Method.of("recovery.empty", Method.Lane.CONTROL, GroupId.class, Nothing.class).asChange();
@@ -116,8 +134,7 @@ public final class PartitionRecovery {
     rpc.serve(
         STATUS, (_, group) -> CompletableFuture.completedFuture(recovery.hosted(group).status()));
     rpc.serve(
-        GO_ALONE,
-        (_, group) -> recovery.hosted(group).recoverAlone().thenApply(_ -> Nothing.NOTHING));
+        GO_ALONE, (_, group) -> recovery.hosted(group).recoverAlone().thenApply(Recovered::new));
     rpc.serve(
         GO_EMPTY,
         (_, group) -> recovery.hosted(group).recoverEmpty().thenApply(_ -> Nothing.NOTHING));
@@ -158,7 +175,8 @@ public final class PartitionRecovery {
                 new Survey(
                     group,
                     views,
-                    ranked(views).stream().map(ReplicaView::node).findFirst().orElse(null)));
+                    ranked(views).stream().map(ReplicaView::node).findFirst().orElse(null),
+                    List.of()));
   }
 
   private CompletableFuture<Survey[]> recoverAll(Rows rows) {
@@ -254,11 +272,12 @@ public final class PartitionRecovery {
     }
     Optional<StreamInfo> own = ownStreamOf(survey);
     if (survey.best() == null && own.isPresent()) {
-      var refilled = new Survey(survey.group(), views, "the keepers' ledger");
+      var refilled = new Survey(survey.group(), views, "the keepers' ledger", List.of());
       return context.streams().discardOwn(own.get()).thenApply(_ -> refilled);
     }
     if (isEmptyShardOfGroups(survey)) {
-      var empty = new Survey(survey.group(), views, "nothing, with none of its groups' commits");
+      var empty =
+          new Survey(survey.group(), views, "nothing, with none of its groups' commits", List.of());
       return context
           .env()
           .rpc()
@@ -271,7 +290,11 @@ public final class PartitionRecovery {
               .formatted(survey.group()));
     }
     NodeId best = ranked(views).getFirst().id();
-    return context.env().rpc().call(best, GO_ALONE, survey.group(), TIMEOUT).thenApply(_ -> survey);
+    return context
+        .env()
+        .rpc()
+        .call(best, GO_ALONE, survey.group(), TIMEOUT)
+        .thenApply(done -> new Survey(survey.group(), views, survey.best(), done.doubts()));
   }
 
   /** Only if every replica says so, since one that is down may have the commits. */

@@ -156,7 +156,10 @@ class PartitionRecoveryTest {
         new PartitionRecovery.ReplicaView(new NodeId(3), "c", null, false, 0, false, false, 0, 0);
     var survey =
         new PartitionRecovery.Survey(
-            GroupKind.KEY_SHARD.group(0), List.of(voter, learner, learner, lost, lost), "a");
+            GroupKind.KEY_SHARD.group(0),
+            List.of(voter, learner, learner, lost, lost),
+            "a",
+            List.of());
 
     assertThat(PartitionRecovery.lostMajority(survey)).isTrue();
   }

@@ -5,6 +5,7 @@ import io.shredlog.env.StoredFormat;
 import io.shredlog.partitions.PartitionHistory;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.raft.Entry;
+import io.shredlog.raft.LogStore;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.StateMachine;
 import io.shredlog.raft.Succession;
@@ -172,6 +173,11 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   @Override
   public CompletableFuture<List<Succession>> successions() {
     return owner.successions();
+  }
+
+  @Override
+  public List<String> doubts(LogStore log, long committed, long kept) {
+    return RecoveryDoubts.of(log, committed, kept);
   }
 
   @Override

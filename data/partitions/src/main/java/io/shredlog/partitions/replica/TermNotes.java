@@ -7,12 +7,14 @@ import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.PartitionRecovery.Survey;
 import io.shredlog.env.Codec;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.raft.GroupId;
+import io.shredlog.raft.core.Terms;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /**
  * The keepers' notes of where partitions' leaders began. A recovery's survivor may have events that
@@ -30,7 +33,8 @@ final class TermNotes {
    * Where a leader began.
    *
    * @param startIndex its first entry, which it has committed
-   * @param endOffset it inherited no event from here on
+   * @param endOffset it inherited no event from here on. In a note that stands for swept ones too,
+   *     it is the lowest of theirs.
    */
   record Note(GroupId group, long term, long startIndex, long endOffset) {}
 
@@ -105,13 +109,37 @@ final class TermNotes {
         .thenApply(TermNotes::termThatAllHaveReached)
         .thenCompose(
             reached ->
-                delete(
-                    notes.stream()
-                        .sorted(Comparator.comparingLong(Note::term))
-                        .limit(notes.size() - KEPT)
-                        .filter(note -> note.term() <= reached)
-                        .map(this::nameOf)
-                        .toList()));
+                Repeat.forEach(node.env().threads().bulk(), passed(notes, reached), this::merge));
+  }
+
+  /** The oldest notes, which no replica needs, in a list for each stretch between recoveries. */
+  private static List<List<Note>> passed(List<Note> notes, long reached) {
+    return List.copyOf(
+        notes.stream()
+            .sorted(Comparator.comparingLong(Note::term))
+            .limit(notes.size() - KEPT + 1L)
+            .filter(note -> note.term() <= reached)
+            .collect(
+                Collectors.groupingBy(
+                    note -> Terms.recoveries(note.term()), TreeMap::new, Collectors.toList()))
+            .values());
+  }
+
+  /**
+   * The last note comes to stand for them all. An image from before it then keeps only what it
+   * knows to be committed, or what every one of those leaders inherited.
+   */
+  private CompletableFuture<Void> merge(List<Note> notes) {
+    if (notes.size() == 1) {
+      return Futures.done();
+    }
+    Note last = notes.getLast();
+    long lowest = notes.stream().mapToLong(Note::endOffset).min().orElseThrow();
+    var merged = new Note(last.group(), last.term(), last.startIndex(), lowest);
+    return ledger()
+        .note(nameOf(merged), NOTE.encode(merged))
+        .thenCompose(
+            _ -> delete(notes.subList(0, notes.size() - 1).stream().map(this::nameOf).toList()));
   }
 
   /** It is 0 while a replica is silent. */
