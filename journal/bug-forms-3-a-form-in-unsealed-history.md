@@ -14,9 +14,20 @@
 
 **Cost.** A second search, only for a caller that waits for `erased` while some plaintext copy is outstanding.
 
-**Left.** A caller that stops waiting, or waits with `erasure/wait`, which has no ids, must ask again after the migration.
+**Waiting was not enough.** A whole run of the tests showed that the second search was a race. The scrub lets an erasure reach `erased` from `migrate writers` on, and only the backfill gave the other form its key.
 
-What is left has an expected failure in `LateFormsTest`.
+| option | verdict |
+|---|---|
+| `erased` waits for the backfill | A paused or blocked backfill would hold up every erasure, which the scrub exists to prevent. |
+| The command searches the plaintext itself | Every request would read all history, which the scrub has just done. |
+| The scrub reports the other forms of erased ids | It would guess up to 4,096 forms of each person whom it meets. |
+| The scrub makes the keys of those whom it meets | Chosen. The backfill would make the same keys, and the search is unchanged. |
 
-**Waiting is not enough either.** A whole run of the tests showed that the second search is a race. The scrub lets an erasure reach `erased` from `migrate writers` on, and only the backfill gives the other form its key.
-The test of the second search now keeps the erasure waiting for a further stream. `MissedValuesTest.soIsOneThatHasNoKeyYetWhenTheScrubEndsTheErasure` is expected to fail. A whole fix has the scrub, or the backfill, report the other forms of erased ids; it has not been tried.
+So `Enrolment` makes them, in a scrub's first reading of each file, unless the backfill has ended. Each replica looks its people up once, and that scrub now needs the key shards, as `key-destroyed` did already. It was not timed. A migration whose backfill goes first pays nothing.
+`MissedValuesTest.soIsOneThatHasNoKeyYetWhenTheScrubEndsTheErasure` failed before it.
+
+**The limit.** `erasure/wait` names a position, and the registry has only the hash of the id, from which no other form can be derived. To search for that caller, the cluster would have to keep the id, or thousands of hashes of it, for as long as any stream is unmigrated.
+It would then have to hold up every later erasure until someone said whether `ada` is `Ada`. We refused both. Instead, an answer that stops short has `history_unsealed`, and the command says the same, so no caller is told that a search was complete when it wasn't.
+`LateFormsTest` expected `erasure/wait` to report the form. It now demands the flag, and that the repeated request is refused.
+
+`ErasureTest.aFileThatNamesNobodyErasedIsNotEvenRead` then failed. It took a repair as a sign that the scrub had read a damaged file, but the patrol had, a moment sooner than before. It now damages every copy, and still fails if the filter is ignored.

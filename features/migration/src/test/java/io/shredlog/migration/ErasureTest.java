@@ -139,19 +139,21 @@ class ErasureTest {
     var quayside = new Quayside(31, 1).declare("app", Reads.OPEN);
     quayside.append(0, oneOrderEach(), 20);
     quayside.readers(Orders.POLICY).writers().erase(ERASED, "7");
-    var disk = quayside.machine(1).disk();
-    String file =
-        disk.contents().keySet().stream()
-            .filter(path -> path.matches("groups/stream-.*log"))
-            .sorted()
-            .toList()
-            .get(1);
-    disk.flipBit(file, 8 * 1000);
+    for (int node : LOG_NODES) {
+      var disk = quayside.machine(node).disk();
+      String file =
+          disk.contents().keySet().stream()
+              .filter(path -> path.matches("groups/stream-.*log"))
+              .sorted()
+              .toList()
+              .get(1);
+      disk.flipBit(file, 8 * 1000);
+    }
     List<Long> before = fileIds(quayside);
 
     quayside.erase(ERASED, "3900");
 
-    // Reading it would have led to a repair.
+    // No copy is sound, so a scrub that read it could not have ended.
     assertEquals(before.get(1), fileIds(quayside).get(1));
     assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(3900)));
   }

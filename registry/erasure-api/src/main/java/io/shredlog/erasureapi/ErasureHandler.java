@@ -138,14 +138,13 @@ public final class ErasureHandler {
         .exceptionally(_ -> unknown)
         .thenApply(
             reached ->
-                new Accepted(
+                Accepted.of(
                     held > 0 ? ErasureState.HELD : reached.state(),
                     done.position(),
                     named.count() - held,
                     held,
                     withHolds(reached.waitingFor(), held > 0),
-                    reached.readableIn(),
-                    null));
+                    reached.readableIn()));
   }
 
   private CompletableFuture<Reached> await(ErasureRoutes.Wait request) {

@@ -109,6 +109,8 @@ public final class ErasureRoutes {
    * @param position the last of its erasure entries, to wait for; 0 if everyone is held
    * @param readableIn as in {@link Reached}
    * @param keysUnknown a key shard did not answer, so the ids may have other forms. Ask again.
+   * @param historyUnsealed other forms that are only in history can be found once the state is
+   *     erased. Ask again then.
    */
   public record Accepted(
       ErasureState state,
@@ -117,9 +119,28 @@ public final class ErasureRoutes {
       int held,
       List<String> waitingFor,
       List<String> readableIn,
-      @Nullable Boolean keysUnknown) {
-    Accepted withKeysUnknown() {
-      return new Accepted(state, position, accepted, held, waitingFor, readableIn, true);
+      @Nullable Boolean keysUnknown,
+      @Nullable Boolean historyUnsealed) {
+    public static Accepted of(
+        ErasureState state,
+        long position,
+        int accepted,
+        int held,
+        List<String> waitingFor,
+        List<String> readableIn) {
+      return new Accepted(state, position, accepted, held, waitingFor, readableIn, null, null);
+    }
+
+    Accepted withDoubts(boolean ofKeys, boolean ofHistory) {
+      return new Accepted(
+          state,
+          position,
+          accepted,
+          held,
+          waitingFor,
+          readableIn,
+          ofKeys ? true : null,
+          ofHistory ? true : null);
     }
   }
 

@@ -45,23 +45,24 @@ record FormChoice(ErasureRoutes.Erase request, Previews previews, Workers worker
             });
   }
 
-  /** Searches again once the shards answer, or once the history that was waited for is sealed. */
+  /** Searches again once the shards answer, or once everyone in the awaited history has a key. */
   CompletableFuture<Accepted> finish(Chosen chosen, Accepted accepted) {
+    boolean erased = accepted.state().reached(ErasureState.ERASED);
+    boolean stillEarly = chosen.early && !erased;
     boolean mayFindMore =
         (chosen.partial && accepted.state().reached(ErasureState.KEY_DESTROYED))
-            || (chosen.early && accepted.state().reached(ErasureState.ERASED));
+            || (chosen.early && erased);
     if (!mayFindMore) {
-      return CompletableFuture.completedFuture(
-          chosen.partial ? accepted.withKeysUnknown() : accepted);
+      return CompletableFuture.completedFuture(accepted.withDoubts(chosen.partial, stillEarly));
     }
     return search(request.ids())
         .thenApply(
             forms -> {
-              Set<String> erased = Set.copyOf(chosen.ids);
-              if (!forms.found().stream().map(OtherCase::knownAs).allMatch(erased::contains)) {
+              Set<String> listed = Set.copyOf(chosen.ids);
+              if (!forms.found().stream().map(OtherCase::knownAs).allMatch(listed::contains)) {
                 throw Refusal.conflict(ErasureRoutes.LATE_FORMS + " Send the request again.");
               }
-              return forms.partial() ? accepted.withKeysUnknown() : accepted;
+              return accepted.withDoubts(forms.partial(), stillEarly);
             });
   }
 

@@ -2,10 +2,10 @@ package io.shredlog.erasureapi;
 
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.envsim.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,19 +14,22 @@ class LateFormsTest {
   private final SimRegistry registry = new SimRegistry(1);
 
   @Test
-  @KnownBug("forms-3")
-  void itIsReportedToACallerThatWaitsSeparately() {
+  void aCallerThatDoesNotWaitIsToldToAskAgainAndThenLearnsOfIt() {
     var history =
         new PlaintextCopy("x", PlaintextCopy.LOST_DISK, "a disk", null, null, null, null, 0, null);
     var metadata = registry.cluster.context(1).metadata();
     registry.world.await(metadata.update(tx -> tx.put(PlaintextCopy.TABLE, "x", history)));
     var request = new ErasureRoutes.Erase(List.of("Ada"), null, KEY_DESTROYED);
-    long position = registry.call(ErasureRoutes.ERASE, request).position();
+    assertThat(registry.call(ErasureRoutes.ERASE, request).historyUnsealed()).isTrue();
     registry.enrol("ada");
     registry.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff("x", "shredded"));
 
-    var wait = new ErasureRoutes.Wait(position, ERASED, 20_000L);
-    assertThatThrownBy(() -> registry.call(ErasureRoutes.WAIT, wait))
-        .hasMessageContaining("other forms");
+    var again = new ErasureRoutes.Erase(List.of("Ada"), null, ERASED);
+    assertThatThrownBy(() -> registry.call(ErasureRoutes.ERASE, again))
+        .hasMessageContaining("another form");
+    var both = new ErasureRoutes.Erase(List.of("Ada", "ada"), null, ERASED);
+    assertThat(registry.call(ErasureRoutes.ERASE, both))
+        .returns(ERASED, ErasureRoutes.Accepted::state)
+        .returns(null, ErasureRoutes.Accepted::historyUnsealed);
   }
 }

@@ -145,13 +145,17 @@ final class EraseCommand extends ClusterCommand {
    * By now the key shards have answered, and the ids in the history that was waited for have keys.
    */
   private void requireNoLateForms(List<String> ids) {
-    if (exactCase || otherForms == OtherForms.SKIP) {
+    if (skipsForms()) {
       return;
     }
     Preview now = preview(IdOptions.batches(ids), "The ids as given are erased.");
     if (now.keysUnknown() || !unlisted(now.otherCase(), ids).isEmpty()) {
       throw Refusal.conflict(ErasureRoutes.LATE_FORMS + " Run the command again.");
     }
+  }
+
+  private boolean skipsForms() {
+    return exactCase || otherForms == OtherForms.SKIP;
   }
 
   private boolean releasedInTime(List<List<String>> batches) {
@@ -200,7 +204,7 @@ final class EraseCommand extends ClusterCommand {
   }
 
   private Accepted submit(List<List<String>> batches) {
-    var sum = new Accepted(ErasureState.ACCEPTED, 0, 0, 0, List.of(), List.of(), null);
+    var sum = Accepted.of(ErasureState.ACCEPTED, 0, 0, 0, List.of(), List.of());
     for (List<String> batch : batches) {
       Accepted one =
           inTime(
@@ -208,14 +212,13 @@ final class EraseCommand extends ClusterCommand {
               ErasureRoutes.Erase.exactly(batch, ref, ErasureState.ACCEPTED),
               "The request may or may not have been accepted: run it again.");
       sum =
-          new Accepted(
+          Accepted.of(
               ErasureState.ACCEPTED,
               Math.max(sum.position(), one.position()),
               sum.accepted() + one.accepted(),
               sum.held() + one.held(),
               List.of(),
-              one.readableIn(),
-              null);
+              one.readableIn());
     }
     return sum;
   }
@@ -277,6 +280,10 @@ final class EraseCommand extends ClusterCommand {
     }
     if (before.neverSeen() > 0) {
       say(unmatched(before));
+    }
+    if (before.historyUnsealed() && reached.state() != ErasureState.ERASED && !skipsForms()) {
+      say(
+          "Unsealed history has not been searched for other forms of the ids. Run this again, and let it wait for erased.");
     }
     if (accepted.held() > 0) {
       throw Refusal.conflict(

@@ -64,8 +64,8 @@ final class ScrubPass {
     this.yielding = yielding;
   }
 
-  /** Gives false if findings keep the disk from being clean. */
-  CompletableFuture<Boolean> run() {
+  /** Gives false if findings keep the disk from being clean. See {@link Enrolment}. */
+  CompletableFuture<Boolean> run(boolean enrolling) {
     Threads threads = copy.node().env().threads();
     return threads
         .bulk()
@@ -74,7 +74,12 @@ final class ScrubPass {
             files ->
                 (files.isEmpty() ? Futures.done() : announce())
                     .thenCompose(
-                        _ -> Repeat.forEach(threads.bulk(), threads.cores(), files, this::scrub)))
+                        _ ->
+                            Repeat.forEach(
+                                threads.bulk(),
+                                threads.cores(),
+                                files,
+                                file -> scrub(file, enrolling))))
         .thenRunAsync(this::stamp, threads.bulk())
         .thenComposeAsync(_ -> clean ? report() : Futures.done(), threads.bulk())
         .thenApply(_ -> clean);
@@ -129,8 +134,8 @@ final class ScrubPass {
         >= state.boundary(1);
   }
 
-  private CompletableFuture<Void> scrub(Dirty file) {
-    var scrub = new SegmentScrub(copy.node(), keys, file, stamp, yielding);
+  private CompletableFuture<Void> scrub(Dirty file, boolean enrolling) {
+    var scrub = new SegmentScrub(copy.node(), keys, file, stamp, enrolling, yielding);
     return turns
         .run(file.segment.bytes(), scrub::run)
         .thenAccept(

@@ -143,7 +143,12 @@ public final class Scrubber {
     } else if (!watch.yielding
         && !watch.schedule.isResting(urgent, now)
         && !wanted.equals(watch.held)) {
-      run(watch, copy, wanted, new ScrubStamp(stampVersion, wanted.position));
+      run(
+          watch,
+          copy,
+          wanted,
+          new ScrubStamp(stampVersion, wanted.position),
+          Enrolment.isNeeded(migration, keys, urgent));
     }
   }
 
@@ -176,14 +181,15 @@ public final class Scrubber {
         .whenCompleteAsync((_, _) -> watch.busy = false, loop);
   }
 
-  private void run(Watch watch, LocalCopy copy, Held pass, ScrubStamp stamp) {
+  private void run(Watch watch, LocalCopy copy, Held pass, ScrubStamp stamp, boolean enrolling) {
     long began = now();
     watch.busy = true;
     var scrub =
         new ScrubPass(
             copy, keys, turns, watch.seals, stamp, pass.policyVersion, () -> watch.yielding);
     loop.when(
-        node.alarms().watch("scrub stream " + copy.stream().name(), scrub.run(), scrub::filesDone),
+        node.alarms()
+            .watch("scrub stream " + copy.stream().name(), scrub.run(enrolling), scrub::filesDone),
         clean -> {
           watch.busy = false;
           watch.schedule.passed(began, now());

@@ -14,6 +14,7 @@ import io.shredlog.partitions.ScrubStamp;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.raft.GroupId;
+import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.StreamRules;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -45,6 +46,7 @@ final class SegmentScrub {
   private final Partition.Segment segment;
   private final ScrubStamp stamp;
   private final long position;
+  private final boolean enrolling;
   private final BooleanSupplier yielding;
   private final Keys keys;
   private final Disk disk;
@@ -56,6 +58,7 @@ final class SegmentScrub {
       Keys keys,
       ScrubPass.Dirty file,
       ScrubStamp stamp,
+      boolean enrolling,
       BooleanSupplier yielding) {
     this.keys = keys;
     this.disk = node.env().disk();
@@ -69,6 +72,7 @@ final class SegmentScrub {
     this.segment = file.segment();
     this.stamp = stamp;
     this.position = stamp.position();
+    this.enrolling = enrolling;
     this.yielding = yielding;
   }
 
@@ -164,13 +168,19 @@ final class SegmentScrub {
     final PeopleFilter filter = new PeopleFilter(segment);
     private final StreamRules noting = filter.noting(rules, position);
     final int largestEventBytes;
+    private final Enrolment enrolment = new Enrolment();
     private final BatchScrubber scrubber;
 
     Reading(int largestEventBytes) {
       this.largestEventBytes = largestEventBytes;
-      scrubber =
-          new BatchScrubber(keys, largestEventBytes, people -> filter.add(people, position))
-              .through(position);
+      scrubber = new BatchScrubber(keys, largestEventBytes, this::met).through(position);
+    }
+
+    private void met(KeyBatch people) {
+      filter.add(people, position);
+      if (enrolling) {
+        enrolment.add(people);
+      }
     }
 
     boolean metUnattributed() {
@@ -189,7 +199,9 @@ final class SegmentScrub {
       if (scrubber.metNobodysEvent()) {
         filter.noteNobodysEvent();
       }
-      return declareIf(filter.namesNobody()).thenApply(_ -> result);
+      return declareIf(filter.namesNobody())
+          .thenCompose(_ -> enrolment.makeKeys(keys))
+          .thenApply(_ -> result);
     }
 
     CompletableFuture<List<StoredBatch>> scrubAttributed(List<StoredBatch> page) {

@@ -45,15 +45,11 @@ class MissedValuesTest {
     var shelf = new Shelf(cluster, "old");
     shredlog.run("stream", "create", "old", "--partitions", 1, "--plaintext");
     shelf.append(order("{'id':'zed','name':'Zed'}"));
-    // The scrub alone would end the erasure, perhaps before the backfill has made the key.
-    shredlog.run("stream", "create", "last", "--partitions", 1, "--plaintext");
-    new Shelf(cluster, "last").append(order("{'id':'amy','name':'Amy'}"));
     var erasing =
         CompletableFuture.supplyAsync(
             () -> shredlog.attempt("erase", "Zed", "--yes", "--timeout", 90));
     assertThat(Time.within(Duration.ofSeconds(60), () -> !stateOf("Zed").equals("none"))).isTrue();
     shredlog.run("migrate", "run", "old", "--policy", shelf.file("old.yaml", POLICY), "--yes");
-    shredlog.run("migrate", "run", "last", "--policy", shelf.file("last.yaml", POLICY), "--yes");
 
     assertThat(erasing.get().text()).contains("may have other forms");
     assertThat(erasing.get().exitCode()).isOne();
@@ -61,7 +57,6 @@ class MissedValuesTest {
   }
 
   @Test
-  @KnownBug("forms-3")
   void soIsOneThatHasNoKeyYetWhenTheScrubEndsTheErasure() throws Exception {
     var shelf = new Shelf(cluster, "early");
     Path policy = shelf.file("early.yaml", POLICY);
