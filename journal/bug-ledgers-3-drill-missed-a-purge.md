@@ -6,12 +6,23 @@
 
 **Cause.** A node remembers for a minute whom it has [noted](bug-lead-20-served-before-it-was-recorded.md). The purge deleted the note, and nothing told the drill. The owner is safe, since its own rows name whoever it still serves.
 
-**Fix.** Every 2 s, a drill's node that serves anyone reads the notes, and forgets those that are gone. Their next fetch notes them afresh.
+**The first fix fell short.** A drill's node read the notes every 2 s, and forgot those that were gone. That left a read within 2 s of the purge, and every consumer of a drill of 0.3.0.
+The second fix's author (a model) found a third case by reading: a `sealed` consumer of a drill was never noted, though a later policy can make the clear fields that it kept personal. The owner had the same gap for a `sealed` consumer that was removed before the next migration, which now counts it.
 
-**Not taken.** Noting every reader again every 2 s is a commit among the keepers for each of them. Noting once more after a reader's last fetch would undo a purge that was true.
+**Options.**
 
-**What is left.** A consumer whose last fetch on a drill is within about 2 s after the purge is not named. Nor is one that read only while its drill ran 0.3.0, unless that drill takes over: the drill's rows don't tell it from its backup's consumers, which may have been purged since.
+| option | verdict |
+|---|---|
+| Ask the ledger before each fetch on a drill | Exact, but a round trip for every fetch. |
+| Note once more after a reader's last fetch | It would undo a purge that was true. |
+| Have the purge wait for each drill's answer | The owner can't tell a deleted drill from a slow one. |
+| Make a node's own note a lease, and have the purge outwait it | Chosen. It replaces the first fix's polling, and covers the owner's nodes too. |
+| Have an upgraded drill of 0.3.0 note all its rows | It misses drills that are deleted or never upgraded, and brings back purged names. |
 
-**Test.** `SinceTheBackupTest`. **Cost.** One read of the ledger every 2 s from each such node.
+**Fix.** A node trusts its own note for 3 s from when it sent it, and `consumer purged` answers 3.5 s after it has deleted the notes. So a read after the answer is always noted afresh.
+`DrillReaders` keeps drills' notes apart from the owner's, whose tidying could delete them. It notes a `sealed` consumer under the id that the drill would have as a plaintext copy, and receipts name it once that copy is listed.
+A drill says before it first serves that it notes its readers. For any other, receipts name `(consumers of drill NAME)` until that is purged, or the drill takes over.
 
-What is left has an expected failure in `SinceTheBackupTest`, for the read just after a purge only.
+**Tests.** `DrillReadersTest`, and `SinceTheBackupTest.andIfItsLastReadThereIsJustAfterThePurge`.
+
+**Cost.** `consumer purged` takes 3.5 s. A drill's node reads the ledger once a second for each consumer that is fetching. A receipt reads the catalogue of backups.

@@ -1,17 +1,17 @@
 package io.shredlog.cluster;
 
+import io.shredlog.env.Clock;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Release;
 import io.shredlog.env.RequestScope;
 import java.time.Duration;
-import java.util.List;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,10 +22,13 @@ import org.jspecify.annotations.Nullable;
  * the node that it fetches from, which needs the keepers but not the controller.
  */
 public final class ConsumerNotes {
-  /** A consumer that stays unmarked, as on a drill, is noted again this often. */
-  private static final Duration RENEW_EVERY = Duration.ofMinutes(1);
+  /** A node goes by a note of its own for this long after it sent it. */
+  private static final Duration TRUSTED_FOR = Duration.ofSeconds(3);
 
-  private static final Duration RETRY = Duration.ofSeconds(1);
+  /** No node goes by a note that was deleted this long ago, though its clock be slow. */
+  public static final Duration FORGOTTEN_AFTER = TRUSTED_FOR.plusMillis(500);
+
+  private static final Duration RENEW_AFTER = Duration.ofSeconds(1);
 
   /**
    * What the ledger must have before a consumer is served.
@@ -41,26 +44,37 @@ public final class ConsumerNotes {
   /** By {@link Reader#key}. */
   private static final Table<Reader> MARKS = new Table<>("noted-consumers", Reader.class);
 
-  private final Loop loop;
-  private volatile @Nullable Function<Reader, CompletableFuture<?>> writer;
+  /** This node's latest try to note a reader, and when its last successful one runs out. */
+  private static final class Own {
+    private CompletableFuture<Void> noted = Futures.done();
+    private long sentNanos;
+    private long trustedUntilNanos;
+    private boolean sending;
 
-  // This node's own notes, since the last renewal and before it.
-  private volatile Map<Reader, CompletableFuture<Void>> recent = new ConcurrentHashMap<>();
-  private volatile Map<Reader, CompletableFuture<Void>> older = new ConcurrentHashMap<>();
+    Own(long nowNanos) {
+      sentNanos = nowNanos - TRUSTED_FOR.toNanos();
+      trustedUntilNanos = nowNanos;
+    }
+  }
+
+  private final Loop loop;
+  private final Map<Reader, Own> own = new HashMap<>();
+  private volatile @Nullable Writer writer;
+
+  private record Writer(Clock clock, Function<Reader, CompletableFuture<?>> write) {}
 
   public ConsumerNotes(Loop loop) {
     this.loop = loop;
   }
 
   /** Sets how a reader gets into the ledger. Until then nobody waits. */
-  public void noteBy(Function<Reader, CompletableFuture<?>> write) {
-    writer = write;
-    loop.every(
-        RENEW_EVERY,
-        () -> {
-          older = recent;
-          recent = new ConcurrentHashMap<>();
-        });
+  public void noteBy(Clock clock, Function<Reader, CompletableFuture<?>> write) {
+    writer = new Writer(clock, write);
+    loop.every(Duration.ofMinutes(1), () -> dropLapsed(clock.nanos()));
+  }
+
+  private synchronized void dropLapsed(long nowNanos) {
+    own.values().removeIf(note -> !note.sending && nowNanos - note.trustedUntilNanos > 0);
   }
 
   /** Whether the reader may be served with no word from the ledger. */
@@ -74,35 +88,30 @@ public final class ConsumerNotes {
    * Completes once the ledger has a reader that is not {@link #isSettled}. If that fails it never
    * completes, and a later call tries again.
    */
-  public CompletableFuture<Void> note(Reader reader) {
-    Map<Reader, CompletableFuture<Void>> notes = recent;
-    CompletableFuture<Void> noted = notes.computeIfAbsent(reader, _ -> begin(reader, notes));
-    CompletableFuture<Void> before = older.get(reader);
-    return before != null && before.isDone() ? before : noted;
-  }
-
-  /** Whether this node serves anyone by a note of its own. */
-  public boolean remembersAny() {
-    return !recent.isEmpty() || !older.isEmpty();
-  }
-
-  /** Has those readers noted afresh before they are next served. */
-  public void forget(Predicate<Reader> lacked) {
-    for (Map<Reader, CompletableFuture<Void>> notes : List.of(older, recent)) {
-      notes.entrySet().removeIf(note -> note.getValue().isDone() && lacked.test(note.getKey()));
+  public synchronized CompletableFuture<Void> note(Reader reader) {
+    Writer by = Objects.requireNonNull(writer);
+    long now = by.clock.nanos();
+    Own note = own.computeIfAbsent(reader, _ -> new Own(now));
+    if (!note.sending && now - note.sentNanos > RENEW_AFTER.toNanos()) {
+      note.sending = true;
+      note.sentNanos = now;
+      note.noted = new CompletableFuture<>();
+      Runnable write =
+          () ->
+              loop.when(by.write.apply(reader), _ -> trust(note).complete(null), _ -> giveUp(note));
+      RequestScope.apart(() -> loop.execute(write));
     }
+    return now - note.trustedUntilNanos < 0 ? Futures.done() : note.noted;
   }
 
-  private CompletableFuture<Void> begin(Reader reader, Map<Reader, CompletableFuture<Void>> notes) {
-    var noted = new CompletableFuture<Void>();
-    Runnable write =
-        () ->
-            loop.when(
-                Objects.requireNonNull(writer).apply(reader),
-                _ -> noted.complete(null),
-                _ -> loop.after(RETRY, () -> notes.remove(reader)));
-    RequestScope.apart(() -> loop.execute(write));
-    return noted;
+  private synchronized CompletableFuture<Void> trust(Own note) {
+    note.sending = false;
+    note.trustedUntilNanos = note.sentNanos + TRUSTED_FOR.toNanos();
+    return note.noted;
+  }
+
+  private synchronized void giveUp(Own note) {
+    note.sending = false;
   }
 
   /** Marks these readers, which the ledger must have, and no others. */

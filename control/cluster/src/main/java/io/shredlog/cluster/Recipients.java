@@ -203,6 +203,12 @@ public final class Recipients {
     names.forEach(name -> tx.put(FORMER, name, new Former(name)));
   }
 
+  /** Counts those that have left a stream, and so pass no cutover of the migration that begins. */
+  public static void countOnceSealed(MetadataEdit tx, String streamId) {
+    tx.withPrefix(ONCE_SEALED, ConsumerInfo.keyOf(streamId, ""))
+        .forEach(left -> tx.put(FORMER, left.name, left));
+  }
+
   /** Counts the stream's sealed consumers, which may have been served something sealed wrongly. */
   public static void suspectSealed(MetadataEdit tx, String streamId) {
     sealedConsumers(tx, streamId).stream()

@@ -1,6 +1,7 @@
 package io.shredlog.cluster;
 
 import io.shredlog.env.Futures;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -37,6 +38,16 @@ public interface RestoreGuard {
   /** Tells later restores of the streams' policies and contents, which their backups may lack. */
   default CompletableFuture<?> notePolicies() {
     return Futures.done();
+  }
+
+  /** The consumers that may have personal data from a drill. */
+  default CompletableFuture<Set<String>> drillReaders(Rows rows) {
+    return CompletableFuture.completedFuture(Set.of());
+  }
+
+  /** Takes one out of the {@link #drillReaders}, and says whether it had read on a drill. */
+  default CompletableFuture<Boolean> forgetDrillReader(String name) {
+    return CompletableFuture.completedFuture(false);
   }
 
   /** Refuses to alter or delete what a takeover would take for the backup. */

@@ -36,4 +36,11 @@ final class EarlierNotes {
     String name = "backup-3/namesake-had/" + deleted.id() + "/" + digest;
     site.world.await(Ledger.connect(site.node()).note(name, FORMAT.encode(had)));
   }
+
+  static void ofDrills(Site site) {
+    Ledger ledger = Ledger.connect(site.node());
+    for (String name : site.world.await(ledger.notes("revoked/drill-")).keySet()) {
+      site.world.await(ledger.note(name, new byte[0]));
+    }
+  }
 }

@@ -19,7 +19,6 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ReceiptHandler;
 import io.shredlog.keeper.ErasureState;
@@ -434,7 +433,7 @@ class SinceTheBackupTest {
     heir.awaitErasure("ada", ErasureState.ERASED);
   }
 
-  private static void declareSealed(Site site, String consumer) {
+  static void declareSealed(Site site, String consumer) {
     site.call(
         ConsumerRoutes.SET,
         new ConsumerRoutes.Declaration(consumer, STREAM, Reads.SEALED, List.of(), null));
@@ -512,7 +511,6 @@ class SinceTheBackupTest {
   }
 
   @Test
-  @KnownBug("ledgers-3")
   void andIfItsLastReadThereIsJustAfterThePurge() {
     Site owner = Site.owner(39, POLICY).visit("ada");
     owner.backUp(store);
@@ -526,7 +524,7 @@ class SinceTheBackupTest {
     assertThat(unconfirmedOnceErased(owner)).containsExactly("trial");
   }
 
-  private static boolean isServed(Site site, String consumer) {
+  static boolean isServed(Site site, String consumer) {
     var want = new Fetch.Want(Site.PARTITION, 0, 1 << 20);
     var reader = new Fetch.Reader(consumer, true);
     var fetch = new Fetch(reader, List.of(want), 1, 1 << 20, Duration.ofMillis(100));
@@ -534,14 +532,14 @@ class SinceTheBackupTest {
     return !answer.release().getFirst().batches().isEmpty();
   }
 
-  private static List<String> unconfirmedOnceErased(Site site) {
+  static List<String> unconfirmedOnceErased(Site site) {
     site.erase("ada", ErasureState.KEY_DESTROYED);
     var issued =
         site.call(ReceiptHandler.RECEIPTS, new ReceiptHandler.Wanted(null, null, null, true));
     return issued.receipts().getFirst().statement().consumersUnconfirmed();
   }
 
-  private static void declare(Site site, String consumer) {
+  static void declare(Site site, String consumer) {
     site.call(
         ConsumerRoutes.SET,
         new ConsumerRoutes.Declaration(consumer, STREAM, ConsumerInfo.Reads.OPEN, List.of(), null));

@@ -95,7 +95,9 @@ final class Expiry {
 
   private CompletableFuture<Purges> uncommitted() {
     return Purges.uncommitted(
-        notes, () -> CompletableFuture.completedFuture(node.metadata().image()));
+        notes,
+        node.streams().restoreGuard(),
+        () -> CompletableFuture.completedFuture(node.metadata().image()));
   }
 
   private CompletableFuture<Void> warn() {

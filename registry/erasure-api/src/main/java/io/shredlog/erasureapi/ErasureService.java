@@ -19,7 +19,7 @@ public final class ErasureService {
     new CopyHandler(node.metadata(), ledger).serve(node.admin());
     new KeeperHandler(node, ledger).serve();
     new ReceiptHandler(node, ledger, keys).serve();
-    new PurgeHandler(node.metadata(), new NotedConsumers(ledger)).serve(node.admin());
+    new PurgeHandler(node, new NotedConsumers(ledger)).serve(node.admin());
     watch(node);
   }
 

@@ -1,6 +1,8 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.cluster.ConsumerNotes;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.streams.ConsumerRoutes;
@@ -9,12 +11,14 @@ import io.shredlog.keeper.NotedConsumers;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes an operator's word that a consumer no longer has what it was once served. */
-record PurgeHandler(Metadata metadata, NotedConsumers notes) {
+record PurgeHandler(NodeContext node, NotedConsumers notes) {
   void serve(AdminApi admin) {
     admin.serve(ConsumerRoutes.PURGED, (_, asked) -> purged(asked.name()).thenApply(_ -> asked));
   }
 
+  /** It answers once no node goes by the deleted notes, so that any later read is noted afresh. */
   private CompletableFuture<Void> purged(String name) {
+    Metadata metadata = node.metadata();
     return metadata
         .latest()
         .thenCompose(
@@ -23,6 +27,19 @@ record PurgeHandler(Metadata metadata, NotedConsumers notes) {
                     ? metadata.update(tx -> Recipients.purged(tx, name)).thenApply(_ -> true)
                     : CompletableFuture.completedFuture(false))
         .thenCompose(known -> notes.forget(name).thenApply(noted -> known || noted))
+        .thenCompose(
+            known ->
+                node.streams()
+                    .restoreGuard()
+                    .forgetDrillReader(name)
+                    .thenApply(read -> known || read))
+        .thenCompose(
+            found ->
+                node.env()
+                    .threads()
+                    .sharedLoop()
+                    .sleep(ConsumerNotes.FORGOTTEN_AFTER)
+                    .thenApply(_ -> found))
         .thenAccept(
             found -> {
               if (!found) {

@@ -4,6 +4,7 @@ import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Recipients;
+import io.shredlog.cluster.RestoreGuard;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
@@ -19,6 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * How far consumers have purged their own copies. A consumer has read the notices before its commit
@@ -39,20 +41,28 @@ public record Purges(
    * once that has its name.
    */
   public static CompletableFuture<Purges> uncommitted(
-      NotedConsumers notes, Supplier<CompletableFuture<Image>> metadata) {
+      NotedConsumers notes, RestoreGuard restores, Supplier<CompletableFuture<Image>> metadata) {
     return notes
         .served()
         .thenCompose(
             served ->
                 metadata
                     .get()
-                    .thenCombine(notes.missed(), (rows, missed) -> of(rows, served, missed)));
+                    .thenCompose(
+                        rows ->
+                            restores
+                                .drillReaders(rows)
+                                .thenCombine(
+                                    notes.missed(),
+                                    (drilled, missed) -> of(rows, served, drilled, missed))));
   }
 
-  private static Purges of(Rows rows, Set<String> served, Map<String, Span> missed) {
+  private static Purges of(
+      Rows rows, Set<String> served, Set<String> drilled, Map<String, Span> missed) {
     var read = new TreeMap<String, Long>();
-    served.forEach(name -> read.put(name, 0L));
-    Recipients.of(rows).forEach(name -> read.put(name, 0L));
+    Stream.of(served, drilled, Recipients.of(rows))
+        .flatMap(Set::stream)
+        .forEach(name -> read.put(name, 0L));
     Set<String> confirming =
         rows.all(ConsumerInfo.TABLE).stream()
             .filter(consumer -> consumer.habits().commitConfirmsPurge())

@@ -154,7 +154,8 @@ public final class ReceiptHandler {
           "The cluster is reading its audit trail for earlier releases' consumers. Try again.");
     }
     var purges =
-        Purges.uncommitted(new NotedConsumers(ledger), node.metadata()::latest)
+        Purges.uncommitted(
+                new NotedConsumers(ledger), node.streams().restoreGuard(), node.metadata()::latest)
             .thenCompose(known -> known.withCommits(node));
     var copies = node.metadata().latest().thenCombine(ledger.progress(), Standing::new);
     return ledger

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 
 /** What receipts must say of consumers, and only the ledger knows. Thread-safe. */
 public record NotedConsumers(Ledger ledger) {
-  /** Keepers of every release let a drill write under this. No cluster has that id. */
+  /** No cluster has that id. */
   private static final String SERVED = Ledger.REVOCATION_NOTES + "served/";
 
   private static final String MISSED = "missed-notices/";
@@ -31,7 +31,7 @@ public record NotedConsumers(Ledger ledger) {
     }
   }
 
-  /** Notes a consumer that is about to be given personal data, by this cluster or a drill. */
+  /** Notes a consumer that is about to be given personal data. */
   public CompletableFuture<Void> noteServed(String name) {
     return ledger.note(SERVED + name, PRESENT);
   }

@@ -106,7 +106,12 @@ final class BackupCopies {
   }
 
   private static String idOf(BackupFact.Drill drill, Held held) {
-    return drillPrefix(drill.cluster()) + held.streamId().substring(0, 8);
+    return idOfDrill(drill.cluster(), held.streamId());
+  }
+
+  /** What the ids of a drill's rows for one stream start with. */
+  static String idOfDrill(String cluster, String streamId) {
+    return drillPrefix(cluster) + streamId.substring(0, 8);
   }
 
   private static String idOf(Begun backup, Held held) {

@@ -188,6 +188,16 @@ final class DrillWatch implements RestoreGuard {
         : awaitNote(copies.review(), "policy or classification");
   }
 
+  @Override
+  public CompletableFuture<Set<String>> drillReaders(Rows rows) {
+    return new DrillReaders(keys.tables().ledger()).named(rows);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> forgetDrillReader(String name) {
+    return new DrillReaders(keys.tables().ledger()).forget(name);
+  }
+
   private CompletableFuture<?> awaitNote(CompletableFuture<?> noted, String what) {
     return loop.within(PATIENCE, noted, "")
         .exceptionally(

@@ -11,12 +11,14 @@ import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Recipients;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
@@ -112,9 +114,18 @@ final class Drills {
   }
 
   CompletableFuture<RestoreRoutes.Opened> open() {
-    return Catalogue.read(ledger)
+    return node.metadata()
+        .latest()
+        .thenCompose(this::accountForReaders)
+        .thenCompose(_ -> Catalogue.read(ledger))
         .thenCompose(catalogue -> node.metadata().transact(tx -> open(tx, catalogue)))
         .thenCompose(opened -> node.metadata().awaitSpread().thenApply(_ -> opened));
+  }
+
+  private CompletableFuture<Void> accountForReaders(Rows rows) {
+    return loadedIn(rows, mark(rows)).isEmpty() && Releases.allows(rows, Release.V0_4)
+        ? new DrillReaders(ledger).accountFor(name(rows))
+        : Futures.done();
   }
 
   private RestoreRoutes.Opened open(MetadataEdit tx, Catalogue catalogue) {

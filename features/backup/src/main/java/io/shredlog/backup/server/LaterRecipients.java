@@ -46,14 +46,12 @@ final class LaterRecipients {
   /** A node may note a consumer until the consumer's mark reaches it. */
   private static final Duration TIDY_AFTER = Duration.ofSeconds(2);
 
-  private static final Duration RECHECK_EVERY = Duration.ofSeconds(2);
-
   private final NodeContext node;
   private final Keys keys;
   private final Ledger ledger;
   private final Loop loop;
   private final NotedConsumers consumers;
-  private CompletableFuture<?> rechecking = Futures.done();
+
   private boolean noting;
   private boolean marking;
   private long seenVersion;
@@ -81,6 +79,9 @@ final class LaterRecipients {
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
       namesIn(notes, sealedIn(stream.id()))
           .forEach(name -> Recipients.wasSealed(tx, stream.id(), stream.name(), name));
+      if (stream.migrating()) {
+        Recipients.countOnceSealed(tx, stream.id());
+      }
     }
   }
 
@@ -94,29 +95,22 @@ final class LaterRecipients {
   void start() {
     node.consumers()
         .notes()
-        .noteBy(reader -> node.alarms().watch("note a new consumer, which waits", noteNew(reader)));
+        .noteBy(
+            node.env().clock(),
+            reader -> node.alarms().watch("note a new consumer, which waits", noteNew(reader)));
     LogDuty.start(node, loop, this::keepNoting);
-    loop.every(RECHECK_EVERY, this::recheckOnADrill);
-  }
-
-  /** A drill's metadata doesn't hear of the owner's purge of a consumer, which deletes its note. */
-  private void recheckOnADrill() {
-    ConsumerNotes notes = node.consumers().notes();
-    if (rechecking.isDone() && keys.leased() && keys.readOnly() && notes.remembersAny()) {
-      rechecking = consumers.served().thenAccept(served -> notes.forget(one -> lacks(served, one)));
-    }
-  }
-
-  private static boolean lacks(Set<String> served, Reader reader) {
-    return reader.sealedStreamId() == null && !served.contains(reader.name());
   }
 
   private CompletableFuture<Void> noteNew(Reader reader) {
-    if (reader.sealedStreamId() == null) {
-      return consumers.noteServed(reader.name());
+    Image image = node.metadata().image();
+    Restoring drill = Restoring.find(image);
+    if (drill != null) {
+      return new DrillReaders(ledger)
+          .note(image, drill.nameIn(node.settings().clusterId()), reader);
     }
-    // A takeover inherits sealed consumers only from the cluster that owned the keepers.
-    return keys.leased() && keys.readOnly() ? Futures.done() : ledger.note(nameOf(reader), PRESENT);
+    return reader.sealedStreamId() == null
+        ? consumers.noteServed(reader.name())
+        : ledger.note(nameOf(reader), PRESENT);
   }
 
   private Timer keepNoting() {

@@ -146,6 +146,7 @@ final class Steps {
       order(migrating, OrderedPolicy.first(stream.id(), policy.text()));
     } else {
       order(migrating, present.succeededBy(migrating.newestGeneration(), policy.text()));
+      Recipients.countOnceSealed(tx, stream.id());
     }
     if (MisplacedValues.isInherited(tx, stream.id()) || GuessedKeys.areListed(tx, stream.id())) {
       Recipients.awaitPurgesOfOldGeneration(tx, stream);
