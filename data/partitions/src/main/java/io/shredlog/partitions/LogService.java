@@ -11,6 +11,7 @@ import io.shredlog.partitions.holds.DeletionCheck;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.holds.HoldSearch;
 import io.shredlog.partitions.replica.LocalPartition;
+import io.shredlog.partitions.replica.Permit;
 import io.shredlog.partitions.replica.ProducerBudget;
 import io.shredlog.partitions.replica.Replicas;
 import io.shredlog.partitions.watch.ConsumerWatch;
@@ -40,9 +41,10 @@ public final class LogService implements Partitions {
   private LogService(NodeContext node, Keys keys, long segmentBytes, ProducerBudget producers) {
     this.keys = keys;
     ledgerEnd = new LedgerEnd(node, node.env().threads().sharedLoop(), keys);
-    replicas = new Replicas(node, keys, segmentBytes, producers);
     pauseDetector = new ClockPauseDetector(node, LedgerCalls.LEASE);
-    appends = new AppendPath(node, keys, replicas, pauseDetector);
+    var permit = new Permit(keys, node.metadata(), pauseDetector);
+    replicas = new Replicas(node, keys, permit, segmentBytes, producers);
+    appends = new AppendPath(node, keys, replicas);
     fetches = new FetchPath(node, replicas, pauseDetector, appends::recentAppendNanos);
   }
 

@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import io.shredlog.cluster.Image;
 import io.shredlog.env.Workers;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -48,7 +49,7 @@ public interface PartitionHistory {
    * it, as one may after {@code partition recover}, takes no events until it has it again. Any
    * thread may ask, for every batch.
    */
-  default int sealedEverywhere() {
+  default int sealedEverywhere(Image image) {
     return 0;
   }
 
@@ -67,9 +68,9 @@ public interface PartitionHistory {
 
   /**
    * The version of the stream's newest policy. A replica that lacks it, as one may after {@code
-   * partition recover}, serves nobody until it has it. Any thread may ask, for every fetch.
+   * partition recover}, serves nobody until it has it. Any thread may ask.
    */
-  default int orderedVersion() {
+  default int orderedVersion(Image image) {
     return 0;
   }
 

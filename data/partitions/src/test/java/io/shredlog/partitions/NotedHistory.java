@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import io.shredlog.cluster.Image;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.sealing.Form;
@@ -16,7 +17,7 @@ final class NotedHistory implements PartitionHistory {
   private byte[] batch = new byte[0];
 
   @Override
-  public int sealedEverywhere() {
+  public int sealedEverywhere(Image image) {
     if (broken) {
       throw new IllegalStateException("planted");
     }

@@ -1,6 +1,5 @@
 package io.shredlog.partitions.append;
 
-import io.shredlog.cluster.ClockPauseDetector;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Env;
@@ -23,7 +22,6 @@ public final class AppendPath {
   final Env env;
   final Keys keys;
   final Replicas replicas;
-  final ClockPauseDetector pauseDetector;
   final OutagePacing outagePacing;
   final RecentWorst latency = new RecentWorst();
   final Renumberings renumberings = new Renumberings();
@@ -33,9 +31,7 @@ public final class AppendPath {
   /** Counts decoded bytes. Sealing and encoding them takes about three times as much. */
   private final ByteBudget memory;
 
-  public AppendPath(
-      NodeContext node, Keys keys, Replicas replicas, ClockPauseDetector pauseDetector) {
-    this.pauseDetector = pauseDetector;
+  public AppendPath(NodeContext node, Keys keys, Replicas replicas) {
     env = node.env();
     this.keys = keys;
     outagePacing = new OutagePacing(env.threads().sharedLoop(), keys);
@@ -90,7 +86,8 @@ public final class AppendPath {
                   .prepare(batches, room)
                   .whenComplete((_, _) -> preparers.giveBack(preparer, preparer.heldBytes()));
             })
-        .thenCompose(fitted -> fitted ? Futures.done() : prepare(batches, moreThan(room)));
+        .thenCompose(
+            fit -> fit == Preparer.Fit.FITS ? Futures.done() : prepare(batches, moreThan(room)));
   }
 
   private static long moreThan(int room) {

@@ -15,7 +15,6 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -24,9 +23,6 @@ import java.util.function.BooleanSupplier;
  * that waits for keys so delays only the requests behind it on its own connection.
  */
 final class OrderedAppender implements Appender {
-  private static final Result LEASE_LAPSED =
-      Result.failed(
-          Outcome.TIMED_OUT, "The key registry is unreachable. The batch may have been written.");
 
   private static final Result OTHERS_FIRST =
       Result.failed(Outcome.TRY_AGAIN, "The batch was not written, and others are in doubt.");
@@ -103,8 +99,7 @@ final class OrderedAppender implements Appender {
   private CompletableFuture<List<Result>> submit(List<Submission> batches) {
     List<Submission> wanted = batches.stream().filter(batch -> batch.refusal == null).toList();
     // Leases tell a leader that no successor seals by now, and that the sender may still write.
-    CompletableFuture<Boolean> awake =
-        path.pauseDetector.confirm().handle((_, doubt) -> doubt == null);
+    CompletableFuture<Boolean> awake = path.replicas.permit.confirm();
     turn =
         CompletableFuture.allOf(turn, path.prepare(wanted), awake)
             .thenCompose(
@@ -118,15 +113,16 @@ final class OrderedAppender implements Appender {
   }
 
   private CompletableFuture<Void> admit(List<Submission> batches) {
-    List<CompletableFuture<Boolean>> offers = new ArrayList<>(batches.size());
+    List<CompletableFuture<Offer.Reply>> offers = new ArrayList<>(batches.size());
     for (Submission batch : batches) {
       LocalPartition partition = batch.partition;
       if (partition == null) {
         Result refusal = Objects.requireNonNullElse(batch.refusal, Result.NOT_LEADER);
-        answer(batch, CompletableFuture.completedFuture(refusal), true);
-        offers.add(CompletableFuture.completedFuture(true));
+        var reply = new Offer.Answered(CompletableFuture.completedFuture(refusal), false, true);
+        answer(batch, reply.result(), reply.knownProducer());
+        offers.add(CompletableFuture.completedFuture(reply));
       } else {
-        var settled = new CompletableFuture<Boolean>();
+        var settled = new CompletableFuture<Offer.Reply>();
         partition
             .replica()
             .loop()
@@ -139,7 +135,7 @@ final class OrderedAppender implements Appender {
             settled -> {
               List<Submission> again = new ArrayList<>();
               for (int i = 0; i < batches.size(); i++) {
-                if (!settled.get(i)) {
+                if (settled.get(i) instanceof Offer.SealAgain) {
                   again.add(batches.get(i));
                 }
               }
@@ -161,7 +157,7 @@ final class OrderedAppender implements Appender {
       Submission batch,
       LocalPartition partition,
       List<Origin.Stretch> compared,
-      CompletableFuture<Boolean> settled) {
+      CompletableFuture<Offer.Reply> settled) {
     Sequence sequence = batch.sequence();
     boolean suspect =
         sequence.first() == 0
@@ -194,32 +190,27 @@ final class OrderedAppender implements Appender {
         .toList();
   }
 
-  /** False if a boundary or an amendment came first, so that the batch must be prepared again. */
-  private boolean offer(Submission batch, LocalPartition partition) {
+  private Offer.Reply offer(Submission batch, LocalPartition partition) {
     if (!batch.wanted.getAsBoolean()) {
       batch.postpone("The stream takes no more of this load.");
     }
-    Sequence sequence = batch.sequence();
-    boolean repeat = partition.hasWritten(sequence);
-    boolean known = sequence.idempotent() && partition.knowsProducer(sequence.producerId());
     boolean stale = batch.renumbers && path.renumberings.hasLeft(Producer.of(batch), connection);
-    Optional<CompletableFuture<Result>> result =
+    Offer.Reply reply =
         partition.offer(
             stale ? batch.offer().declined(SUPERSEDED) : batch.offer(), trails.senderOf(batch));
-    result.ifPresent(
-        pending -> {
-          if (batch.renumbers
-              && pending.isDone()
-              && pending.resultNow().outcome() == Outcome.OUT_OF_ORDER) {
-            path.renumberings.told(Producer.of(batch), connection);
-          }
-          CompletableFuture<Result> checked =
-              repeat && sequence.mayBeReused()
-                  ? pending.thenCompose(new RepeatCheck(partition, batch, path)::confirm)
-                  : pending;
-          answer(batch, checked.thenCompose(one -> timed(one, batch, partition, repeat)), known);
-        });
-    return result.isPresent();
+    if (reply instanceof Offer.Answered(var pending, boolean repeat, boolean known)) {
+      if (batch.renumbers
+          && pending.isDone()
+          && pending.resultNow().outcome() == Outcome.OUT_OF_ORDER) {
+        path.renumberings.told(Producer.of(batch), connection);
+      }
+      CompletableFuture<Result> checked =
+          repeat && batch.sequence().mayBeReused()
+              ? pending.thenCompose(new RepeatCheck(partition, batch, path)::confirm)
+              : pending;
+      answer(batch, checked.thenCompose(one -> timed(one, batch, partition, repeat)), known);
+    }
+    return reply;
   }
 
   /** A repeat was stamped again as it came, so its time is read from the log. */
@@ -241,7 +232,12 @@ final class OrderedAppender implements Appender {
   }
 
   private void answer(Submission batch, CompletableFuture<Result> offered, boolean knownProducer) {
-    CompletableFuture<Result> result = offered.thenApply(answer -> vouchedFor(batch, answer));
+    LocalPartition partition = batch.partition;
+    CompletableFuture<Result> result =
+        offered.thenApply(
+            answer ->
+                path.replicas.permit.vouchFor(
+                    answer, partition == null ? 0 : partition.leasedEnd()));
     CompletableFuture<Boolean> earlierAcknowledged = trails.add(batch, result, knownProducer);
     result
         .thenCompose(answer -> withheldIfUnsafe(batch, answer, earlierAcknowledged))
@@ -263,15 +259,5 @@ final class OrderedAppender implements Appender {
       return CompletableFuture.completedFuture(result);
     }
     return earlierAcknowledged.thenApply(all -> all && !batch.leftBehind ? result : OTHERS_FIRST);
-  }
-
-  /** Once the lease has lapsed another cluster may have taken over, and it lacks this batch. */
-  private Result vouchedFor(Submission batch, Result result) {
-    LocalPartition partition = batch.partition;
-    boolean vouched =
-        result.outcome() != Outcome.OK
-            || (partition != null && result.baseOffset() < partition.leasedEnd())
-            || path.keys.leased();
-    return vouched ? result : LEASE_LAPSED;
   }
 }

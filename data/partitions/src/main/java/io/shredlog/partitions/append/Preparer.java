@@ -76,6 +76,12 @@ final class Preparer {
           Outcome.INVALID_RECORD,
           "The stream keeps events for a time, so one with no timestamp would be deleted at once. Give each a timestamp.");
 
+  /** Whether a request could be decoded and sealed in the memory that was set aside for it. */
+  enum Fit {
+    FITS,
+    NEEDS_MORE_ROOM
+  }
+
   /** One batch's decoded events and their plan. */
   static final class Draft {
     final EventBatch events = new EventBatch();
@@ -116,23 +122,21 @@ final class Preparer {
   }
 
   /**
-   * Leaves each batch ready, rejected or postponed. Runs on the live workers.
-   *
-   * @return false if the request must be prepared again, with more room to decode it in
+   * Leaves each batch ready, rejected or postponed, if the request fits. Runs on the live workers.
    */
-  CompletableFuture<Boolean> prepare(List<Submission> request, int room) {
+  CompletableFuture<Fit> prepare(List<Submission> request, int room) {
     decodedBytes = 0;
     weightBytes = 0;
     roomBytes = room;
     for (Submission batch : request) {
-      if (!check(batch)) {
+      if (check(batch) == Fit.NEEDS_MORE_ROOM) {
         release();
-        return CompletableFuture.completedFuture(false);
+        return CompletableFuture.completedFuture(Fit.NEEDS_MORE_ROOM);
       }
     }
     if (refuseWhole(request)) {
       release();
-      return CompletableFuture.completedFuture(true);
+      return CompletableFuture.completedFuture(Fit.FITS);
     }
     boolean seals = false;
     for (Checked batch : checked) {
@@ -148,7 +152,7 @@ final class Preparer {
         .thenApply(
             _ -> {
               refuseWhole(request);
-              return true;
+              return Fit.FITS;
             });
   }
 
@@ -170,8 +174,7 @@ final class Preparer {
     checked.clear();
   }
 
-  /** False if the batch did not fit in the room. */
-  private boolean check(Submission batch) {
+  private Fit check(Submission batch) {
     LocalPartition partition = batch.partition;
     try {
       Result fault =
@@ -180,14 +183,10 @@ final class Preparer {
               : checkProduced(batch);
       if (fault != null) {
         batch.reject(fault);
-      } else if (partition != null && partition.leads()) {
-        if (!keys.leased()) {
-          batch.postpone(Sealing.NO_LEASE);
-        } else if (partition.mayBeOutdated()) {
-          batch.postpone(
-              "This node is out of touch with the controller and the keepers. Try again.");
-        } else if (partition.sealsOutOfDate()) {
-          batch.postpone("The partition is catching up with its stream's migration. Try again.");
+      } else if (partition != null) {
+        Result obstacle = partition.obstacle();
+        if (obstacle != null) {
+          batch.postpone(obstacle);
         } else if (batch.stored || !batch.bytes.hasRemaining()) {
           storeAsItIs(batch, partition.sealingPolicy());
         } else if (batch.offer().origin() instanceof Origin.Stretch
@@ -200,7 +199,7 @@ final class Preparer {
       }
     } catch (BadBatchException e) {
       if (e.reason() == BadBatchException.Reason.TOO_LARGE && roomBytes < MAX_DECODED_BYTES) {
-        return false;
+        return Fit.NEEDS_MORE_ROOM;
       }
       Outcome outcome =
           switch (e.reason()) {
@@ -212,7 +211,7 @@ final class Preparer {
     } catch (Refusal refusal) {
       batch.postpone(refusal.getMessage());
     }
-    return true;
+    return Fit.FITS;
   }
 
   private static @Nullable Result checkLoaded(ByteBuffer bytes, Origin.Stretch stretch) {
@@ -265,8 +264,7 @@ final class Preparer {
     return fault == null ? null : Result.failed(Outcome.INVALID_RECORD, fault);
   }
 
-  /** False if sealing the batch would not fit in the room. */
-  private boolean decode(Submission batch, LocalPartition partition) {
+  private Fit decode(Submission batch, LocalPartition partition) {
     Draft draft = drafts.take();
 
     draft
@@ -286,7 +284,7 @@ final class Preparer {
       if (now.isEmpty()) {
         batch.postpone(AgreedTime.UNKNOWN);
         drafts.giveBack(draft, draft.heldBytes());
-        return true;
+        return Fit.FITS;
       } else if (hasFuture(draft.events, now.getAsLong())) {
         batch.reject(FUTURE);
       }
@@ -298,7 +296,7 @@ final class Preparer {
             Result.failed(
                 Outcome.TOO_LARGE,
                 "A request may name up to " + MAX_PEOPLE + " people. Send smaller batches."));
-        return true;
+        return Fit.FITS;
       }
       long mostGrowth = (long) MAX_DECODED_BYTES - draft.events.sizeBytes();
       draft.plan.within(mostGrowth, roomBytes - weightBytes);
@@ -312,7 +310,7 @@ final class Preparer {
       boolean tooLarge = draft.plan.growthBytes() > mostGrowth;
       if (tooLarge || weightBytes > roomBytes) {
         if (!tooLarge && roomBytes < MAX_ROOM_BYTES) {
-          return false;
+          return Fit.NEEDS_MORE_ROOM;
         }
         weightBytes -= draft.plan.weightBytes();
         if (tooLarge || alone) {
@@ -323,7 +321,7 @@ final class Preparer {
           // kafkajs would send the whole request again, for ever, and nothing tells it from others.
           batch.reject(TOO_LARGE_TOGETHER);
         }
-        return true;
+        return Fit.FITS;
       }
       if (!draft.plan.sealable()) {
         List<RecordError> errors =
@@ -336,14 +334,14 @@ final class Preparer {
         if (errors.isEmpty()) {
           batch.postpone(MissingSchemas.lacking(MissingSchemas.namesIn(draft.plan)));
           drafts.giveBack(draft, draft.heldBytes());
-          return true;
+          return Fit.FITS;
         }
         batch.reject(
             new Result(Outcome.INVALID_RECORD, -1, -1, errors.getFirst().message(), errors));
       }
     }
     checked.add(new Checked(batch, draft, policy));
-    return true;
+    return Fit.FITS;
   }
 
   private static boolean hasFuture(EventBatch events, long now) {

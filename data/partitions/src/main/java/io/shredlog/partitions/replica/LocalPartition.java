@@ -1,23 +1,17 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Placement;
-import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.keyshards.Keys;
-import io.shredlog.keyshards.Restoring;
-import io.shredlog.partitions.Appender;
+import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Deletions;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.LargeEvents;
-import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionCommands;
 import io.shredlog.partitions.PartitionFiles;
@@ -31,18 +25,15 @@ import io.shredlog.partitions.ViewPage;
 import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.Succession;
-import io.shredlog.raft.core.Terms;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.policy.Amendment;
 import io.shredlog.segmentlog.SegmentLog;
 import io.shredlog.segmentlog.Span;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -53,15 +44,6 @@ import org.jspecify.annotations.Nullable;
  * whether it leads.
  */
 public final class LocalPartition implements Partition {
-  private static final Appender.Result CLOSING =
-      Appender.Result.failed(Outcome.TRY_AGAIN, "The stream is about to be deleted or promoted.");
-
-  private static final Appender.Result UNREGISTERED =
-      Appender.Result.failed(
-          Outcome.TRY_AGAIN, "The keepers have yet to register the partition's new leader.");
-
-  /** Well under the shortest election timeout. */
-  private static final Duration NO_SUCCESSOR_FOR = Duration.ofMillis(750);
 
   private final Replicas host;
   private final Env env;
@@ -80,11 +62,10 @@ public final class LocalPartition implements Partition {
   private volatile @Nullable PartitionHistory history;
 
   /** Present while this replica leads. */
-  private volatile @Nullable Sequencer sequencer;
+  private volatile @Nullable Leadership leadership;
 
-  private @Nullable Trimmer trimmer;
+  private volatile @Nullable Orders orders;
 
-  private long electedAtNanos;
   private volatile long leasedEnd;
   private long loadedEnd;
   private final Map<String, Long> latestByType = new ConcurrentHashMap<>();
@@ -125,15 +106,15 @@ public final class LocalPartition implements Partition {
     replica = host.node.groups().open(spec.withLog(log));
   }
 
-  /** A log that began with a recovery replaces a forgotten one, which may have skipped too. */
-  private long firstSkipsFrom(long endOffset) {
-    boolean begunAgain = Terms.recoveries(log.term(Math.max(1, log.firstIndex() - 1))) > 0;
+  /** What the node's newest metadata demands of it. */
+  Orders orders() {
     Image image = host.node.metadata().image();
-    return Math.max(
-        begunAgain ? LostOffsets.SLACK : 0,
-        Math.max(
-            LostOffsets.skipsFrom(image, streamId, endOffset),
-            UsedOffsets.skipsPastLostNames(image, streamId, id.index(), endOffset)));
+    Orders known = orders;
+    if (known == null || !known.areFrom(image)) {
+      known = Orders.of(image, host.node.streams(), this);
+      orders = known;
+    }
+    return known;
   }
 
   @Override
@@ -171,8 +152,8 @@ public final class LocalPartition implements Partition {
    * that is only being loaded, or that has been recovered and has had no append since.
    */
   public boolean isPastEnd(long offset) {
-    Sequencer leader = sequencer;
-    return leader != null && leader.isPastEnd(offset);
+    Leadership leader = leadership;
+    return leader != null && leader.sequencer.isPastEnd(offset);
   }
 
   @Override
@@ -187,8 +168,7 @@ public final class LocalPartition implements Partition {
 
   /** How far its original had expired, if it was restored with events that a hold had kept. */
   long inheritedExpiry() {
-    long saved = SavedOffset.EXPIRED.of(host.node.metadata().image(), streamId(), id().index());
-    return Math.min(saved, state().appendedEnd());
+    return Math.min(orders().expiredTo(), state().appendedEnd());
   }
 
   /** Where to read from an offset: further on, if no event of these types was deleted between. */
@@ -213,14 +193,6 @@ public final class LocalPartition implements Partition {
         : machine.absent().since(declared.types(), start);
   }
 
-  private boolean awaitsLoad() {
-    Image image = host.node.metadata().image();
-    return id.stream().startsWith(StreamInfo.OWN_PREFIX)
-        || host.node.streams().isMirror(image, id.stream())
-        || Restoring.find(image) != null
-        || LostOffsets.marked(image, streamId);
-  }
-
   /** Notes a committed event that this node sealed during a migration. */
   public void noteLatest(String type, long offset) {
     latestByType.merge(type, offset, Math::max);
@@ -233,8 +205,7 @@ public final class LocalPartition implements Partition {
 
   /** Whether the stream's retention goes by its events' timestamps. */
   public boolean expiresByTime() {
-    StreamInfo stream = host.stream(id.stream());
-    return stream != null && stream.retentionMillis() > 0;
+    return orders().expiresByTime();
   }
 
   /** Every event below this offset was committed by a time at which this node held its lease. */
@@ -253,7 +224,7 @@ public final class LocalPartition implements Partition {
 
   /** Whether this replica believes that it leads. */
   public boolean leads() {
-    return sequencer != null;
+    return leadership != null;
   }
 
   /**
@@ -262,12 +233,14 @@ public final class LocalPartition implements Partition {
    */
   public boolean serves() {
     // The lease is asked first: the state is then as new as what it vouches for.
-    return leads()
-        && replica().hasLeaderLease()
-        && hasBegun()
-        && !lacksPolicy()
+    if (!leads() || !replica().hasLeaderLease() || !hasBegun()) {
+      return false;
+    }
+    Orders ordered = orders();
+    PartitionState state = state();
+    return !ordered.policyIsLackedBy(state)
         && !lacksAssignments()
-        && !lacksTrim();
+        && !ordered.trimIsLackedBy(state);
   }
 
   /** Whether it has yet to repeat assignments that a recovery or a takeover lost. */
@@ -277,38 +250,13 @@ public final class LocalPartition implements Partition {
 
   @Override
   public boolean lacksTrim() {
-    PartitionState state = state();
-    if (state.expiredOffset() >= savedTrim(state)) {
-      return false;
-    }
-    // Nothing is trimmed during a migration, and only one that is being repeated ends by itself.
-    StreamInfo stream = StreamInfo.withId(host.node.metadata().image(), streamId());
-    return !state.migrating()
-        || (stream != null && stream.oldestGeneration() > state.oldestGeneration());
-  }
-
-  private long savedTrim(PartitionState state) {
-    long saved = SavedOffset.TRIMMED.of(host.node.metadata().image(), streamId(), id().index());
-    return Math.min(saved, state.appendedEnd());
+    return orders().trimIsLackedBy(state());
   }
 
   @Override
   public boolean hasBegun() {
-    Sequencer leader = sequencer;
-    return leader != null && leader.hasBegun();
-  }
-
-  /**
-   * Only a recovery takes back an amendment that has completed. One that is under way allows for
-   * the events that come before it is attached.
-   */
-  private boolean isJustRecovered() {
-    return machine.applied().recoveredBy(replica().status().term());
-  }
-
-  private boolean lacksPolicy() {
-    AttachedPolicy policy = state().policy();
-    return (policy == null ? 0 : policy.version()) < history().orderedVersion();
+    Leadership leader = leadership;
+    return leader != null && leader.sequencer.hasBegun();
   }
 
   /** Whether the stream may have been deleted, or a consumer moved, without this node's knowing. */
@@ -318,16 +266,19 @@ public final class LocalPartition implements Partition {
 
   /** Whether this log lacks a generation in which the stream seals, or has lost its policy. */
   public boolean sealsOutOfDate() {
-    StreamInfo stream = host.stream(id.stream());
-    int oldest = stream == null ? 0 : stream.oldestGeneration();
-    return state().generation() < Math.max(oldest, history().sealedEverywhere())
-        || (state().generation() > 0 && isJustRecovered() && lacksPolicy());
+    return orders().outdateSealingBy(machine.applied(), replica().status().term(), history());
+  }
+
+  /** Why {@link #offer} would take no new batch now, so that none is worth preparing. */
+  public @Nullable Result obstacle() {
+    Leadership leader = leadership;
+    return leader == null ? Result.NOT_LEADER : leader.admission.obstacle();
   }
 
   /** On the leader, the policy that the next batch must be sealed by, if any. */
   public @Nullable AttachedPolicy sealingPolicy() {
-    Sequencer leader = sequencer;
-    return leader == null ? null : leader.sealingPolicy();
+    Leadership leader = leadership;
+    return leader == null ? null : leader.sequencer.sealingPolicy();
   }
 
   @Override
@@ -338,27 +289,12 @@ public final class LocalPartition implements Partition {
         .assigning(this::assignedTo);
   }
 
-  /**
-   * Puts a batch in the log, or answers why not. Call it on the replica's loop.
-   *
-   * @return nothing if the policy has changed, so that the batch must be prepared again
-   */
-  public Optional<CompletableFuture<Appender.Result>> offer(Offer offer, Offer.Sender sender) {
-    Sequencer leader = sequencer;
-    return leader == null || mayBeDeposed()
-        ? Optional.of(CompletableFuture.completedFuture(Appender.Result.NOT_LEADER))
-        : leader.offer(admitted(offer), sender);
-  }
-
-  private Offer admitted(Offer offer) {
-    if (isClosing()) {
-      return offer.declined(CLOSING);
-    }
-    boolean early =
-        successions.isOwed()
-            && offer.origin() instanceof Sequence
-            && offer.content() instanceof Offer.Ready;
-    return early ? offer.declined(UNREGISTERED) : offer;
+  /** Puts a batch in the log, or answers why not. Call it on the replica's loop. */
+  public Offer.Reply offer(Offer offer, Offer.Sender sender) {
+    Leadership leader = leadership;
+    return leader == null
+        ? new Offer.Answered(CompletableFuture.completedFuture(Result.NOT_LEADER), false, false)
+        : leader.offer(offer, sender);
   }
 
   /** Whether this replica leads, and refuses producers' events until {@link #register}. */
@@ -371,46 +307,20 @@ public final class LocalPartition implements Partition {
     return successions.settle();
   }
 
-  private boolean isClosing() {
-    return host.node.metadata().image().get(Closing.TABLE, streamId) != null;
-  }
-
-  /**
-   * Whether a batch with this sequence would be taken for a repeat. Call it on the replica's loop.
-   */
-  public boolean hasWritten(Sequence sequence) {
-    Sequencer leader = sequencer;
-    return leader != null && leader.hasWritten(sequence);
-  }
-
   /**
    * If a batch begins a new epoch, where its producer's last batches lie. Call it on the replica's
    * loop.
    */
   public List<Origin.Stretch> leftBy(Sequence sequence) {
-    Sequencer leader = sequencer;
-    ProducerWindow window = leader == null ? null : leader.windowOf(sequence.producerId());
+    Leadership leader = leadership;
+    ProducerWindow window =
+        leader == null ? null : leader.sequencer.windowOf(sequence.producerId());
     return window == null ? List.of() : window.leftBy(sequence);
-  }
-
-  /** Whether the leader remembers any batch of a producer. Call it on the replica's loop. */
-  public boolean knowsProducer(long producerId) {
-    Sequencer leader = sequencer;
-    return leader != null && leader.windowOf(producerId) != null;
   }
 
   @Override
   public Amendment.Effect amendedAt(int generation, long offset) {
     return reads.amendedAt(state(), generation, offset);
-  }
-
-  /**
-   * A successor may have committed a boundary, and what this log takes after that would be on its
-   * disk in the clear. A new leader has no lease for one round trip, and no successor either.
-   */
-  private boolean mayBeDeposed() {
-    return !replica().hasLeaderLease()
-        && env.clock().nanos() - electedAtNanos > NO_SUCCESSOR_FOR.toNanos();
   }
 
   /** Its reads, those for consumers included. */
@@ -447,19 +357,20 @@ public final class LocalPartition implements Partition {
 
   /** The leader's, or a refusal. Call it on the replica's loop. */
   Sequencer sequencer() {
-    Sequencer leader = sequencer;
+    Leadership leader = leadership;
     if (leader == null) {
       throw Refusal.notLeader(replica().status().leader());
     }
-    return leader;
+    return leader.sequencer;
   }
 
   /** The same, while the leader holds its lease. */
   Trimmer trimmer() {
-    if (trimmer == null || !serves()) {
+    Leadership leader = leadership;
+    if (leader == null || !serves()) {
       throw Refusal.notLeader(replica().status().leader());
     }
-    return trimmer;
+    return leader.trimmer;
   }
 
   @Override
@@ -526,18 +437,13 @@ public final class LocalPartition implements Partition {
   }
 
   /** Upkeep, once a second on the replica's loop. */
-  void tick(@Nullable StreamInfo stream) {
+  void tick() {
     dropHeadIfDue();
-    Sequencer leader = sequencer;
+    // On a follower too, this lets go of an old image.
+    StreamInfo stream = orders().stream();
+    Leadership leader = leadership;
     if (stream != null && leader != null) {
-      leader.begin();
-    }
-    if (stream != null && trimmer != null && hasBegun() && !state().migrating() && lacksTrim()) {
-      trimmer.repeat(savedTrim(state()));
-    }
-    if (stream != null && leader != null && trimmer != null && serves()) {
-      trimmer.tick(stream);
-      leader.forgetIdleProducers(env.clock().nanos());
+      leader.tick(stream, env.clock().nanos());
     }
   }
 
@@ -595,37 +501,15 @@ public final class LocalPartition implements Partition {
     @Override
     public void leading(long term, boolean handedOver) {
       successions.leading(term, handedOver, machine.applied());
-      electedAtNanos = env.clock().nanos();
-      var leader =
-          new Sequencer(
-              replica(),
-              term,
-              machine,
-              host.layout.space(),
-              host.producerRoom,
-              host::count,
-              LocalPartition.this::firstSkipsFrom,
-              () -> UsedOffsets.firstIn(host.node.metadata().image(), id.stream(), streamId),
-              () -> UsedOffsets.hadNamesake(host.node.metadata().image(), id.stream(), streamId),
-              () -> UsedOffsets.isImported(host.node.metadata().image(), streamId, id.index()),
-              LocalPartition.this::awaitsLoad);
-      trimmer =
-          new Trimmer(
-              host.node,
-              LocalPartition.this,
-              machine,
-              leader,
-              host.holds,
-              host.layout.segmentBytes());
-      sequencer = leader;
-      replica().loop().execute(leader::begin);
+      var leader = new Leadership(host, LocalPartition.this, term, machine);
+      leadership = leader;
+      replica().loop().execute(leader.sequencer::begin);
       host.onEvents.run();
     }
 
     @Override
     public void following() {
-      sequencer = null;
-      trimmer = null;
+      leadership = null;
       host.onEvents.run();
     }
   }

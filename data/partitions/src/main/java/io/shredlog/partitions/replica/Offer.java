@@ -2,6 +2,7 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A producer's batch, on its way to the leader's log. */
@@ -25,6 +26,22 @@ public record Offer(Origin origin, Content content) {
    *     so it has settled all before that, on any connection
    */
   public record Sender(boolean mayBeginAnywhere, boolean mayRenumber, boolean retriesEarliest) {}
+
+  /** What the leader made of an offer. */
+  public sealed interface Reply permits Answered, SealAgain {}
+
+  /**
+   * The batch is in the log, or is refused.
+   *
+   * @param repeat whether the log had it already
+   * @param knownProducer whether the leader remembered any earlier batch of its producer
+   */
+  public record Answered(
+      CompletableFuture<Appender.Result> result, boolean repeat, boolean knownProducer)
+      implements Reply {}
+
+  /** A boundary or an amendment came first, so the batch must be prepared again. */
+  public record SealAgain() implements Reply {}
 
   /** The same batch, not to be written. */
   public Offer declined(Appender.Result result) {

@@ -44,6 +44,7 @@ public final class Replicas {
   public final Meter meter = new Meter();
 
   public final ProducerBudget producerRoom;
+  public final Permit permit;
 
   final NodeContext node;
   public final LegalHolds holds;
@@ -60,7 +61,9 @@ public final class Replicas {
 
   private final Map<Key, LocalPartition> open = new ConcurrentHashMap<>();
 
-  public Replicas(NodeContext node, Keys keys, long segmentBytes, ProducerBudget producerRoom) {
+  public Replicas(
+      NodeContext node, Keys keys, Permit permit, long segmentBytes, ProducerBudget producerRoom) {
+    this.permit = permit;
     this.producerRoom = producerRoom;
     holds = new LegalHolds(node);
     outbound = new OutboundScrub(node, keys);
@@ -180,11 +183,6 @@ public final class Replicas {
     return new Hosted(key, partition);
   }
 
-  private void tick(LocalPartition partition) {
-    StreamInfo stream = stream(partition.id().stream());
-    partition.tick(stream != null && stream.id().equals(partition.streamId()) ? stream : null);
-  }
-
   private final class Hosted implements Hosting.Hosted {
     private final Key key;
     private final LocalPartition partition;
@@ -202,7 +200,7 @@ public final class Replicas {
               .every(
                   Duration.ofSeconds(1),
                   () -> {
-                    tick(partition);
+                    partition.tick();
                     history.tick();
                   });
     }

@@ -242,8 +242,8 @@ public final class History implements PartitionHistory {
   }
 
   @Override
-  public int sealedEverywhere() {
-    Migration migration = Migration.find(node.metadata().image(), streamId());
+  public int sealedEverywhere(Image image) {
+    Migration migration = Migration.find(image, streamId());
     if (migration == null) {
       return 0;
     }
@@ -251,8 +251,8 @@ public final class History implements PartitionHistory {
   }
 
   @Override
-  public int orderedVersion() {
-    OrderedPolicy ordered = OrderedPolicy.find(node.metadata().image(), streamId());
+  public int orderedVersion(Image image) {
+    OrderedPolicy ordered = OrderedPolicy.find(image, streamId());
     return ordered == null ? 0 : ordered.policy().version();
   }
 

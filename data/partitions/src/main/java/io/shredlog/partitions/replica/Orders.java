@@ -1,0 +1,87 @@
+package io.shredlog.partitions.replica;
+
+import io.shredlog.cluster.Closing;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.SavedOffset;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
+import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionHistory;
+import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.PartitionState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one image of the metadata demands of one partition. A log can lack any of it, above all
+ * after a recovery, so every such comparison is made here.
+ *
+ * @param stream null once it has been deleted
+ * @param closing whether the stream is about to be deleted or promoted
+ * @param policyVersion see {@link PartitionHistory#orderedVersion}
+ * @param trimmedTo see {@link SavedOffset#TRIMMED}
+ * @param expiredTo see {@link SavedOffset#EXPIRED}
+ */
+record Orders(
+    Image image,
+    @Nullable StreamInfo stream,
+    boolean closing,
+    int policyVersion,
+    long trimmedTo,
+    long expiredTo,
+    OffsetFloor floor) {
+
+  static Orders of(Image image, Streams streams, Partition partition) {
+    String streamId = partition.streamId();
+    PartitionId id = partition.id();
+    StreamInfo named = image.get(StreamInfo.TABLE, id.stream());
+    StreamInfo stream = named != null && named.id().equals(streamId) ? named : null;
+    return new Orders(
+        image,
+        stream,
+        image.get(Closing.TABLE, streamId) != null,
+        partition.history().orderedVersion(image),
+        SavedOffset.TRIMMED.of(image, streamId, id.index()),
+        SavedOffset.EXPIRED.of(image, streamId, id.index()),
+        new OffsetFloor(image, streams, id, streamId));
+  }
+
+  /** An image is never changed, so the same object has the same orders. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean areFrom(Image other) {
+    return image == other;
+  }
+
+  /** Whether the stream's retention goes by its events' timestamps. */
+  boolean expiresByTime() {
+    return stream != null && stream.retentionMillis() > 0;
+  }
+
+  boolean policyIsLackedBy(PartitionState state) {
+    PartitionState.AttachedPolicy policy = state.policy();
+    return (policy == null ? 0 : policy.version()) < policyVersion;
+  }
+
+  boolean trimIsLackedBy(PartitionState state) {
+    // Nothing is trimmed during a migration, and only one that is being repeated ends by itself.
+    return state.expiredOffset() < trimOf(state)
+        && (!state.migrating()
+            || (stream != null && stream.oldestGeneration() > state.oldestGeneration()));
+  }
+
+  /** How far a log in this state is to be trimmed. */
+  long trimOf(PartitionState state) {
+    return Math.min(trimmedTo, state.appendedEnd());
+  }
+
+  /**
+   * Whether a log lacks a generation in which the stream seals, or has lost its policy. Only a
+   * recovery takes back an amendment that has completed. One that is under way allows for the
+   * events that come before it is attached.
+   */
+  boolean outdateSealingBy(Applied applied, long term, PartitionHistory history) {
+    int oldest = stream == null ? 0 : stream.oldestGeneration();
+    PartitionState state = applied.state();
+    return state.generation() < Math.max(oldest, history.sealedEverywhere(image))
+        || (state.generation() > 0 && applied.recoveredBy(term) && policyIsLackedBy(state));
+  }
+}
