@@ -14,6 +14,4 @@
 
 **Cost.** A heartbeat adds a few look-ups, and the first after a change to the table reads it through. Until a group's first commit, members with names of their own are still expected on each other's partitions.
 
-**Left, as flocks-4.** The same tester saw that a consumer which stops before its group's first commit is judged by what it fetched. Its lag leaves out what it had been sent, until more events come.
-
-What is left has an expected failure in `MembersLagTest`.
+The same tester found [flocks-4](bug-flocks-4-exit-before-the-first-commit.md).

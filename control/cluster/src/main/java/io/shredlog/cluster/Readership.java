@@ -9,8 +9,11 @@ import org.jspecify.annotations.Nullable;
  * this is how every leader learns whom to expect, and whose commits say how far it has come.
  *
  * @param groups those in which it commits on the stream
+ * @param startsOver it has asked a group where to go on, and the group had no position. Until it
+ *     commits, it keeps nothing of what it fetches when it stops.
  */
-public record Readership(String streamId, String consumer, List<String> groups) {
+public record Readership(
+    String streamId, String consumer, List<String> groups, boolean startsOver) {
   /** By {@link ConsumerInfo#keyOf}. A row goes with its consumer's. */
   public static final Table<Readership> TABLE = new Table<>("readerships", Readership.class);
 
@@ -33,11 +36,18 @@ public record Readership(String streamId, String consumer, List<String> groups) 
             || group.length() > LONGEST_GROUP
         ? this
         : new Readership(
-            streamId, consumer, Stream.concat(groups.stream(), Stream.of(group)).toList());
+            streamId,
+            consumer,
+            Stream.concat(groups.stream(), Stream.of(group)).toList(),
+            startsOver);
   }
 
   Readership without(String group) {
     return new Readership(
-        streamId, consumer, groups.stream().filter(one -> !one.equals(group)).toList());
+        streamId, consumer, groups.stream().filter(one -> !one.equals(group)).toList(), false);
+  }
+
+  Readership startingOver() {
+    return new Readership(streamId, consumer, groups, true);
   }
 }

@@ -19,14 +19,23 @@ public final class Readerships {
   /** A new consumer's own row is written apart, and one of a full stream never is. */
   private static final int MOST_TRIES_WITHOUT_ROW = 20;
 
-  private record Sign(String streamId, String consumer, @Nullable String group) {
+  private record Sign(
+      String streamId, String consumer, @Nullable String group, boolean startsOver) {
+    Sign(String streamId, String consumer, @Nullable String group) {
+      this(streamId, consumer, group, false);
+    }
+
+    Readership addedTo(Readership row) {
+      return startsOver ? row.startingOver() : row.with(group);
+    }
+
     String key() {
       return ConsumerInfo.keyOf(streamId, consumer);
     }
 
     boolean isIn(Rows rows) {
       Readership row = rows.get(Readership.TABLE, key());
-      return row != null && row.with(group).equals(row);
+      return row != null && addedTo(row).equals(row);
     }
   }
 
@@ -62,6 +71,11 @@ public final class Readerships {
   /** Notes that a group's commits on the stream are this consumer's. */
   public void commits(String consumer, String streamId, String group) {
     note(new Sign(streamId, node.consumers().recordedName(consumer), group));
+  }
+
+  /** Notes that a consumer has asked a group for a position on the stream, and got none. */
+  public void startsOver(String consumer, String streamId) {
+    note(new Sign(streamId, node.consumers().recordedName(consumer), null, true));
   }
 
   /** Notes that a member answers for the others' commits, on the streams that it reads too. */
@@ -138,8 +152,8 @@ public final class Readerships {
     for (Sign sign : known) {
       if (!sign.isIn(tx)) {
         Readership row = tx.get(Readership.TABLE, sign.key());
-        row = row == null ? new Readership(sign.streamId, sign.consumer, List.of()) : row;
-        tx.put(Readership.TABLE, sign.key(), row.with(sign.group));
+        row = row == null ? new Readership(sign.streamId, sign.consumer, List.of(), false) : row;
+        tx.put(Readership.TABLE, sign.key(), sign.addedTo(row));
       }
     }
     return known;

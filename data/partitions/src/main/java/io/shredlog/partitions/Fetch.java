@@ -3,14 +3,26 @@ package io.shredlog.partitions;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /**
  * One consumer's request for events.
  *
  * @param minBytes waits for this many bytes, up to {@code maxWait}
  * @param maxBytes the first batch is sent even if it is larger
+ * @param gone whether the consumer's connection has closed. Any thread may ask.
  */
-public record Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes, Duration maxWait) {
+public record Fetch(
+    Reader reader,
+    List<Want> wants,
+    int minBytes,
+    int maxBytes,
+    Duration maxWait,
+    BooleanSupplier gone) {
+  /** A fetch that came over no connection. */
+  public Fetch(Reader reader, List<Want> wants, int minBytes, int maxBytes, Duration maxWait) {
+    this(reader, wants, minBytes, maxBytes, maxWait, () -> false);
+  }
 
   /** How a client is moved over offsets that have no event for it. */
   public enum Skipping {

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -104,6 +105,36 @@ class CommittedLagTest {
     commit("billing", "g", 0, 3);
     pass(19);
     assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void oneThatKeepsCrashingBeforeItsFirstCommitIsStalledUntilItStays() {
+    log.append(order("a"), order("b"), order("c"));
+    new Readerships(log.cluster.context(log.leader())).startsOver("billing", log.streamId());
+
+    for (int life = 0; life < 10; life++) {
+      var crashed = new AtomicBoolean();
+      fetchAllAndStay(crashed, 4);
+      crashed.set(true);
+      pass(2);
+    }
+    assertThat(stalled()).containsExactly("billing");
+    assertThat(behind("billing")).isEqualTo(3);
+
+    fetchAllAndStay(new AtomicBoolean(), 30);
+    assertThat(stalled()).isEmpty();
+    assertThat(behind("billing")).isZero();
+  }
+
+  private void fetchAllAndStay(AtomicBoolean gone, int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      var wants =
+          List.of(new Fetch.Want(new PartitionId("orders", 0), second == 0 ? 0 : 3, 1 << 20));
+      log.fetch(
+          new Fetch(
+              new Fetch.Reader("billing", true), wants, 1, 1 << 20, Duration.ZERO, gone::get));
+      pass(1);
+    }
   }
 
   @Test

@@ -121,7 +121,8 @@ public final class FetchApi {
             wants,
             Math.clamp(data.minBytes(), 0, maxBytes),
             maxBytes,
-            Duration.ofMillis(Math.clamp(data.maxWaitMs(), 0, MAX_WAIT_MILLIS)));
+            Duration.ofMillis(Math.clamp(data.maxWaitMs(), 0, MAX_WAIT_MILLIS)),
+            request.sender().gone());
     return partitions
         .fetch(fetch)
         .thenApply(

@@ -23,6 +23,7 @@ import org.apache.kafka.common.message.HeartbeatResponseData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
+import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.Errors;
 
 /**
@@ -58,6 +59,17 @@ public final class GroupReaders {
           && topic.partitions().stream().anyMatch(one -> one.errorCode() == Errors.NONE.code())) {
         readerships.commits(request.consumer(), stream.id(), commit.groupId());
       }
+    }
+  }
+
+  /** One that keeps its offsets elsewhere seeks to them, and doesn't ask. */
+  void answered(Request<?> request, OffsetFetchResponseTopics topic) {
+    StreamInfo stream = node.metadata().image().get(StreamInfo.TABLE, topic.name());
+    if (stream != null
+        && !GroupAudit.isJavaAdminClient(request)
+        && topic.partitions().stream()
+            .anyMatch(one -> one.errorCode() == Errors.NONE.code() && one.committedOffset() < 0)) {
+      readerships.startsOver(request.consumer(), stream.id());
     }
   }
 

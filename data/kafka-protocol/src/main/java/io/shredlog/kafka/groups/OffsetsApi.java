@@ -320,7 +320,11 @@ public final class OffsetsApi {
     return after(
         found.topics().stream()
             .filter(topic -> guard.allows(request, Grant.READ, topic.name()))
-            .<CompletableFuture<?>>map(topic -> starts.fill(request, found.groupId(), topic))
+            .<CompletableFuture<?>>map(
+                topic ->
+                    starts
+                        .fill(request, found.groupId(), topic)
+                        .thenRun(() -> readers.answered(request, topic)))
             .toList(),
         found);
   }

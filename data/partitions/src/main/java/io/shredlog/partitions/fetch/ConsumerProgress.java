@@ -1,14 +1,19 @@
 package io.shredlog.partitions.fetch;
 
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** How far one consumer has come on one partition, as its leader sees it. Thread-safe. */
 public final class ConsumerProgress {
+  /** One that has started over and stops again within this time may be crashing on an event. */
+  private static final long TRIAL_NANOS = Duration.ofSeconds(10).toNanos();
+
   /** The events of one type that were sent, and an offset that they all lie before. */
   private static final class Sent {
     final String type;
@@ -39,6 +44,11 @@ public final class ConsumerProgress {
   /** Whether its last fetch came to this node. */
   private boolean fetchedHere;
 
+  /** Whether the connection of its last fetch has closed, or was to another node. */
+  private BooleanSupplier gone = () -> true;
+
+  private long onTrialUntilNanos = Long.MIN_VALUE;
+
   /** Every offset from here to the position was searched by this node, with no seek past any. */
   private long unbrokenFrom = Long.MAX_VALUE;
 
@@ -61,6 +71,14 @@ public final class ConsumerProgress {
 
   ConsumerProgress(String consumer) {
     this.consumer = consumer;
+  }
+
+  /** Notes the connection of a fetch, before {@link #resume}. */
+  synchronized void connectedBy(BooleanSupplier connectionGone, long offset, long nanos) {
+    if (offset <= began && offset < position && gone.getAsBoolean()) {
+      onTrialUntilNanos = nanos + TRIAL_NANOS;
+    }
+    gone = connectionGone;
   }
 
   /**
@@ -143,6 +161,7 @@ public final class ConsumerProgress {
       began = beganAt;
     }
     fetchedHere = false;
+    gone = () -> true;
   }
 
   /** Takes a position from before this node started, unless it has a later word. */
@@ -157,6 +176,11 @@ public final class ConsumerProgress {
   /** The consumer has all that it wants before this offset; -1 if it has not fetched. */
   public synchronized long position() {
     return position;
+  }
+
+  /** Whether it is connected, and has not just come back to where it began before. */
+  public synchronized boolean isRunning() {
+    return fetchedNanos >= onTrialUntilNanos && !gone.getAsBoolean();
   }
 
   /** Where its present run of fetches began; -1 if it has not fetched. */

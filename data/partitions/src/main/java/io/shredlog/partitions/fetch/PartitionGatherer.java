@@ -55,14 +55,15 @@ final class PartitionGatherer {
   private long loadedFrom;
 
   PartitionGatherer(
-      Fetch.Want want, PartitionPages feed, Consumers.View route, String consumer, long nanos) {
+      Fetch.Want want, PartitionPages feed, Consumers.View route, Fetch fetch, long nanos) {
     this.want = want;
     this.feed = feed;
     this.route = route;
     policies = feed.partition.state().policies().size();
     assignments = feed.partition.assignmentChanges();
     types = policies == 0 ? List.of() : route.types();
-    progress = feed.audience.of(consumer);
+    progress = feed.audience.of(fetch.reader().name());
+    progress.connectedBy(fetch.gone(), want.offset(), nanos);
     firstOffset =
         progress.resume(feed.partition.skipDeleted(want.offset(), types), types, policies, nanos);
     next = firstOffset;

@@ -88,7 +88,7 @@ final class PendingFetch {
       PartitionPages feed = path.feed(want.partition());
       cursors.add(
           feed != null && routes.get(want.partition().stream()) instanceof Consumers.View view
-              ? new PartitionGatherer(want, feed, view, fetch.reader().name(), now)
+              ? new PartitionGatherer(want, feed, view, fetch, now)
               : null);
     }
     enter(path.lanes.enter(fetch));

@@ -68,15 +68,23 @@ final class Standings {
       }
       Mark mark =
           lowestCommit(consumer, partition.id().index(), groupsBegan)
-              .orElseGet(() -> new Mark(progress == null ? 0 : progress.position(), null));
+              .orElseGet(() -> new Mark(progress == null ? 0 : uncommitted(progress), null));
       long offset = Math.max(mark.offset, state.startOffset());
-      if (progress != null && mark.group != null) {
+      if (progress != null) {
         // Some clients commit only the events that they are given.
         offset = progress.pastUnwanted(offset, consumer.types(), state.policies().size());
       }
       all.add(new Standing(consumer, mark.offset, offset, mark.group));
     }
     return all;
+  }
+
+  /** Only while it runs can one that has yet to commit be taken for one that never does. */
+  private long uncommitted(ConsumerProgress progress) {
+    Readership row = begun.get(progress.consumer());
+    return row != null && row.startsOver() && !progress.isRunning()
+        ? progress.began()
+        : progress.position();
   }
 
   /**

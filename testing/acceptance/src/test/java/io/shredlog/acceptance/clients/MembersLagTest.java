@@ -2,7 +2,6 @@ package io.shredlog.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.envsim.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The lag of a group whose members have client ids of their own. */
@@ -53,7 +53,6 @@ class MembersLagTest extends SharedCluster {
   }
 
   @Test
-  @KnownBug("flocks-4")
   void oneThatExitsBeforeItsGroupsFirstCommitIsBehindByAllThatItFetched() {
     cluster.shredlog().run("stream", "create", "brief", "--partitions", 1, "--no-personal-data");
     try (var producer = Account.on(cluster, "w").producer()) {
@@ -76,6 +75,39 @@ class MembersLagTest extends SharedCluster {
     }
 
     assertThat(lags("brief")).containsExactly("early 20");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"subscribes, 20", "assigns, 20", "seeks, 0"})
+  void oneThatNeverCommitsIsBehindOnlyOnceItStopsAndWouldStartOver(String way, int behind) {
+    cluster.shredlog().run("stream", "create", way, "--partitions", 1, "--no-personal-data");
+    try (var producer = Account.on(cluster, "w").producer()) {
+      for (int n = 0; n < 20; n++) {
+        var _ = producer.send(new ProducerRecord<>(way, "event"));
+      }
+    }
+    var partition = new TopicPartition(way, 0);
+    try (var reader =
+        Account.on(cluster, way)
+            .consumer(
+                "group.id=" + way,
+                "group.protocol=consumer",
+                "auto.offset.reset=earliest",
+                "enable.auto.commit=false")) {
+      if (way.equals("subscribes")) {
+        reader.subscribe(List.of(way));
+      } else {
+        reader.assign(List.of(partition));
+      }
+      if (way.equals("seeks")) {
+        reader.seek(partition, 0);
+      }
+      Program.await(
+          () -> reader.poll(Polls.BRIEFLY).isEmpty() && lags(way).equals(List.of(way + " 0")),
+          () -> lags(way).toString());
+    }
+
+    Program.await(() -> lags(way).equals(List.of(way + " " + behind)), () -> lags(way).toString());
   }
 
   private static KafkaConsumer<String, String> member(String name, String protocol) {
