@@ -23,6 +23,7 @@ public final class Main {
         WideCommand.class,
         RegistryCommand.class,
         WorkerCommand.class,
+        InventoryCommand.class,
         ScanCommand.class,
         FailoverCommand.class
       })

@@ -94,7 +94,10 @@ final class MainJobCommand implements Callable<Integer> {
       description = "How long the live load is sealed before the backfill starts. Default: 10.")
   private int warmUpSeconds = 10;
 
-  @Option(names = "--timeline", description = "Writes each second's figures to this CSV file.")
+  @Option(
+      names = "--timeline",
+      description =
+          "Writes each second's figures to this CSV file, and each machine's and node's to FILE.machines.")
   private @Nullable Path timeline;
 
   @Option(

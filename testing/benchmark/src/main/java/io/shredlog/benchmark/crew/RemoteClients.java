@@ -50,7 +50,7 @@ final class RemoteClients implements Clients {
     this.connection = connection;
     this.workload = workload;
     this.truth = truth;
-    this.team = new Team(workers, site.profile().token(), this::report);
+    this.team = new Team(workers, site.profile().token(), Workers.PATIENCE, this::report);
     team.tell(new Order.End());
   }
 

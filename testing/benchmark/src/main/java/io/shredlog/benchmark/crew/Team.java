@@ -9,9 +9,11 @@ import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
@@ -19,10 +21,11 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
-/** Some workers, which the director calls side by side. One that fails, fails the run. */
+/** Some workers, which the director calls side by side. */
 final class Team {
   private static final Duration LONGEST_ORDER = Duration.ofHours(1);
 
@@ -32,17 +35,27 @@ final class Team {
    */
   private static final double LINE_KEPT_SECONDS = 1;
 
+  private static final Duration REDIAL = Duration.ofMillis(250);
+
   private record Kept(Line line, long since) {}
 
   private final List<InetSocketAddress> members;
   private final String token;
+  private final Duration patience;
   private final BiConsumer<String, Violations.Case> findings;
   private final Map<InetSocketAddress, Deque<Kept>> kept = new ConcurrentHashMap<>();
 
+  /**
+   * @param patience how long to keep dialling a worker that can't be reached
+   */
   Team(
-      List<InetSocketAddress> members, String token, BiConsumer<String, Violations.Case> findings) {
+      List<InetSocketAddress> members,
+      String token,
+      Duration patience,
+      BiConsumer<String, Violations.Case> findings) {
     this.members = members;
     this.token = token;
+    this.patience = patience;
     this.findings = findings;
   }
 
@@ -59,16 +72,48 @@ final class Team {
     ask(order, JsonNode.class);
   }
 
-  /** Gives each member, by index, an order of its own. */
+  /** Gives each member, by index, an order of its own. One that is silent fails the run. */
   <T> List<T> ask(IntFunction<Order> orders, Class<T> result) {
+    return sideBySide(
+        i -> {
+          try {
+            return call(members.get(i), orders.apply(i)).result(result);
+          } catch (IOException e) {
+            throw new RunFailed(silence(members.get(i), e));
+          }
+        });
+  }
+
+  /** Gives some members an order, and returns the answers of those that aren't silent. */
+  <T> Map<InetSocketAddress, T> poll(
+      Predicate<InetSocketAddress> asked, Order order, Class<T> result) {
+    List<Optional<T>> replies =
+        sideBySide(
+            i -> {
+              try {
+                return asked.test(members.get(i))
+                    ? Optional.of(call(members.get(i), order).result(result))
+                    : Optional.empty();
+              } catch (IOException e) {
+                System.err.println(silence(members.get(i), e) + " Going on without it.");
+                return Optional.empty();
+              }
+            });
+    var answers = new LinkedHashMap<InetSocketAddress, T>();
+    IntStream.range(0, members.size())
+        .forEach(i -> replies.get(i).ifPresent(answer -> answers.put(members.get(i), answer)));
+    return answers;
+  }
+
+  private <T> List<T> sideBySide(IntFunction<T> forMember) {
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       var calls =
           IntStream.range(0, members.size())
-              .mapToObj(i -> threads.submit(() -> call(members.get(i), orders.apply(i))))
+              .mapToObj(i -> threads.submit(() -> forMember.apply(i)))
               .toList();
       var results = new ArrayList<T>();
-      for (Future<Reply> call : calls) {
-        results.add(call.get().result(result));
+      for (Future<T> call : calls) {
+        results.add(call.get());
       }
       return results;
     } catch (ExecutionException e) {
@@ -86,11 +131,8 @@ final class Team {
       last.line.close();
       last = lines.pollLast();
     }
-    Line line = last == null ? new Line(new Socket(), token) : last.line;
+    Line line = last == null ? dial(member) : last.line;
     try {
-      if (last == null) {
-        line.connect(member);
-      }
       Reply reply = line.call(order, LONGEST_ORDER);
       lines.addLast(new Kept(line, Time.now()));
       return reply;
@@ -100,19 +142,37 @@ final class Team {
     }
   }
 
-  private Reply call(InetSocketAddress member, Order order) {
-    String name = member.getHostString() + ":" + member.getPort();
-    try {
-      Reply reply = exchange(member, order);
-      reply.violations().forEach(found -> findings.accept(name, found));
-      if (reply.failure() != null) {
-        throw new RunFailed("The worker at " + name + " failed: " + reply.failure());
+  /** Only the dialling is tried again, since an order that was sent may have been obeyed. */
+  private Line dial(InetSocketAddress member) throws IOException {
+    for (long giveUpAt = Time.now() + patience.toNanos(); ; Time.sleep(REDIAL)) {
+      var line = new Line(new Socket(), token);
+      try {
+        line.connect(member);
+        return line;
+      } catch (IOException e) {
+        line.close();
+        if (Time.now() >= giveUpAt) {
+          throw e;
+        }
       }
-      return reply;
-    } catch (IOException e) {
-      throw new RunFailed(
-          "The worker at %s didn't answer (%s). Is `bench worker` running there, with this profile?"
-              .formatted(name, e));
     }
+  }
+
+  private Reply call(InetSocketAddress member, Order order) throws IOException {
+    Reply reply = exchange(member, order);
+    reply.violations().forEach(found -> findings.accept(name(member), found));
+    if (reply.failure() != null) {
+      throw new RunFailed("The worker at " + name(member) + " failed: " + reply.failure());
+    }
+    return reply;
+  }
+
+  private static String silence(InetSocketAddress member, IOException cause) {
+    return "The worker at %s didn't answer (%s). Is `bench worker` running there, with this profile?"
+        .formatted(name(member), cause);
+  }
+
+  private static String name(InetSocketAddress member) {
+    return member.getHostString() + ":" + member.getPort();
   }
 }

@@ -10,31 +10,41 @@ import io.shredlog.benchmark.job.Workload;
 import io.shredlog.benchmark.operator.RunFailed;
 import io.shredlog.benchmark.operator.Site;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /** A crew of {@code bench worker} processes on other machines. */
 public final class Workers implements ClientHosts {
+  /** Long enough for a worker to be restarted with its machine. */
+  static final Duration PATIENCE = Duration.ofMinutes(1);
+
   private final Site site;
   private final List<InetSocketAddress> forClients = new ArrayList<>();
-  private final List<InetSocketAddress> onServers = new ArrayList<>();
-  private int servers;
+  private final Map<InetSocketAddress, Integer> onServers = new LinkedHashMap<>();
   private int serverCores;
   private int clientCores;
 
-  /** Asks each worker what it is for. */
+  /** Asks each worker what it is for, and leaves out those that are silent. */
   public Workers(Site site, List<InetSocketAddress> addresses) {
     this.site = site;
-    List<Reply.Role> roles = team(addresses).ask(new Order.Hello(), Reply.Role.class);
-    for (int i = 0; i < roles.size(); i++) {
-      Reply.Role role = roles.get(i);
-      (role.watches() ? onServers : forClients).add(addresses.get(i));
-      servers += role.servers();
-      serverCores += role.watches() ? role.cores() : 0;
-      clientCores += role.watches() ? 0 : role.cores();
-    }
+    team(addresses)
+        .poll(_ -> true, new Order.Hello(), Reply.Role.class)
+        .forEach(
+            (address, role) -> {
+              if (role.watches()) {
+                onServers.put(address, role.servers());
+                serverCores += role.cores();
+              } else {
+                forClients.add(address);
+                clientCores += role.cores();
+              }
+            });
     if (forClients.isEmpty()) {
-      throw new RunFailed("No worker runs clients. Start at least one without --watch.");
+      throw new RunFailed(
+          "No worker runs clients. Start at least one with this profile, and without --watch.");
     }
   }
 
@@ -69,16 +79,17 @@ public final class Workers implements ClientHosts {
 
   @Override
   public Machines machines() {
-    return new RemoteMachines(team(onServers), servers);
+    return new RemoteMachines(team(List.copyOf(onServers.keySet())), onServers);
   }
 
   private Team team(List<InetSocketAddress> members) {
-    return new Team(members, site.profile().token(), (_, _) -> {});
+    return new Team(members, site.profile().token(), PATIENCE, (_, _) -> {});
   }
 
   @Override
   public String toString() {
     return "%d servers on %d machines with %d cores, and clients on %d machines with %d cores"
-        .formatted(servers, onServers.size(), serverCores, forClients.size(), clientCores);
+        .formatted(
+            machines().servers(), onServers.size(), serverCores, forClients.size(), clientCores);
   }
 }

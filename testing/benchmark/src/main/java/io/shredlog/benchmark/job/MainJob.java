@@ -136,7 +136,7 @@ public final class MainJob {
         .with("phase_seconds", phaseSeconds)
         .with("server_cores_busy", servers.cpuSeconds() / timed.seconds())
         .with("client_cores_busy", clients.cpuSeconds() / timed.seconds())
-        .with("server_machines_metered", servers.busyByMachine().size())
+        .with("server_machines_metered", servers.machines().size())
         .with("server_machines_busy_percent", servers.busyPercent())
         .with("client_machines_busy_percent", clients.machines().busyPercent())
         .with("handover_p99_ms", clients.handovers().percentileMillis(99))
@@ -156,6 +156,7 @@ public final class MainJob {
         .with("peak_memory_mb", servers.peakMemoryBytes() / 1_000_000)
         .with("peak_disk_mb", servers.peakDiskBytes() / 1_000_000)
         .with("servers_sent_mb", servers.sentBytes() / 1_000_000)
+        .with("by_role", Breakdown.byRole(servers))
         .with("workload", quayside.workload())
         .with("tls", quayside.site().profile().secure())
         .with("seed", quayside.truth().traffic().seed());

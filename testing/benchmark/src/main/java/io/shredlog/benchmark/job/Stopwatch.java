@@ -51,6 +51,7 @@ final class Stopwatch implements AutoCloseable {
             new Latencies().plus(quayside.eraser().trickleTimes()));
     if (timeline != null && timelineFile != null) {
       timeline.writeTo(timelineFile, reading.clients(), servers, reading.erasures());
+      Breakdown.writeTo(Path.of(timelineFile + ".machines"), servers);
     }
     return reading;
   }

@@ -2,16 +2,14 @@ package io.shredlog.benchmark.operator;
 
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /** What the server processes use, as the operating system counts it, from now until closed. */
 public final class Meter implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(1);
 
-  private final List<Server> servers;
-  private final Map<Long, Duration> cpuLastSeen = new HashMap<>();
+  private final List<NodeMeter> nodes;
+  private final double ownCpuAtStart = ownCpuSeconds();
   private final List<Usage.Second> seconds = new ArrayList<>();
   private final MachineCounters atStart = MachineCounters.read();
   private final Background sampler;
@@ -20,8 +18,7 @@ public final class Meter implements AutoCloseable {
   private long peakDiskBytes;
 
   public Meter(List<Server> servers) {
-    this.servers = servers;
-    processes().forEach(process -> cpuLastSeen.put(process.pid(), cpu(process)));
+    this.nodes = servers.stream().map(NodeMeter::new).toList();
     this.sampler = Background.start("meter", this::keepSampling);
   }
 
@@ -36,8 +33,12 @@ public final class Meter implements AutoCloseable {
         seconds.stream().mapToDouble(Usage.Second::cpuSeconds).sum(),
         peakMemoryBytes,
         peakDiskBytes,
-        latest.sentBytes() - atStart.sentBytes(),
-        List.of(latest.busyShareSince(atStart)),
+        List.of(
+            new Usage.Machine(
+                latest.busyShareSince(atStart),
+                latest.sentBytes() - atStart.sentBytes(),
+                ownCpuSeconds() - ownCpuAtStart,
+                nodes.stream().map(NodeMeter::read).toList())),
         List.copyOf(seconds));
   }
 
@@ -51,32 +52,23 @@ public final class Meter implements AutoCloseable {
   private synchronized void sample() {
     long memory = 0;
     long largest = 0;
-    long cpuNanos = 0;
-    for (ProcessHandle process : processes()) {
-      Duration before = cpuLastSeen.getOrDefault(process.pid(), Duration.ZERO);
-      Duration now = cpu(process);
-      // A process that has just ended reads zero.
-      if (now.compareTo(before) > 0) {
-        cpuNanos += now.minus(before).toNanos();
-        cpuLastSeen.put(process.pid(), now);
-      }
-      long resident = Server.residentBytes(process);
-      largest = Math.max(largest, resident);
-      memory += resident;
+    long disk = 0;
+    double cpuSeconds = 0;
+    for (NodeMeter node : nodes) {
+      NodeMeter.Sample sample = node.sample();
+      cpuSeconds += sample.cpuSeconds();
+      largest = Math.max(largest, sample.residentBytes());
+      memory += sample.residentBytes();
+      disk += sample.diskBytes();
     }
     MachineCounters before = latest;
     latest = MachineCounters.read();
-    seconds.add(new Usage.Second(cpuNanos / 1e9, largest, latest.busyShareSince(before)));
+    seconds.add(new Usage.Second(cpuSeconds, largest, latest.busyShareSince(before)));
     peakMemoryBytes = Math.max(peakMemoryBytes, memory);
-    peakDiskBytes =
-        Math.max(peakDiskBytes, servers.stream().mapToLong(s -> Folders.bytes(s.folder())).sum());
+    peakDiskBytes = Math.max(peakDiskBytes, disk);
   }
 
-  private List<ProcessHandle> processes() {
-    return servers.stream().flatMap(server -> server.process().stream()).toList();
-  }
-
-  private static Duration cpu(ProcessHandle process) {
+  static Duration cpu(ProcessHandle process) {
     return process.info().totalCpuDuration().orElse(Duration.ZERO);
   }
 

@@ -1,25 +1,50 @@
 package io.shredlog.benchmark.operator;
 
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
  * What some processes, and the machines under them, used over a stretch of time. Over several
  * machines, the peaks of memory and disk are sums of each one's peak.
- *
- * @param busyByMachine the share of each machine's cores that anything at all was using
- * @param sentBytes what the machines sent over the network
  */
 public record Usage(
     double cpuSeconds,
     long peakMemoryBytes,
     long peakDiskBytes,
-    long sentBytes,
-    List<Double> busyByMachine,
+    List<Machine> machines,
     List<Second> seconds) {
 
-  public static final Usage NONE = new Usage(0, 0, 0, 0, List.of(), List.of());
+  public static final Usage NONE = new Usage(0, 0, 0, List.of(), List.of());
+
+  /**
+   * One machine.
+   *
+   * @param busyShare the share of its cores that anything at all was using
+   * @param meterCpuSeconds what the process that measured it used
+   */
+  public record Machine(
+      double busyShare, long sentBytes, double meterCpuSeconds, List<Node> nodes) {}
+
+  /**
+   * One server.
+   *
+   * @param sockets how many it had open at the end
+   * @param lastRangeSecond when it last wrote a file of sealed history, or 0 if it wrote none
+   * @param cpuByThread seconds for each kind of thread
+   */
+  public record Node(
+      String name,
+      long peakBytes,
+      long sockets,
+      double lastRangeSecond,
+      Map<String, Double> cpuByThread,
+      List<Double> cpuBySecond) {
+    public double cpuSeconds() {
+      return cpuBySecond.stream().mapToDouble(seconds -> seconds).sum();
+    }
+  }
 
   /** One second: the processes' CPU, the largest one's resident size, and the busiest machine. */
   public record Second(double cpuSeconds, long largestProcessBytes, double busiestMachine) {
@@ -37,13 +62,19 @@ public record Usage(
     return index < seconds.size() ? seconds.get(index) : Second.NONE;
   }
 
+  /** What the machines sent over the network. */
+  public long sentBytes() {
+    return machines.stream().mapToLong(Machine::sentBytes).sum();
+  }
+
   public long peakProcessBytes() {
     return seconds.stream().mapToLong(Second::largestProcessBytes).max().orElse(0);
   }
 
   /** The least, median and greatest of the machines' busy shares, in percent. */
   public List<Long> busyPercent() {
-    var sorted = busyByMachine.stream().map(share -> Math.round(100 * share)).sorted().toList();
+    var sorted =
+        machines.stream().map(machine -> Math.round(100 * machine.busyShare)).sorted().toList();
     return sorted.isEmpty()
         ? sorted
         : List.of(sorted.getFirst(), sorted.get(sorted.size() / 2), sorted.getLast());
@@ -55,8 +86,7 @@ public record Usage(
         cpuSeconds + other.cpuSeconds,
         peakMemoryBytes + other.peakMemoryBytes,
         peakDiskBytes + other.peakDiskBytes,
-        sentBytes + other.sentBytes,
-        Stream.concat(busyByMachine.stream(), other.busyByMachine.stream()).toList(),
+        Stream.concat(machines.stream(), other.machines.stream()).toList(),
         IntStream.range(0, Math.max(seconds.size(), other.seconds.size()))
             .mapToObj(index -> second(index).plus(other.second(index)))
             .toList());
