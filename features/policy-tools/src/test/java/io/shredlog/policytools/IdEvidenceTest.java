@@ -17,6 +17,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.policytools.check.CheckReport;
 import io.shredlog.policytools.check.IdWarning;
 import io.shredlog.policytools.check.IdWarning.Sign;
+import io.shredlog.policytools.check.PolicyChecker;
 import io.shredlog.records.Event;
 import io.shredlog.sealing.Policy;
 import java.math.BigInteger;
@@ -142,6 +143,127 @@ class IdEvidenceTest {
   void idsOfOneNameAndTwoSortsAreFoundThoughNoEventConnectsThem() {
     assertDraftShows(
         twoTypes(61, "'bio':'about %d'", p -> "" + p, p -> text(uuid(p))), Sign.TWO_SORTS);
+  }
+
+  private static final String USERS =
+      "entities: {e: {clear: [$.type, $.was, $.user_id], people: [{id: $.user_id, owns: [$.bio, $.email]}]}}\n";
+
+  /** A counted id of 15 letters, as some systems write it without its checksum. */
+  private static String counted(int person) {
+    return "0035g0000" + Integer.toString(70_000_000 + person, 36);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {61, 20_001})
+  void anIdIsFoundWithAndWithoutItsChecksum(int people) {
+    for (String ending : List.of("AAZ", "X", "-7c")) {
+      assertCheckShows(
+          USERS,
+          twoTypes(
+              people, "'bio':'about %d'", p -> text(counted(p)), p -> text(counted(p) + ending)),
+          TWO_SPELLINGS);
+    }
+  }
+
+  @Test
+  void twoSpellingsAreFoundThoughNeitherIsThePlainOne() {
+    String bio = "'bio':'about %d'";
+    for (List<String> forms :
+        List.of(
+            List.of("Ada%d@example.org", "ada%d@Example.org"),
+            List.of("+49 151 %07d", "+49-151-%07d"))) {
+      assertCheckShows(
+          USERS,
+          twoTypes(
+              61, bio, p -> text(forms.get(0).formatted(p)), p -> text(forms.get(1).formatted(p))),
+          TWO_SPELLINGS);
+    }
+    assertDraftShows(twoTypes(61, bio, p -> text("U-" + p), p -> text("user:" + p)), TWO_SPELLINGS);
+    IntFunction<String> address = p -> text("u" + p + "@example.org");
+    assertCheckShows(
+        USERS,
+        twoTypes(61, bio, address, p -> p == 7 ? text("U7@example.org") : address.apply(p)),
+        TWO_SPELLINGS);
+  }
+
+  private static List<Event> users(int people, IntFunction<Object> id, String email) {
+    return many(
+        2 * people,
+        i ->
+            event(
+                null,
+                "{'user_id':'%s','email':'" + email + "'}",
+                id.apply(i % people),
+                i % people));
+  }
+
+  private static List<IdWarning> beside(String theirPolicy, List<Event> theirs, List<Event> ours) {
+    Policy other = Policy.parse(theirPolicy);
+    Policy policy = Policy.parse(USERS);
+    return PolicyChecker.check(
+            policy,
+            Tools.survey(ours, policy, List.of()),
+            List.of(PolicyChecker.peopleOf("crm", other, Tools.survey(theirs, other, List.of()))))
+        .idWarnings();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {20, 20_001})
+  void anotherStreamsIdsAreCompared(int people) {
+    String email = "u%d@example.org";
+    List<Event> numbered = users(people, p -> p, email);
+
+    assertThat(beside(USERS, numbered, users(people, p -> 900_000 - p, "U%d@Example.org")))
+        .extracting(IdWarning::name)
+        .containsExactly("two-ids:$.user_id@crm");
+    assertThat(beside(USERS, users(people, p -> "U-" + p, "none"), numbered))
+        .extracting(IdWarning::name)
+        .containsExactly("two-spellings:$.user_id@crm");
+    assertThat(beside(USERS, numbered, users(people, p -> uuid(p), "none")))
+        .extracting(IdWarning::name)
+        .containsExactly("two-sorts:$.user_id@crm");
+  }
+
+  @Test
+  void anotherStreamDrawsNoWarningIfOneErasureReachesBothOrItsFaultIsItsOwn() {
+    String email = "u%d@example.org";
+    List<Event> ours = users(61, p -> "C" + p, email);
+
+    assertThat(beside(USERS, ours, ours)).isEmpty();
+    assertThat(beside(USERS + "ids: ignore-case", ours, ours)).isEmpty();
+    assertThat(beside(USERS.replace("owns", "kind: lead, owns"), users(61, p -> p, email), ours))
+        .isEmpty();
+    assertThat(beside(USERS, users(61, p -> (p < 30 ? "x" : "X") + (100 + p % 30), "none"), ours))
+        .isEmpty();
+  }
+
+  /** Halfway through, the first ten of 200 people get an event that ties them to a number + 100. */
+  private List<Event> accounts(boolean merged, String link, String detail) {
+    return many(
+        3000,
+        i -> {
+          int person = random.nextInt(200);
+          if (i >= 1500 && i < 1510) {
+            return event(null, link, i - 1500, i - 1400);
+          }
+          boolean moved = person < 10 && (merged ? i > 1500 : random.nextBoolean());
+          return event(
+              null, detail, moved ? person + (link.equals("{}") ? 1000 : 100) : person, person);
+        });
+  }
+
+  @Test
+  void mergedAccountsAreFoundByTheOldIdsSilence() {
+    String bio = "{'user_id':%d,'bio':'about %d'}";
+    for (List<String> events :
+        List.of(
+            List.of("{'was':%d,'user_id':%d}", bio),
+            List.of("{'user_id':%d,'was':%d}", bio),
+            List.of("{}", "{'user_id':%d,'email':'u%d@example.org'}"))) {
+      assertCheckShows(USERS, accounts(true, events.get(0), events.get(1)), Sign.SUCCEEDED);
+      assertThat(check(USERS, accounts(false, events.get(0), events.get(1))).idWarnings())
+          .isEmpty();
+    }
   }
 
   @Test

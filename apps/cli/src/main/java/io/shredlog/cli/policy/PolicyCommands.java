@@ -11,6 +11,7 @@ import io.shredlog.policytools.PolicyRoutes;
 import io.shredlog.policytools.PolicyRoutes.Destruction;
 import io.shredlog.policytools.check.CheckReport;
 import io.shredlog.policytools.check.PolicyChecker;
+import io.shredlog.policytools.check.StreamPeople;
 import io.shredlog.policytools.suggest.Drafter;
 import io.shredlog.policytools.suggest.TypeFinder;
 import io.shredlog.policytools.survey.Survey;
@@ -22,6 +23,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -58,6 +60,14 @@ public final class PolicyCommands {
         paramLabel = "N",
         description = "Read about this many, spread over history. By default, all.")
     long events = Long.MAX_VALUE;
+
+    @Mixin OtherStreams otherStreams = new OtherStreams();
+
+    final List<StreamPeople> others() {
+      return sample != null || stream == null
+          ? List.of()
+          : otherStreams.beside(Set.of(stream), client(), this::progress);
+    }
 
     final Survey survey(long most, @Nullable Policy policy, List<FieldPath> type) {
       if (most < 1) {
@@ -100,7 +110,8 @@ public final class PolicyCommands {
           Drafter.draft(
               survey(events, null, typePaths),
               typePaths,
-              tried -> survey(events, tried, List.of()));
+              tried -> survey(events, tried, List.of()),
+              others());
       List<String> unsure = Policy.parse(draft).unsure();
       if (!unsure.isEmpty()) {
         say("The draft has guesses. Settle each one under `unsure`, and then remove that list.");
@@ -134,7 +145,9 @@ public final class PolicyCommands {
       String text = Documents.text(file);
       String present = presentPolicy();
       Policy policy = Policy.given(text, present);
-      CheckReport report = check(policy).accepting(accepted == null ? List.of() : accepted);
+      CheckReport report =
+          PolicyChecker.check(policy, survey(events, policy, List.of()), others())
+              .accepting(accepted == null ? List.of() : accepted);
       Policy amendment = Policy.amending(text, present);
       if (amendment.version() != policy.version() && !check(amendment).hasFatesOf(report)) {
         throw Refusal.invalid(

@@ -34,12 +34,12 @@ final class EntityCheck {
   private final List<FieldReport> fields = new ArrayList<>();
   private final List<String> unused = new ArrayList<>();
 
-  EntityCheck(Entity entity, CompiledPolicy policy, Sample sample) {
+  EntityCheck(Role.Origin origin, Entity entity, CompiledPolicy policy, Sample sample) {
     this.entity = entity;
     this.sample = sample;
     this.typePaths = policy.typePaths().stream().map(FieldPath::toString).toList();
     this.parts = Field.partsOf(sample);
-    this.owners = new OwnerCheck(entity, parts, sample.rows());
+    this.owners = new OwnerCheck(origin, entity, parts, sample.rows());
   }
 
   EntityReport report(long drifted) {

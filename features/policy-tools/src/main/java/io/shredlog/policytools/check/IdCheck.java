@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Tests a policy's word that its ids are the ones by which people will be erased. */
 final class IdCheck {
@@ -25,13 +26,13 @@ final class IdCheck {
 
   private IdCheck() {}
 
-  static List<IdWarning> of(List<Role> all) {
+  static List<IdWarning> of(List<Role> all, List<StreamPeople> others) {
     List<Role> roles = all.stream().filter(role -> !role.series.isEmpty()).toList();
     var warnings = new ArrayList<IdWarning>();
     for (Role role : roles) {
       for (Series series : role.series) {
         if (isDisguised(series.place.shape())) {
-          warnings.add(new IdWarning(role.type, Sign.WRAPPED, series.place.toString(), ""));
+          warnings.add(new IdWarning(role.type, Sign.WRAPPED, series.place.toString(), "", ""));
         }
       }
       role.owned.stream()
@@ -39,15 +40,28 @@ final class IdCheck {
           .findFirst()
           .map(
               field ->
-                  new IdWarning(role.type, Sign.FEW_VALUES, role.id().toString(), " for " + field))
+                  new IdWarning(
+                      role.type, Sign.FEW_VALUES, role.id().toString(), " for " + field, ""))
           .ifPresent(warnings::add);
     }
-    // With a kind, the author has said that a series is erased by itself.
-    roles.stream()
+    warnings.addAll(secondIds(roles.stream()));
+    for (StreamPeople other : others) {
+      secondIds(Stream.concat(other.roles.stream(), roles.stream())).stream()
+          .filter(warning -> !warning.otherStream().isEmpty())
+          .forEach(warnings::add);
+    }
+    return warnings.stream().distinct().toList();
+  }
+
+  /** With a kind, the author has said that a series is erased by itself. */
+  private static List<IdWarning> secondIds(Stream<Role> roles) {
+    return roles
+        .filter(role -> !role.series.isEmpty())
         .collect(Collectors.groupingBy(role -> role.kind, LinkedHashMap::new, Collectors.toList()))
         .values()
-        .forEach(ofOneKind -> warnings.addAll(new SecondIds(ofOneKind).find()));
-    return warnings.stream().distinct().toList();
+        .stream()
+        .flatMap(ofOneKind -> new SecondIds(ofOneKind).find().stream())
+        .toList();
   }
 
   /** Made-up ids are seldom wrapped by chance, but some read as base64. */

@@ -7,8 +7,9 @@ import java.util.Locale;
  *
  * @param id the path of the id that it is about
  * @param beside the other paths that show it, as the message ends, and never a value
+ * @param otherStream the stream with which the checked one was compared to find it, or nothing
  */
-public record IdWarning(String type, Sign sign, String id, String beside) {
+public record IdWarning(String type, Sign sign, String id, String beside, String otherStream) {
   /** What the events show. */
   public enum Sign {
     TWO_IDS(
@@ -19,6 +20,8 @@ public record IdWarning(String type, Sign sign, String id, String beside) {
         "Ids of this name are of two sorts, such as numbers and UUIDs. A person may have one of each, and erasing by one would miss the other"),
     SECOND_ID(
         "This names people in some events, and stands beside another id in others. It may be a second id for the same person, and erasing by the other would miss those events"),
+    SUCCEEDED(
+        "Some ids fall silent where another takes over, as when accounts are merged. Erasing by the new id would miss the old one's events"),
     NOT_THEIR_KEY(
         "A record with no value is named by its key, but other events with those keys belong to another id. The key may be a row's, or a second id for the same person"),
     WRAPPED("This id wraps or encodes another, and erasing by the plain one would reach nothing"),
@@ -39,6 +42,9 @@ public record IdWarning(String type, Sign sign, String id, String beside) {
 
   /** What someone who has looked into it gives to {@code policy check --accept}. */
   public String name() {
-    return sign.name().toLowerCase(Locale.ROOT).replace('_', '-') + ":" + id;
+    return sign.name().toLowerCase(Locale.ROOT).replace('_', '-')
+        + ":"
+        + id
+        + (otherStream.isEmpty() ? "" : "@" + otherStream);
   }
 }

@@ -20,12 +20,14 @@ final class OwnerCheck {
   private final List<Role> roles;
   private final Map<Integer, Crowd> crowds = new LinkedHashMap<>();
 
-  OwnerCheck(Entity entity, List<Field> parts, List<Row> rows) {
+  OwnerCheck(Role.Origin origin, Entity entity, List<Field> parts, List<Row> rows) {
     this.evidence = new Evidence(rows);
     this.fields = parts.stream().flatMap(Field::withDescendants).toList();
     this.roles =
         entity.roles().stream()
-            .map(rule -> new Role(entity.name(), rule.idPrefix(), idsOf(rule), fields, evidence))
+            .map(
+                rule ->
+                    new Role(origin, entity.name(), rule.idPrefix(), idsOf(rule), fields, evidence))
             .toList();
   }
 

@@ -14,10 +14,26 @@ public final class PolicyChecker {
   private PolicyChecker() {}
 
   public static CheckReport check(Policy policy, Survey survey) {
+    return check(policy, survey, List.of());
+  }
+
+  /** An erasure spans the cluster, so it matters too what other streams call the same people. */
+  public static CheckReport check(Policy policy, Survey survey, List<StreamPeople> others) {
+    return check("", policy, survey, others, new ArrayList<>());
+  }
+
+  public static StreamPeople peopleOf(String stream, Policy policy, Survey survey) {
+    var roles = new ArrayList<Role>();
+    check(stream, policy, survey, List.of(), roles);
+    return new StreamPeople(roles);
+  }
+
+  private static CheckReport check(
+      String stream, Policy policy, Survey survey, List<StreamPeople> others, List<Role> roles) {
+    var origin = new Role.Origin(stream, policy.ignoresCase());
     CompiledPolicy compiled = policy.compiled();
     var misread = new ArrayList<CheckReport.MisreadKeys>();
     var entities = new ArrayList<EntityReport>();
-    var roles = new ArrayList<Role>();
     survey
         .types()
         .forEach(
@@ -29,7 +45,7 @@ public final class PolicyChecker {
                 return;
               }
               KeyCheck.of(entity, compiled, sample.key()).ifPresent(misread::add);
-              var check = new EntityCheck(entity, compiled, sample);
+              var check = new EntityCheck(origin, entity, compiled, sample);
               entities.add(check.report(survey.drifted().getOrDefault(type, 0L)));
               roles.addAll(check.roles());
             });
@@ -53,6 +69,6 @@ public final class PolicyChecker {
         List.copyOf(survey.findings().values()),
         List.copyOf(survey.unknownSchemas()),
         misread,
-        IdCheck.of(roles));
+        IdCheck.of(roles, others));
   }
 }

@@ -40,10 +40,14 @@ final class Role {
 
     @Override
     public String toString() {
-      return place + " in " + role.type;
+      return place + " in " + role.entity();
     }
   }
 
+  /** The stream that has a role, which has no name if it is the one being checked. */
+  record Origin(String stream, boolean ignoresCase) {}
+
+  final Origin origin;
   final String type;
   final String kind;
   final List<Field> ids;
@@ -60,7 +64,16 @@ final class Role {
   /** The hash of each id's sort, such as a number or a UUID. */
   final Map<Integer, Integer> sorts = new HashMap<>();
 
-  Role(String type, String kind, List<Field> ids, List<Field> fields, Evidence evidence) {
+  private final Map<Integer, Integer> plain = new HashMap<>();
+
+  Role(
+      Origin origin,
+      String type,
+      String kind,
+      List<Field> ids,
+      List<Field> fields,
+      Evidence evidence) {
+    this.origin = origin;
     this.type = type;
     this.kind = kind;
     this.ids = ids;
@@ -68,6 +81,17 @@ final class Role {
     this.evidence = evidence;
     evidence.idsTakenFrom(ids).forEach((id, taken) -> series.add(new Series(this, id, taken)));
     ids.forEach(id -> sorts.putAll(evidence.notesOn(id, Row.SORT)));
+    ids.forEach(id -> plain.putAll(evidence.notesOn(id, Row.PLAIN)));
+  }
+
+  /** Its entity, as a message names it. */
+  String entity() {
+    return origin.stream.isEmpty() ? type : type + " of stream " + origin.stream;
+  }
+
+  /** The hash of what all spellings of one of its ids share. */
+  int plain(int id) {
+    return plain.getOrDefault(id, id);
   }
 
   Field id() {
@@ -85,6 +109,6 @@ final class Role {
 
   @Override
   public String toString() {
-    return id() + " in " + type;
+    return id() + " in " + entity();
   }
 }

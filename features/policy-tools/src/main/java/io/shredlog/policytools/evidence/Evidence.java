@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 
 /** Compares an entity's fields across its sampled events, to tell which id each one goes with. */
 public final class Evidence {
@@ -23,6 +24,19 @@ public final class Evidence {
 
   /** The hashes of an id and of a value that one event has together. */
   public record Pair(int id, int value, int row) {}
+
+  /** When an event was: by its timestamp, and then by its offset. */
+  public record Moment(long timestamp, long offset) implements Comparable<Moment> {
+    @Override
+    public int compareTo(Moment other) {
+      int byTime = Long.compare(timestamp, other.timestamp);
+      return byTime != 0 ? byTime : Long.compare(offset, other.offset);
+    }
+
+    public boolean isAfter(Moment other) {
+      return compareTo(other) > 0;
+    }
+  }
 
   private static final class Company {
     final Set<Integer> others = new HashSet<>();
@@ -175,7 +189,16 @@ public final class Evidence {
     return ids;
   }
 
-  /** For each id's hash, that of what the survey put {@link Row#CORE} or {@link Row#SORT} below. */
+  public Moment momentOf(int row) {
+    return new Moment(rows.get(row).timestamp(), rows.get(row).offset());
+  }
+
+  /** Hands over each id that these places gave, with the moment of each of its events. */
+  public void forEachNaming(List<Field> idPlaces, BiConsumer<Integer, Moment> action) {
+    seatsOf(idPlaces).forEach((seat, id) -> action.accept(id, momentOf(seat.row)));
+  }
+
+  /** For each value's hash, that of what the survey put a step such as {@link Row#CORE} below. */
   public Map<Integer, Integer> notesOn(Field id, String step) {
     Map<Seat, Integer> ids = seatsOf(List.of(id));
     var notes = new HashMap<Integer, Integer>();

@@ -4,6 +4,7 @@ import static io.shredlog.sealing.Policy.ANY_TYPE;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.policytools.check.PolicyChecker;
+import io.shredlog.policytools.check.StreamPeople;
 import io.shredlog.policytools.evidence.Field;
 import io.shredlog.policytools.evidence.Signs;
 import io.shredlog.policytools.survey.FieldSummary;
@@ -41,10 +42,19 @@ public final class Drafter {
    */
   public static String draft(
       Survey survey, List<FieldPath> typePaths, Function<Policy, Survey> dryRun) {
-    return new Drafter(survey, typePaths).draft(dryRun);
+    return draft(survey, typePaths, dryRun, List.of());
   }
 
-  private String draft(Function<Policy, Survey> dryRun) {
+  /** The same, with a guess wherever these other streams name its people otherwise. */
+  public static String draft(
+      Survey survey,
+      List<FieldPath> typePaths,
+      Function<Policy, Survey> dryRun,
+      List<StreamPeople> others) {
+    return new Drafter(survey, typePaths).draft(dryRun, others);
+  }
+
+  private String draft(Function<Policy, Survey> dryRun, List<StreamPeople> others) {
     Sample untyped = samples.remove(Policy.UNKNOWN_TYPE);
     if (samples.keySet().stream().allMatch(Policy.NO_VALUE::equals)) {
       throw Refusal.invalid(
@@ -76,7 +86,7 @@ public final class Drafter {
     IdSpaces.compare(drafts);
     Policy first =
         Policy.parse(DraftText.of(typePaths, drafts, untyped, unknownSchemas, DryRun.NOT_YET));
-    DryRun tried = DryRun.of(PolicyChecker.check(first, dryRun.apply(first)));
+    DryRun tried = DryRun.of(PolicyChecker.check(first, dryRun.apply(first), others));
     return DraftText.of(typePaths, drafts, untyped, unknownSchemas, tried);
   }
 

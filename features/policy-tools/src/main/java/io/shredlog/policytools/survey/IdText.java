@@ -2,9 +2,11 @@ package io.shredlog.policytools.survey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shredlog.sealing.CaseFolding;
 import java.math.BigInteger;
 import java.util.Base64;
 import java.util.HexFormat;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,11 @@ final class IdText {
       Pattern.compile("(?=.*[a-z+/])(?=.*[A-Z])(?![A-Z][a-z]++\\d*+\\z)[A-Za-f]...");
 
   private static final Pattern FEW_BYTES = Pattern.compile("0x(\\p{XDigit}{2}){1,8}");
+
+  /** Two made-up ids seldom begin with so many of the same letters, and differ in length. */
+  private static final int SHORTEST_BEGINNING = 12;
+
+  private static final Pattern NO_DIGIT = Pattern.compile("\\D");
 
   private IdText() {}
 
@@ -76,6 +83,28 @@ final class IdText {
       return token.group(1);
     }
     return number.find() ? number.group(1) : plain;
+  }
+
+  /** What is left without letter case, wrapping or a phone number's punctuation. */
+  static String plainOf(String text, boolean isPhone) {
+    if (isPhone) {
+      return "+" + NO_DIGIT.matcher(text).replaceAll("");
+    }
+    // Unrelated series share small numbers, so a number keeps its prefix.
+    String core = coreOf(text);
+    return CaseFolding.fold(DIGITS.matcher(core).matches() ? text : core);
+  }
+
+  /** A made-up id without an ending of that length, which may be a checksum, or else the text. */
+  static String shortened(String text, int cut) {
+    int end = text.length() - cut;
+    if (end < SHORTEST_BEGINNING || !sortOf(text).equals("text")) {
+      return text;
+    }
+    String beginning = text.substring(0, end);
+    // In a counted series, customer-00123 begins with another person's customer-0012.
+    boolean cutsANumber = DIGITS.matcher(text.substring(end - 1)).matches();
+    return cutsANumber || beginning.chars().noneMatch(Character::isDigit) ? text : beginning;
   }
 
   /** Ids of different sorts come from different series. */

@@ -1,6 +1,7 @@
 package io.shredlog.policytools.survey;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
  * One event, with a keyed hash in place of each value, so that fields can be compared with each
@@ -21,6 +22,15 @@ public record Row(int partition, long offset, int[] tickets, byte[] cells) {
 
   /** The step from a policy's id to its sort, such as a number or a UUID. */
   public static final String SORT = "\0sort";
+
+  /** The step from an id or a contact to what its spellings share, where that is another text. */
+  public static final String PLAIN = "\0plain";
+
+  /** The steps from a made-up id to what it is without its last letter, its last two, and so on. */
+  public static final List<String> SHORTER = List.of("\0-1", "\0-2", "\0-3", "\0-4");
+
+  /** The place of the event's timestamp, whose halves stand for the elements and the hash. */
+  static final int TIME = 4;
 
   static final int CELL_BYTES = 3 * Integer.BYTES;
 
@@ -51,6 +61,14 @@ public record Row(int partition, long offset, int[] tickets, byte[] cells) {
 
   public int hash(int cell) {
     return part(cell, 2);
+  }
+
+  /** The event's timestamp, which only a survey under a policy gives, or else 0. */
+  public long timestamp() {
+    int last = size() - 1;
+    return last < 0 || place(last) != TIME
+        ? 0
+        : ByteBuffer.wrap(cells).getLong(last * CELL_BYTES + Integer.BYTES);
   }
 
   private int part(int cell, int part) {

@@ -4,6 +4,7 @@ import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one event's values, and hashes them all only if the sample has a use for the event. */
@@ -58,7 +59,7 @@ final class RowWriter {
   }
 
   /** The event's row, unless all its tickets are above the limit. */
-  @Nullable Row finish(int partition, long offset, int limit) {
+  @Nullable Row finish(int partition, long offset, OptionalLong timestamp, int limit) {
     tickets[0] = Long.hashCode((offset * 4099 + partition + 1) * 0x9E3779B97F4A7C15L) * 0x85EBCA6B;
     int lowest = tickets[0];
     for (int id = 1; id < ids; id++) {
@@ -71,10 +72,12 @@ final class RowWriter {
     if (lowest > limit) {
       return null;
     }
-    ByteBuffer row = ByteBuffer.allocate(cells * Row.CELL_BYTES);
+    ByteBuffer row =
+        ByteBuffer.allocate((cells + (timestamp.isPresent() ? 1 : 0)) * Row.CELL_BYTES);
     for (int cell = 0; cell < cells; cell++) {
       row.putInt(places[cell]).putInt(elements[cell]).putInt(hash(texts[cell]));
     }
+    timestamp.ifPresent(time -> row.putInt(Row.TIME).putLong(time));
     return new Row(partition, offset, Arrays.copyOf(tickets, ids), row.array());
   }
 

@@ -321,18 +321,27 @@ final class ShapeWriter {
       row.add(
           spot.place, spot.elements, compared, mayBeId || look == Trait.PHONE, look == Trait.EMAIL);
       if (spot.naming == Naming.ID) {
-        addCoreAndSort(spot, text);
+        addFormsAndSort(spot, text);
+      }
+      if (spot.naming == Naming.ID || look == Trait.EMAIL || look == Trait.PHONE) {
+        addForm(spot, Row.PLAIN, IdText.plainOf(text, look == Trait.PHONE), compared);
       }
     }
   }
 
-  /** The core is a ticket too, so that the events of both forms are sampled together. */
-  private void addCoreAndSort(Spot spot, String id) {
-    String core = IdText.coreOf(id);
-    if (!core.equals(id)) {
-      String compared = ignoresCase ? CaseFolding.fold(core) : core;
-      row.add(Row.below(spot.place, Row.CORE), spot.elements, compared, true, false);
+  private void addFormsAndSort(Spot spot, String id) {
+    addForm(spot, Row.CORE, IdText.coreOf(id), id);
+    for (int cut = 1; cut <= Row.SHORTER.size(); cut++) {
+      addForm(spot, Row.SHORTER.get(cut - 1), IdText.shortened(id, cut), id);
     }
     row.add(Row.below(spot.place, Row.SORT), spot.elements, IdText.sortOf(id), false, false);
+  }
+
+  /** A form is a ticket too, so that the events of both spellings are sampled together. */
+  private void addForm(Spot spot, String step, String form, String text) {
+    if (!form.equals(text)) {
+      String compared = ignoresCase ? CaseFolding.fold(form) : form;
+      row.add(Row.below(spot.place, step), spot.elements, compared, true, false);
+    }
   }
 }

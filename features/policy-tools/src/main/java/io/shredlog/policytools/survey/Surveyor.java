@@ -24,6 +24,7 @@ import io.shredlog.sealing.schema.Schemas;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -148,7 +149,11 @@ public final class Surveyor {
       shapes.notJson(sample.value(), bytes, events.valueStart(event), length);
     }
     Row made =
-        row.finish(partition, events.offset(event), limits.getOrDefault(type, Integer.MAX_VALUE));
+        row.finish(
+            partition,
+            events.offset(event),
+            rules == null ? OptionalLong.empty() : OptionalLong.of(events.timestamp(event)),
+            limits.getOrDefault(type, Integer.MAX_VALUE));
     if (made != null) {
       sample.rows().add(made);
       if (++newRows == ROWS_BETWEEN_TRIMS) {

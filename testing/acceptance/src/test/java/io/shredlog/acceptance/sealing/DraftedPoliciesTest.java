@@ -191,13 +191,15 @@ class DraftedPoliciesTest {
     var shelf = new Shelf(cluster, stream);
     shredlog.run("stream", "create", stream, "--partitions", 1, "--plaintext");
     shelf.append(shape.events);
-    String draft = shredlog.run("policy", "suggest", stream).out();
+    // The shapes are unrelated systems, which give the same addresses to different ids.
+    String draft = shredlog.run("policy", "suggest", stream, "--compare-events=0").out();
     assertThat(draft).doesNotContain("canary");
     Path policy = shelf.file(stream + ".yaml", draft);
     if (shape.settle != null) {
       for (Shredlog.Result refused :
           List.of(
-              shredlog.attempt("policy", "check", stream, "--policy", policy, "--strict"),
+              shredlog.attempt(
+                  "policy", "check", stream, "--policy", policy, "--strict", "--compare-events=0"),
               shredlog.attempt("migrate", "readers", stream, "--policy", policy, "--yes"))) {
         assertThat(refused.exitCode()).as(draft).isNotZero();
         assertThat(refused.text()).contains("still a draft");
@@ -205,7 +207,9 @@ class DraftedPoliciesTest {
       shelf.file(
           stream + ".yaml", shape.settle.apply(draft.replaceFirst("unsure:\n(  - .*\n)+", "")));
     }
-    JsonNode check = shredlog.json("policy", "check", stream, "--policy", policy, "--strict");
+    JsonNode check =
+        shredlog.json(
+            "policy", "check", stream, "--policy", policy, "--strict", "--compare-events=0");
     shredlog.run("migrate", "run", stream, "--policy", policy, "--yes");
     return check;
   }

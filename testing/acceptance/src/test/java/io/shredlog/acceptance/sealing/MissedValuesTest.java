@@ -6,7 +6,6 @@ import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -102,7 +101,6 @@ class MissedValuesTest {
   }
 
   @Test
-  @KnownBug("forms-2")
   void aCheckWarnsIfAnotherStreamNamesTheSamePeopleByOtherIds() throws Exception {
     String text = "entities: {e: {clear: [$.id], people: [{id: $.id, owns: [$.email]}]}}\n";
     var numbered = new Shelf(cluster, "numbered");
