@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * Lets a consumer have personal data only once the ledger has its name, so that no crash, takeover
  * or drill leaves it out of a receipt. Thread-safe.
  *
- * <p>The metadata marks the names that the ledger has, so those need no call. Any other is noted by
- * the node that it fetches from, which needs the keepers but not the controller.
+ * <p>The metadata marks the names that the keepers have saved, so those need no call. Any other is
+ * noted by the node that it fetches from, which needs the keepers but not the controller.
  */
 public final class ConsumerNotes {
   /** A node goes by a note of its own for this long after it sent it. */
@@ -114,9 +114,13 @@ public final class ConsumerNotes {
     note.sending = false;
   }
 
-  /** Marks these readers, which the ledger must have, and no others. */
+  public static Set<Reader> marked(Rows rows) {
+    return Set.copyOf(rows.all(MARKS));
+  }
+
+  /** Marks these readers, which the keepers must have saved, and no others. */
   public static void markOnly(MetadataEdit tx, Set<Reader> noted) {
-    Set<Reader> marked = Set.copyOf(tx.all(MARKS));
+    Set<Reader> marked = marked(tx);
     tx.all(MARKS).stream()
         .filter(reader -> !noted.contains(reader))
         .forEach(reader -> tx.delete(MARKS, reader.key()));

@@ -4,6 +4,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -71,6 +72,19 @@ public interface Metadata {
    * it. Refuses retriably if they are out of reach.
    */
   CompletableFuture<Void> lodgeWithKeepers();
+
+  /**
+   * Completes once most of the keepers have this node's image on their disks. Needs release 0.4.0.
+   */
+  CompletableFuture<Void> awaitSavedByKeepers();
+
+  /**
+   * Copies the {@link Table#lasting} tables of the keepers' last owner, as half of them have those,
+   * and in the same edit lets the caller take what else it needs of that image.
+   *
+   * @param heirs the clusters that have taken the keepers over, latest first
+   */
+  CompletableFuture<Void> inherit(List<String> heirs, BiConsumer<MetadataEdit, Rows> more);
 
   /** Whether keepers hold this cluster's metadata, as none do a drill's. */
   boolean isHeldByKeepers();

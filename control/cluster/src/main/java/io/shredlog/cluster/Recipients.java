@@ -77,22 +77,15 @@ public final class Recipients {
   }
 
   /** The copies that stand for wrongly sealed records, and still hold erasures up. */
-  public static List<PlaintextCopy> kept(Rows rows) {
+  private static List<PlaintextCopy> kept(Rows rows) {
     return rows.withPrefix(PlaintextCopy.TABLE, KEPT + "-").stream()
         .filter(copy -> copy.writtenOff() == null)
         .toList();
   }
 
-  /** Changes whenever {@link #of}, {@link #kept} or {@link #sealedConsumers} may. */
+  /** Changes whenever {@link #of} or {@link #sealedConsumers} may. */
   public static long versionIn(Image image) {
-    return Stream.of(
-            StreamInfo.TABLE,
-            ConsumerInfo.TABLE,
-            FORMER,
-            PURGED,
-            ONCE_SEALED,
-            AT_SOURCE,
-            PlaintextCopy.TABLE)
+    return Stream.of(StreamInfo.TABLE, ConsumerInfo.TABLE, FORMER, PURGED, ONCE_SEALED, AT_SOURCE)
         .mapToLong(image::versionOf)
         .max()
         .orElseThrow();
@@ -198,9 +191,26 @@ public final class Recipients {
     return rows.withPrefix(AT_SOURCE, ConsumerInfo.keyOf(stream.id(), ""));
   }
 
+  /** Takes over those of another cluster, with the copies that they may have kept. */
+  public static void inherit(MetadataEdit tx, Rows old) {
+    inherit(tx, List.copyOf(of(old)));
+    kept(old).forEach(copy -> copy.listIn(tx));
+    for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
+      sealedConsumers(old, stream.id()).forEach(name -> inheritSealed(tx, stream.id(), name));
+    }
+  }
+
   /** Takes over those of the cluster that a backup was made of. */
   public static void inherit(MetadataEdit tx, List<String> names) {
     names.forEach(name -> tx.put(FORMER, name, new Former(name)));
+  }
+
+  /** Takes over one that read a stream sealed, if that stream is restored. */
+  public static void inheritSealed(MetadataEdit tx, String streamId, String name) {
+    StreamInfo stream = StreamInfo.withId(tx, streamId);
+    if (stream != null) {
+      wasSealed(tx, streamId, stream.name(), name);
+    }
   }
 
   /** Counts those that have left a stream, and so pass no cutover of the migration that begins. */

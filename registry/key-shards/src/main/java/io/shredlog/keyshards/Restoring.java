@@ -33,6 +33,12 @@ public record Restoring(
     return drill == null ? clusterId : clusterId + "." + drill;
   }
 
+  /** The id of the cluster that has such a name. */
+  public static String clusterOf(String name) {
+    int dot = name.lastIndexOf('.');
+    return dot < 0 ? name : name.substring(0, dot);
+  }
+
   public static boolean isLoading(Rows rows) {
     Restoring restoring = find(rows);
     return restoring != null && restoring.loading;

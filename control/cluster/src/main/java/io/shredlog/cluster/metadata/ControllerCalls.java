@@ -33,9 +33,9 @@ public final class ControllerCalls {
 
   /**
    * The stamp of the caller's image, to any node. Keepers that are being adopted belong to two
-   * clusters.
+   * clusters. With none named, it is about the node's own.
    */
-  record Rumour(String cluster, long version, @Nullable String leader) {
+  record Rumour(@Nullable String cluster, long version, @Nullable String leader) {
     Stamp stamp() {
       return new Stamp(version, leader);
     }
@@ -131,6 +131,10 @@ public final class ControllerCalls {
   /** Asks any node for the stamp of its own image. */
   static final Method<Since, Stamp> STAMP =
       Method.of("metadata.stamp", Lane.CONTROL, Since.class, Stamp.class);
+
+  /** Has a keeper write its image to disk now. It refuses while that lacks the caller's. */
+  static final Method<Rumour, Nothing> SAVE =
+      Method.of("metadata.save", Lane.CONTROL, Rumour.class, Nothing.class);
 
   /** Gives a node that has no image the controller's. */
   static final Method<Offer, Nothing> SEED =

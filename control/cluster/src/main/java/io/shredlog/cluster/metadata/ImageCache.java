@@ -13,6 +13,7 @@ import io.shredlog.env.StoredFormat;
 import io.shredlog.env.Timer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -34,6 +35,7 @@ public final class ImageCache {
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
   private final ImageHistory chronicle = new ImageHistory();
   private volatile long heardAtNanos;
+  private volatile StoredImage onDisk;
   private boolean saving;
   private StoredImage saved = StoredImage.EMPTY;
 
@@ -52,6 +54,7 @@ public final class ImageCache {
       LOG.warn("The copy of the metadata is damaged, and will be fetched again.");
     }
     saved = chronicle.image();
+    onDisk = saved;
     Lineage lineage = Lineage.of(saved);
     if (lineage != null && !lineage.cluster().equals(cluster)) {
       throw Refusal.conflict(
@@ -170,13 +173,40 @@ public final class ImageCache {
         .anyMatch(table -> stored().versionOf(table) != saved.versionOf(table));
   }
 
-  private void save() {
-    StoredImage image = stored();
-    try {
-      files.write(image);
-    } catch (DiskFullException e) {
-      LOG.warn("The disk is full, so the copy of the metadata on it stays as it was.");
+  /** Completes once the disk has that image or a later one, and refuses if it can't yet. */
+  CompletableFuture<Void> saveThrough(Stamp wanted) {
+    if (!Lineage.covers(stored(), wanted)) {
+      throw Refusal.unavailable("This keeper's metadata is behind.");
     }
+    return env.threads()
+        .disk()
+        .run(
+            () -> {
+              write();
+              if (!Lineage.covers(onDisk, wanted)) {
+                throw Refusal.unavailable("This keeper's disk is full.");
+              }
+            });
+  }
+
+  /** Gives the image that it tried to write. */
+  private StoredImage write() {
+    synchronized (files) {
+      StoredImage image = stored();
+      try {
+        if (!image.stamp().equals(onDisk.stamp())) {
+          files.write(image);
+          onDisk = image;
+        }
+      } catch (DiskFullException e) {
+        LOG.warn("The disk is full, so the copy of the metadata on it stays as it was.");
+      }
+      return image;
+    }
+  }
+
+  private void save() {
+    StoredImage image = write();
     synchronized (this) {
       saving = false;
       saved = image;

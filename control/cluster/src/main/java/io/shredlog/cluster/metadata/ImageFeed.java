@@ -104,6 +104,12 @@ final class ImageFeed {
         ControllerCalls.STAMP,
         (_, asker) -> copyOf(asker.cluster()).thenApply(copy -> copy.stored().stamp()));
     rpc.serve(
+        ControllerCalls.SAVE,
+        (_, wanted) ->
+            copyOf(wanted.cluster())
+                .thenCompose(copy -> copy.saveThrough(wanted.stamp()))
+                .thenApply(_ -> Nothing.NOTHING));
+    rpc.serve(
         ControllerCalls.DEPOSIT,
         (_, deposit) ->
             cluster.equals(deposit.cluster())

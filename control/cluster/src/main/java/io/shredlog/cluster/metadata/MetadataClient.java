@@ -9,7 +9,9 @@ import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.metadata.ControllerCalls.Asker;
 import io.shredlog.cluster.metadata.ControllerCalls.Proposal;
 import io.shredlog.cluster.metadata.ControllerCalls.Since;
@@ -20,6 +22,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.RequestScope;
 import io.shredlog.env.Timer;
 import io.shredlog.raft.GroupHost;
@@ -29,6 +32,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -206,6 +210,25 @@ public final class MetadataClient implements Metadata {
 
   @Override
   public <T> CompletableFuture<T> transact(Function<MetadataEdit, T> function) {
+    return edit(function);
+  }
+
+  @Override
+  public CompletableFuture<Void> inherit(List<String> heirs, BiConsumer<MetadataEdit, Rows> more) {
+    return new SavedImages(env, leaders.keepers().hosts())
+        .ofLastOwner(heirs, cluster)
+        .thenCompose(
+            old ->
+                edit(
+                    draft -> {
+                      draft.inherit(old);
+                      more.accept(draft, old);
+                      return true;
+                    }))
+        .thenAccept(_ -> {});
+  }
+
+  private <T> CompletableFuture<T> edit(Function<? super OpenEdit, T> function) {
     long deadlineNanos = env.clock().nanos() + PATIENCE.toNanos();
     return loop.compose(() -> guess(function, deadlineNanos));
   }
@@ -214,7 +237,8 @@ public final class MetadataClient implements Metadata {
    * The commit checks every read, so changes can be drawn from this node's image with no round trip
    * first. Only a refusal, or having nothing to change, must rest on the latest.
    */
-  private <T> CompletableFuture<T> guess(Function<MetadataEdit, T> function, long deadlineNanos) {
+  private <T> CompletableFuture<T> guess(
+      Function<? super OpenEdit, T> function, long deadlineNanos) {
     if (cache.isCurrent()) {
       var draft = new OpenEdit(cache.stored());
       try {
@@ -230,14 +254,14 @@ public final class MetadataClient implements Metadata {
   }
 
   private <T> CompletableFuture<T> attempt(
-      Function<MetadataEdit, T> function, int attempts, long deadlineNanos) {
+      Function<? super OpenEdit, T> function, int attempts, long deadlineNanos) {
     return confirmed()
         .thenComposeAsync(
             image -> {
               var draft = new OpenEdit(image);
               T result = function.apply(draft);
               return draft.commit().changes().isEmpty()
-                  ? CompletableFuture.completedFuture(result)
+                  ? finish(draft, result)
                   : commit(draft, result, () -> retry(function, attempts, deadlineNanos));
             },
             loop);
@@ -259,13 +283,23 @@ public final class MetadataClient implements Metadata {
             })
         .thenComposeAsync(
             outcome -> catchUp(outcome.update()).thenApply(_ -> outcome.committed()), loop)
-        .thenCompose(
-            committed ->
-                committed ? CompletableFuture.completedFuture(result) : afterConflict.get());
+        .thenCompose(committed -> committed ? finish(draft, result) : afterConflict.get());
+  }
+
+  private <T> CompletableFuture<T> finish(OpenEdit draft, T result) {
+    boolean waits = draft.isLasting() && Releases.allows(image(), Release.V0_4);
+    return (waits ? awaitSavedByKeepers() : Futures.done()).thenApply(_ -> result);
+  }
+
+  @Override
+  public CompletableFuture<Void> awaitSavedByKeepers() {
+    StoredImage image = cache.stored();
+    return new SavedImages(env, KeeperMetadataQuorum.holdersIn(image))
+        .await(cluster, image.stamp(), PATIENCE);
   }
 
   private <T> CompletableFuture<T> retry(
-      Function<MetadataEdit, T> function, int attempts, long deadlineNanos) {
+      Function<? super OpenEdit, T> function, int attempts, long deadlineNanos) {
     if (env.clock().nanos() - deadlineNanos > 0) {
       // The conflict may have been with an earlier copy of this very commit.
       throw Refusal.timedOut("The metadata is changing too fast to be updated. Try again.");

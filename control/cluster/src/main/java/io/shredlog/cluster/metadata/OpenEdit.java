@@ -2,6 +2,7 @@ package io.shredlog.cluster.metadata;
 
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Codec;
 import java.util.Arrays;
@@ -40,6 +41,7 @@ final class OpenEdit implements MetadataEdit {
 
   private StoredImage changed;
   private boolean hurried;
+  private boolean lasting;
 
   OpenEdit(StoredImage base) {
     this.base = base;
@@ -52,6 +54,21 @@ final class OpenEdit implements MetadataEdit {
 
   boolean isHurried() {
     return hurried;
+  }
+
+  /** Whether it wrote a lasting table, if only what an earlier try had written. */
+  boolean isLasting() {
+    return lasting;
+  }
+
+  /** Takes another cluster's lasting rows, over any that have the same keys here. */
+  void inherit(StoredImage old) {
+    List<String> streamIds = all(StreamInfo.TABLE).stream().map(StreamInfo::id).toList();
+    for (StoredImage.WholeTable table : old.whole().tables()) {
+      table.rows().stream()
+          .filter(row -> Table.lasts(table.name(), row.key(), streamIds))
+          .forEach(row -> write(new Table<>(table.name(), byte[].class), row.key(), row.value()));
+    }
   }
 
   @Override
@@ -89,6 +106,7 @@ final class OpenEdit implements MetadataEdit {
   private void write(Table<?> table, String key, byte @Nullable [] value) {
     // Every write is also a read, so that a delayed copy of this commit can't undo a later one.
     read(table, key);
+    lasting |= Table.lasts(table.name());
     var address = new Address(table.name(), key);
     var change = new Delta.Change(table.name(), key, value);
     changed = changed.with(new Delta(base.version() + 1, List.of(change), null));

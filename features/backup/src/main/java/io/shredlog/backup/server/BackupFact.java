@@ -147,6 +147,10 @@ sealed interface BackupFact {
    * @param cluster its {@link io.shredlog.keyshards.Restoring#nameIn name}
    */
   record Drill(String cluster, String backup, int epoch, List<Held> held) implements BackupFact {
+    boolean tookOver() {
+      return backup.isEmpty();
+    }
+
     @Override
     public String name() {
       return Ledger.RESTORE_NOTES + cluster;

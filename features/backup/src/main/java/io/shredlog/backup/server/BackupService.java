@@ -32,7 +32,7 @@ public final class BackupService {
     var takeover = new Takeover(node, keys, copies, drills, new Quarantines(node, keys));
     copies.start();
     revoker.start();
-    new LaterRecipients(node, keys).start();
+    new RecipientNotes(node, keys).start();
     new DrillWatch(node, keys, copies).start();
     new OffsetEras(node, keys, partitions).start();
     chunks.serve();

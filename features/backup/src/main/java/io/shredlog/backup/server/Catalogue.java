@@ -263,6 +263,15 @@ final class Catalogue {
         .findAny();
   }
 
+  /** The ids of the clusters that have finished a takeover, latest first. */
+  List<String> heirs() {
+    return all(BackupFact.Drill.class).stream()
+        .filter(BackupFact.Drill::tookOver)
+        .sorted(Comparator.comparingInt(BackupFact.Drill::epoch).reversed())
+        .map(drill -> Restoring.clusterOf(drill.cluster()))
+        .toList();
+  }
+
   /** The backup with the newest key tables, unless every one is revoked or unfinished. */
   @Nullable BackupInfo newestCompleteKeys(Rows rows) {
     return newestKeys()

@@ -95,10 +95,10 @@ record DrillReaders(Ledger ledger) {
         .toList();
   }
 
-  /** One that has taken over names no backup, and its own rows have its consumers. */
+  /** One that has taken over has its consumers in its own rows. */
   private static Set<String> unaccounted(Catalogue catalogue, Set<String> notes) {
     return catalogue.all(BackupFact.Drill.class).stream()
-        .filter(drill -> !drill.backup().isEmpty())
+        .filter(drill -> !drill.tookOver())
         .map(drill -> unknownOf(drill.cluster()))
         .filter(name -> !notes.contains(ACCOUNTED + name))
         .collect(Collectors.toCollection(TreeSet::new));

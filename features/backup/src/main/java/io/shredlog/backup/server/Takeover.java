@@ -2,6 +2,7 @@ package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
+import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
@@ -110,10 +111,17 @@ final class Takeover {
               inherit(unknownPlaintext(), tx);
               Recipients.inherit(tx, request.recipients());
             })
-        .thenCompose(_ -> LaterRecipients.inherit(ledger, node.metadata()))
+        .thenCompose(_ -> inheritMetadata())
         .thenCompose(_ -> copies.settle())
         .thenCompose(_ -> ledger.takeOver())
         .thenAccept(_ -> {});
+  }
+
+  /** The notes are read first, since one is deleted only once the keepers' image has its fact. */
+  private CompletableFuture<Void> inheritMetadata() {
+    return RecipientNotes.inherit(ledger, node.metadata())
+        .thenCompose(_ -> Catalogue.read(ledger))
+        .thenCompose(catalogue -> node.metadata().inherit(catalogue.heirs(), Recipients::inherit));
   }
 
   /** No backup can tell what the old cluster stored after it. */
@@ -309,7 +317,7 @@ final class Takeover {
                                     slots.shard(), slots.fromSlot(), slots.toSlot()))
                         .toList()))
         .thenCompose(_ -> drills.end(identity))
-        .thenCompose(_ -> LaterRecipients.inherit(ledger, node.metadata()))
+        .thenCompose(_ -> inheritMetadata())
         .thenCompose(_ -> LaterAssignments.all(ledger))
         .thenCompose(
             assigned ->
@@ -317,6 +325,7 @@ final class Takeover {
                     .update(
                         tx -> {
                           LaterAssignments.inherit(tx, assigned);
+                          InheritedKeepers.record(tx, node.leaders().keepers().hosts());
                           tx.delete(Restoring.TABLE, Restoring.KEY);
                         }))
         .thenCompose(_ -> node.metadata().awaitSpread())
