@@ -149,6 +149,11 @@ public final class SystemThreads implements Threads {
   }
 
   @Override
+  public Loop ownLoop(String name) {
+    return timedLoop(Urgency.ORDINARY.threads(name));
+  }
+
+  @Override
   public Workers live() {
     return live;
   }

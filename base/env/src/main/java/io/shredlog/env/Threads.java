@@ -11,6 +11,11 @@ public interface Threads {
   /** The loop for light, urgent work, such as leases and metadata. */
   Loop controlLoop();
 
+  /** Starts a loop for state whose tasks can be long. It runs behind the others. */
+  default Loop ownLoop(String name) {
+    return sharedLoop();
+  }
+
   /** For computation that a client is waiting for, such as sealing an append. */
   Workers live();
 

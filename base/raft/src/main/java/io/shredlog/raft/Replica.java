@@ -40,9 +40,8 @@ public interface Replica<R> {
 
   /**
    * Succeeds once a majority has confirmed, after this call, that this replica leads, and all that
-   * was committed before the call is applied here, or waits to be {@linkplain StateMachine#prepare
-   * prepared}. Gives the applied index. It relies on no clock, writes nothing, and calls made
-   * together share one round trip.
+   * was committed before the call is applied here. Gives the applied index. It relies on no clock,
+   * writes nothing, and calls made together share one round trip.
    */
   CompletableFuture<Long> confirmLeadership();
 

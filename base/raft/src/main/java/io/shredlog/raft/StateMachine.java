@@ -1,11 +1,11 @@
 package io.shredlog.raft;
 
+import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -30,29 +30,20 @@ public interface StateMachine<R> {
   default void attach(Replica<R> replica) {}
 
   /**
-   * Does a slice of the work of the next command, and says whether it can now be applied quickly.
-   * Until then it is called again, with the loop's other work in between, and nothing of the
-   * command may show. Confirmations of leadership don't wait meanwhile, so only a machine whose
-   * followers tell nobody of their state may say no.
-   */
-  default boolean prepare(Entry command) {
-    return true;
-  }
-
-  /**
-   * On the leader, applies a committed command ahead of the one that is being {@linkplain #prepare
-   * prepared}, if the order can't matter, and gives its result. Later commands are offered in
-   * order, with none left out. Each is still applied in its turn, which must then change nothing.
-   */
-  default Optional<R> overtake(Entry command) {
-    return Optional.empty();
-  }
-
-  /**
    * Applies a committed command, which this node's log store holds, perhaps not yet synced. Indexes
    * rise, with gaps where Raft has entries of its own. Every replica must reach the same state.
    */
   R apply(Entry command);
+
+  /**
+   * For a machine that leaves its work to another thread: completes once all that it has been given
+   * so far is done. No snapshot is written or read before that, and it is never given much more
+   * than 64 MiB ahead. Confirmations of leadership don't wait for it, so its followers must tell
+   * nobody of their state.
+   */
+  default CompletableFuture<Void> caughtUp() {
+    return Futures.done();
+  }
 
   /** Captures the state after the last entry applied. Must be quick: the writing comes later. */
   Snapshot snapshot();

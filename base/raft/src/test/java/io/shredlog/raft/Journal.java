@@ -2,11 +2,11 @@ package io.shredlog.raft;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shredlog.env.Futures;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A state machine that lists its commands. */
@@ -16,19 +16,12 @@ final class Journal implements StateMachine<Integer> {
   long keepFrom = Long.MAX_VALUE;
   int restores;
 
-  /** How many slices the next command takes. */
-  int slicesLeft;
+  /** Stands for work that it has left to another thread. */
+  CompletableFuture<Void> backlog = Futures.done();
 
   @Override
-  public boolean prepare(Entry command) {
-    slicesLeft = Math.max(0, slicesLeft - 1);
-    return slicesLeft == 0;
-  }
-
-  /** A command of that name is answered with 0 if it can overtake. */
-  @Override
-  public Optional<Integer> overtake(Entry command) {
-    return Optional.of(0).filter(_ -> new String(command.payload(), UTF_8).equals("urgent"));
+  public CompletableFuture<Void> caughtUp() {
+    return backlog;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.shredlog.cluster;
 
 import io.shredlog.env.Clock;
+import io.shredlog.env.Loop;
 import io.shredlog.raft.Replica;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -16,10 +17,17 @@ public final class Confirmations {
 
   private final Clock clock;
   private final Replica<?> replica;
+  private final Loop loop;
   private long startedAtNanos;
   private @Nullable CompletableFuture<?> next;
 
   public Confirmations(Clock clock, Replica<?> replica) {
+    this(clock, replica, replica.loop());
+  }
+
+  /** For use on another loop. */
+  public Confirmations(Clock clock, Replica<?> replica, Loop loop) {
+    this.loop = loop;
     this.clock = clock;
     this.replica = replica;
     this.startedAtNanos = clock.nanos();
@@ -35,7 +43,7 @@ public final class Confirmations {
     if (wait <= 0) {
       return start();
     }
-    next = replica.loop().sleep(Duration.ofNanos(wait)).thenCompose(_ -> start());
+    next = loop.sleep(Duration.ofNanos(wait)).thenCompose(_ -> start());
     return next;
   }
 

@@ -2,6 +2,7 @@ package io.shredlog.erasureapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
@@ -47,6 +48,60 @@ class LongListTest {
 
     assertThat(list).isNotDone();
     assertThat(registry.world.await(recorded)).isEqualTo(ShardExtent.recovering(1));
+  }
+
+  @Test
+  void norDoesAStepOfSecondsHoldUpARecordOrCostTheLeaderItsPlace() {
+    int leader = registry.leader();
+    registry
+        .keepers()
+        .forEach(
+            keeper -> registry.cluster.machine(keeper).occupy("ledger", Duration.ofMillis(1800)));
+    var noted = ledger.note("slow", new byte[1]);
+
+    for (int slot = 1; slot <= 10; slot++) {
+      var recorded = ledger.witness(0, new ShardExtent(slot, slot));
+      registry.world.runFor(Duration.ofMillis(150));
+      assertThat(recorded).isCompletedWithValue(new ShardExtent(slot, slot));
+    }
+
+    assertThat(noted).isNotDone();
+    registry.world.await(noted);
+    assertThat(registry.leader()).isEqualTo(leader);
+  }
+
+  @Test
+  void aSuccessorThatHasYetToApplyACommandAnswersNothingWithoutIt() {
+    int leader = registry.leader();
+    registry
+        .followers()
+        .forEach(
+            keeper -> registry.cluster.machine(keeper).occupy("ledger", Duration.ofSeconds(4)));
+    registry.world.await(erasingLongList());
+
+    registry.cluster.machine(leader).kill();
+
+    assertThat(registry.world.await(ledger.end())).isEqualTo(PEOPLE);
+  }
+
+  @Test
+  void aSnapshotHasTheListAndTheRecordsThatPassedIt() {
+    var _ = erasingLongList();
+    registry.world.await(ledger.witness(0, new ShardExtent(7, 7)));
+    registry.world.await(ledger.witness(0, new ShardExtent(9, 9)));
+    registry.world.runFor(Duration.ofSeconds(1));
+
+    for (int keeper : registry.keepers()) {
+      var replica =
+          registry.cluster.context(keeper).groups().find(KeeperService.LEDGER).orElseThrow();
+      registry.world.await(replica.snapshotNow());
+    }
+    registry.keepers().forEach(keeper -> registry.cluster.machine(keeper).kill());
+    registry.cluster.startAll();
+
+    assertThat(registry.world.await(ledger.witness(0, ShardExtent.EMPTY)))
+        .isEqualTo(new ShardExtent(9, 9));
+    assertThat(registry.world.await(ledger.end())).isEqualTo(PEOPLE);
   }
 
   private CompletableFuture<Outcome> erasingLongList() {

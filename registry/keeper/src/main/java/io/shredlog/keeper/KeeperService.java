@@ -43,6 +43,7 @@ public final class KeeperService {
         new LedgerMachine(
             new KeeperSetup(
                 node.env(),
+                node.env().threads().ownLoop("ledger"),
                 node.settings().clusterId(),
                 node.settings().keyShards(),
                 node.memoryBytes(),

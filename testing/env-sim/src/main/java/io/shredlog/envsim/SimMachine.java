@@ -5,6 +5,7 @@ import io.shredlog.env.NodeId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -82,6 +83,11 @@ public final class SimMachine {
     if (process != null) {
       process.resume();
     }
+  }
+
+  /** Keeps a named loop from its tasks for a while, as one long task would. Its timers go on. */
+  public void occupy(String ownLoop, Duration time) {
+    Objects.requireNonNull(process).occupy(ownLoop, time);
   }
 
   public SimDisk disk() {

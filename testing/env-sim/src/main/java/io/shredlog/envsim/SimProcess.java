@@ -12,7 +12,10 @@ import io.shredlog.env.Workers;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,7 @@ final class SimProcess implements Threads, Clock, Entropy {
   private final SplittableRandom entropy;
   private final Loop control = new SimLoop();
   private final List<Loop> shared = List.of(new SimLoop(), new SimLoop());
+  private final Map<String, SimLoop> own = new HashMap<>();
   private final Deque<Task> frozen = new ArrayDeque<>();
   private final RpcEndpoint endpoint;
   private int loopsHandedOut;
@@ -132,6 +136,15 @@ final class SimProcess implements Threads, Clock, Entropy {
   @Override
   public Loop controlLoop() {
     return control;
+  }
+
+  @Override
+  public Loop ownLoop(String name) {
+    return own.computeIfAbsent(name, _ -> new SimLoop());
+  }
+
+  void occupy(String ownLoop, Duration time) {
+    Objects.requireNonNull(own.get(ownLoop)).lastStart = world.nanos() + time.toNanos();
   }
 
   @Override

@@ -1,14 +1,15 @@
 package io.shredlog.raft.host;
 
+import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.StateMachine;
 import io.shredlog.raft.core.Leader;
 import io.shredlog.raft.core.RaftCore;
 import io.shredlog.raft.core.RaftLog;
-import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,10 @@ final class Applier<R> {
   /** Small entries cost far more than their bytes, above all while their code is cold. */
   private static final int STEP_ENTRIES = 256;
 
-  private static final Duration REST = Duration.ofNanos(100_000);
+  /**
+   * A machine that works on another thread is given no more while it is two such stretches behind.
+   */
+  private static final long STRETCH_BYTES = 32 << 20;
 
   /** Reads entries that have left memory. Gives none if that fails. */
   interface Loader {
@@ -35,16 +39,15 @@ final class Applier<R> {
   private final Runnable publish;
   private @Nullable TermWaiters<R> leadership;
   private @Nullable NodeId announcedLeader;
-  private @Nullable Entry preparing;
   private long announcedTerm;
   private long appliedIndex;
   private long appliedBytes;
-  private long offeredIndex;
+  private long stretchEndBytes = STRETCH_BYTES;
+  private CompletableFuture<Void> lastStretchDone = Futures.done();
   private boolean loading;
   private boolean restoring;
 
-  /** Between two slices of a command, while all that had queued on the loop has its turn. */
-  private boolean resting;
+  private boolean awaitingMachine;
 
   /** The last task makes a change of role visible to other threads. */
   Applier(
@@ -78,7 +81,6 @@ final class Applier<R> {
   /** Applies nothing until {@link #restored}. */
   void restoring() {
     restoring = true;
-    preparing = null;
   }
 
   void restored(long index) {
@@ -93,7 +95,7 @@ final class Applier<R> {
       stopLeading();
     }
     announceLeader();
-    if (!restoring && !loading && !resting && appliedIndex < log.commitIndex()) {
+    if (!restoring && !loading && !awaitingMachine && appliedIndex < log.commitIndex()) {
       applyNext();
     }
     if (leadership == null && leader != null && appliedIndex >= leader.startIndex()) {
@@ -127,8 +129,7 @@ final class Applier<R> {
 
   private void applyNext() {
     long last = Math.min(log.commitIndex(), appliedIndex + STEP_ENTRIES);
-    List<Entry> recent =
-        preparing != null ? List.of(preparing) : log.recent(appliedIndex + 1, last, STEP_BYTES);
+    List<Entry> recent = log.recent(appliedIndex + 1, last, STEP_BYTES);
     if (!recent.isEmpty()) {
       apply(recent);
       if (appliedIndex < log.commitIndex()) {
@@ -149,33 +150,8 @@ final class Applier<R> {
         });
   }
 
-  private void offerToOvertake(long slowIndex) {
-    TermWaiters<R> waiters = leadership;
-    if (waiters == null) {
-      return;
-    }
-    offeredIndex = Math.max(offeredIndex, slowIndex);
-    for (Entry later : log.recent(offeredIndex + 1, log.commitIndex(), STEP_BYTES)) {
-      offeredIndex = later.index();
-      if (later.kind() == Entry.Kind.COMMAND) {
-        machine.overtake(later).ifPresent(result -> waiters.overtook(later.index(), result));
-      }
-    }
-  }
-
   private void apply(List<Entry> entries) {
     for (Entry entry : entries) {
-      preparing = entry.kind() == Entry.Kind.COMMAND && !machine.prepare(entry) ? entry : null;
-      if (leadership != null) {
-        leadership.setPreparing(preparing != null);
-      }
-      if (preparing != null) {
-        offerToOvertake(entry.index());
-        resting = true;
-        // A timer, unlike a task, lets the loop read its sockets first.
-        executor.after(REST, () -> resting = false);
-        return;
-      }
       appliedIndex = entry.index();
       appliedBytes += entry.payload().length + Long.BYTES * 2;
       if (entry.kind() == Entry.Kind.COMMAND) {
@@ -185,5 +161,17 @@ final class Applier<R> {
         }
       }
     }
+    if (appliedBytes >= stretchEndBytes) {
+      endStretch();
+    }
+  }
+
+  private void endStretch() {
+    if (!lastStretchDone.isDone()) {
+      awaitingMachine = true;
+      lastStretchDone.thenRun(() -> executor.post(() -> awaitingMachine = false));
+    }
+    stretchEndBytes = appliedBytes + STRETCH_BYTES;
+    lastStretchDone = machine.caughtUp();
   }
 }

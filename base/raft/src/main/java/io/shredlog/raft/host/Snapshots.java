@@ -73,7 +73,7 @@ final class Snapshots {
     busy = true;
     applier.restoring();
     executor.call(
-        env.threads().disk(),
+        this::onceCaughtUp,
         () -> files.snapshot().restore(machine),
         install -> {
           install.run();
@@ -84,6 +84,10 @@ final class Snapshots {
           throw env.halt()
               .now("The snapshot of group " + files.id() + " can't be restored.", error);
         });
+  }
+
+  private void onceCaughtUp(Runnable diskWork) {
+    machine.caughtUp().thenRun(() -> env.threads().disk().execute(diskWork));
   }
 
   CompletableFuture<Void> request() {
@@ -146,7 +150,7 @@ final class Snapshots {
     SnapshotPoint point = core.pointAt(applier.appliedIndex());
     StateMachine.Snapshot state = machine.snapshot();
     executor.call(
-        env.threads().disk(),
+        this::onceCaughtUp,
         () -> files.nextSnapshot().write(point, state),
         summary -> {
           lastBytes = summary.stateBytes();

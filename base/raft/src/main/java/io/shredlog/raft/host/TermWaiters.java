@@ -33,7 +33,6 @@ final class TermWaiters<R> {
   private final ArrayDeque<Barrier> changes = new ArrayDeque<>();
   private final List<CompletableFuture<Void>> transfers = new ArrayList<>();
   private long openBytes;
-  private boolean preparing;
 
   TermWaiters(Leader leader, RaftLog log) {
     this.leader = leader;
@@ -75,19 +74,6 @@ final class TermWaiters<R> {
       openBytes -= proposal.bytes();
       proposal.result().complete(result);
     }
-  }
-
-  /** Answers a proposal before its turn. */
-  void overtook(long index, R result) {
-    appended.stream()
-        .filter(proposal -> proposal.index() == index)
-        .findFirst()
-        .ifPresent(proposal -> proposal.result().complete(result));
-  }
-
-  /** Nobody has been told of a command that is being prepared, or of any that waits behind it. */
-  void setPreparing(boolean now) {
-    preparing = now;
   }
 
   CompletableFuture<Long> confirm() {
@@ -132,8 +118,8 @@ final class TermWaiters<R> {
 
   /** Answers the callers whose wait is over. */
   void settle(long appliedIndex) {
-    pass(confirmations, preparing ? Long.MAX_VALUE : appliedIndex, appliedIndex);
-    pass(changes, appliedIndex, appliedIndex);
+    pass(confirmations, appliedIndex);
+    pass(changes, appliedIndex);
     if (!transfers.isEmpty() && !leader.isTransferring()) {
       failTransfers();
     }
@@ -155,9 +141,9 @@ final class TermWaiters<R> {
     failTransfers();
   }
 
-  private void pass(ArrayDeque<Barrier> barriers, long through, long appliedIndex) {
+  private void pass(ArrayDeque<Barrier> barriers, long appliedIndex) {
     while (!barriers.isEmpty()
-        && barriers.getFirst().index() <= through
+        && barriers.getFirst().index() <= appliedIndex
         && barriers.getFirst().round() <= leader.confirmedRound()) {
       barriers.removeFirst().passed().complete(appliedIndex);
     }

@@ -3,6 +3,7 @@ package io.shredlog.keeper.leader;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.Env;
+import io.shredlog.env.Loop;
 import io.shredlog.env.Release;
 import io.shredlog.keeper.custody.ShareHolder;
 import java.util.List;
@@ -12,12 +13,14 @@ import java.util.function.Supplier;
 /**
  * What a keeper needs from its node.
  *
+ * @param loop the ledger's own, where a long task holds up no replication
  * @param cluster the cluster that owns the registry, if this keeper comes to found it
  * @param intended the nodes that should be the keepers, as far as this node knows
  * @param inUse the release to which the keepers' own cluster has switched
  */
 public record KeeperSetup(
     Env env,
+    Loop loop,
     String cluster,
     int shards,
     long memoryBytes,

@@ -10,6 +10,7 @@ import io.shredlog.raft.Replica;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +38,11 @@ final class KeyDestruction {
   private @Nullable Root sole;
   private boolean recording;
 
-  KeyDestruction(KeeperSetup setup, Replica<Outcome> replica, long termNumber, LedgerState state) {
+  KeyDestruction(
+      KeeperSetup setup,
+      Replica<CompletableFuture<Outcome>> replica,
+      long termNumber,
+      LedgerState state) {
     Root root = state.roots().root();
     LedgerState.Registry registry = state.registry();
     this.state = state;

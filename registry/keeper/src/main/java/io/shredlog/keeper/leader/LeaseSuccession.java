@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Passes a leader's leases to the leader of the very next term, which then need not wait out leases
- * that it knows nothing of. Runs on the replica's loop.
+ * that it knows nothing of. Runs on the ledger's loop.
  *
  * <p>They are all the leases there can be: a table that is passed on grants no more, no leader came
  * between the two, and the table itself accounts for every leader before it.

@@ -1,11 +1,13 @@
 package io.shredlog.keeper.leader;
 
+import io.shredlog.env.Codec;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
+import io.shredlog.keeper.ledger.LedgerCalls.Submission;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerState;
 import io.shredlog.raft.Entry;
@@ -21,25 +23,41 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Joins the ledger to its Raft replica, and to the network while that replica leads. */
-public final class LedgerMachine implements StateMachine<Outcome> {
+/**
+ * Joins the ledger to its Raft replica, and to the network while that replica leads.
+ *
+ * <p>One command can name hundreds of thousands of people. So the ledger lives on a loop of its
+ * own, which follows the log at its own pace, and the replica's loop runs only the {@link
+ * ExtentRecorder}.
+ *
+ * <p>Invariant: a leader's state has every command that anyone has been told of. Only a leader
+ * tells, once it has applied the command, and it answers nothing until it has applied its
+ * predecessors' commands.
+ */
+public final class LedgerMachine implements StateMachine<CompletableFuture<Outcome>> {
   private static final Duration WEIGH_EVERY = Duration.ofSeconds(2);
 
-  private static final int LARGEST_ABOUT_SHARDS = 256 << 10;
-
-  private record Decoded(long index, Command command) {}
+  /** Only the ledger's loop decodes anything larger. No command about ownership comes near it. */
+  private static final int SMALL_BYTES = 16 << 10;
 
   private final KeeperSetup setup;
+  private final StepQueue steps;
   private final LeaseSuccession succession = new LeaseSuccession();
-  private volatile @Nullable Replica<Outcome> replica;
-  private LedgerState state = new LedgerState();
+  private volatile @Nullable Replica<CompletableFuture<Outcome>> replica;
+
+  /** The term in which the replica leads, or 0. */
+  private volatile long ledTerm;
+
+  // Of the ledger's loop.
+  private volatile LedgerState state = new LedgerState();
   private @Nullable LedgerRpcHandler leading;
-  private @Nullable Decoded next;
-  private long appliedIndex;
-  private long lastEpochChange;
+
+  // Of the replica's loop.
+  private ExtentRecorder recorder = new ExtentRecorder(state);
 
   public LedgerMachine(KeeperSetup setup) {
     this.setup = setup;
+    steps = new StepQueue(setup.loop());
   }
 
   /** Starts answering. Until the replica is open and leads, every call is refused retriably. */
@@ -51,7 +69,7 @@ public final class LedgerMachine implements StateMachine<Outcome> {
     serve(LedgerCalls.KEYRING, LedgerRpcHandler::keyring);
     serve(LedgerCalls.SECRET, LedgerRpcHandler::secret);
     serve(LedgerCalls.NOTES, LedgerRpcHandler::notes);
-    serve(LedgerCalls.SUBMIT, LedgerRpcHandler::submit);
+    serveSubmissions();
     serve(LedgerQueries.PROGRESS, LedgerRpcHandler::progress);
     serve(LedgerQueries.FIND, LedgerRpcHandler::find);
     serve(LedgerQueries.STORIES, LedgerRpcHandler::stories);
@@ -67,20 +85,43 @@ public final class LedgerMachine implements StateMachine<Outcome> {
     setup
         .env()
         .rpc()
+        .serve(LeaseSuccession.ASK, (_, term) -> setup.loop().submit(() -> succession.of(term)));
+    var room = new LedgerCapacity(setup.memoryBytes());
+    setup.loop().every(WEIGH_EVERY, () -> room.warning(state.erasures()).ifPresent(setup.alarms()));
+  }
+
+  private void serveSubmissions() {
+    Method<Submission, Outcome> method = LedgerCalls.SUBMIT;
+    var undecoded = new Method<>(method.name(), method.lane(), Codec.BYTES, method.reply());
+    setup
+        .env()
+        .rpc()
         .serve(
-            LeaseSuccession.ASK, (_, term) -> replica().loop().submit(() -> succession.of(term)));
+            undecoded,
+            (_, bytes) ->
+                bytes.length <= SMALL_BYTES
+                    ? submit(method.request().decode(bytes))
+                    : setup.loop().compose(() -> submit(method.request().decode(bytes))));
+  }
+
+  private CompletableFuture<Outcome> submit(Submission submission) {
+    if (submission.request() instanceof Command.Witness witness) {
+      long now = setup.env().clock().epochMillis();
+      return replica()
+          .loop()
+          .compose(() -> recorder.record(replica(), submission.cluster(), witness, now));
+    }
+    return setup.loop().compose(() -> leader().submit(submission));
   }
 
   /** On the leader: whether the master key no longer depends on these keepers in any way. */
   public CompletableFuture<Boolean> canDoWithout(List<NodeId> leaving) {
-    return replica()
-        .loop()
-        .submit(() -> leading != null && leading.leadership.canDoWithout(leaving));
+    return setup.loop().submit(() -> leading != null && leading.leadership.canDoWithout(leaving));
   }
 
   /** The open replica, or a retriable refusal. */
-  public Replica<Outcome> replica() {
-    Replica<Outcome> open = replica;
+  public Replica<CompletableFuture<Outcome>> replica() {
+    Replica<CompletableFuture<Outcome>> open = replica;
     if (open == null) {
       throw Refusal.unavailable("This keeper is still starting. Try again.");
     }
@@ -88,89 +129,118 @@ public final class LedgerMachine implements StateMachine<Outcome> {
   }
 
   @Override
-  public void attach(Replica<Outcome> opened) {
+  public void attach(Replica<CompletableFuture<Outcome>> opened) {
     replica = opened;
-    state = new LedgerState();
-    next = null;
-    appliedIndex = 0;
-    lastEpochChange = 0;
-    var room = new LedgerCapacity(setup.memoryBytes());
-    opened
-        .loop()
-        .every(WEIGH_EVERY, () -> room.warning(state.erasures()).ifPresent(setup.alarms()));
+    replace(new LedgerState());
+  }
+
+  private void replace(LedgerState next) {
+    recorder = new ExtentRecorder(next);
+    steps.add(() -> state = next);
   }
 
   @Override
-  public boolean prepare(Entry command) {
-    return state.prepare(decoded(command));
+  public CompletableFuture<Outcome> apply(Entry entry) {
+    Command small = entry.payload().length <= SMALL_BYTES ? decode(entry) : null;
+    Optional<Outcome> recorded = small == null ? Optional.empty() : recorder.follow(small);
+    if (recorded.isPresent()) {
+      return CompletableFuture.completedFuture(recorded.get());
+    }
+    passRecordsOn();
+    var applying = new Applying(entry, small);
+    steps.addInSlices(applying::advance);
+    return applying.outcome;
   }
 
-  /**
-   * No new person's key is handed out until their shard's extent is recorded, so that must not wait
-   * for a list. Only a takeover or a recovery has anything to do with extents.
-   */
-  @Override
-  public Optional<Outcome> overtake(Entry entry) {
-    if (entry.payload().length > LARGEST_ABOUT_SHARDS
-        || !(decode(entry) instanceof Command.Asked asked)) {
-      return Optional.empty();
+  /** One command, on its way through the ledger's loop. */
+  private final class Applying {
+    final CompletableFuture<Outcome> outcome = new CompletableFuture<>();
+    private final Entry entry;
+    private @Nullable Command command;
+
+    Applying(Entry entry, @Nullable Command command) {
+      this.entry = entry;
+      this.command = command;
     }
-    if (asked.request() instanceof Command.TakeOver
-        || asked.request() instanceof Command.RecoverShards) {
-      lastEpochChange = entry.index();
+
+    boolean advance() {
+      if (command == null) {
+        command = decode(entry);
+      }
+      boolean ready = state.prepare(command);
+      if (ready) {
+        outcome.complete(state.apply(command));
+        if (leading != null) {
+          leading.leadership.term.changed();
+        }
+      }
+      return ready;
     }
-    return asked.request() instanceof Command.Witness && appliedIndex >= lastEpochChange
-        ? Optional.of(state.apply(asked))
-        : Optional.empty();
   }
 
   private static Command decode(Entry entry) {
     return Command.FORMAT.decode("A ledger entry", entry.payload());
   }
 
-  private Command decoded(Entry entry) {
-    if (next == null || next.index != entry.index()) {
-      next = new Decoded(entry.index(), decode(entry));
+  /** The ledger's loop needs them only before another command or a snapshot, so none wakes it. */
+  private void passRecordsOn() {
+    List<Command> records = recorder.takeRecords();
+    if (!records.isEmpty()) {
+      steps.add(() -> records.forEach(state::apply));
     }
-    return next.command;
   }
 
   @Override
-  public Outcome apply(Entry command) {
-    Outcome outcome = state.apply(decoded(command));
-    next = null;
-    appliedIndex = command.index();
-    if (leading != null) {
-      leading.leadership.term.changed();
-    }
-    return outcome;
+  public CompletableFuture<Void> caughtUp() {
+    var reached = new CompletableFuture<Void>();
+    steps.add(() -> reached.complete(null));
+    return reached;
   }
 
   @Override
   public Snapshot snapshot() {
-    return state.freeze()::writeTo;
+    passRecordsOn();
+    var frozen = new CompletableFuture<LedgerState.Frozen>();
+    steps.add(() -> frozen.complete(state.freeze()));
+    return out -> frozen.resultNow().writeTo(out);
   }
 
   @Override
   public Runnable restore(long index, InputStream in) throws IOException {
     LedgerState restored = LedgerState.read(new BufferedInputStream(in), state);
-    return () -> state = restored;
+    return () -> replace(restored);
   }
 
   @Override
   public void becameLeader(long term) {
-    leading = new LedgerRpcHandler(new KeyDestruction(setup, replica(), term, state));
-    leading.leadership.start();
-    succession.inherit(leading.leadership);
+    ledTerm = term;
+    Replica<CompletableFuture<Outcome>> leader = replica();
+    steps.add(
+        () -> {
+          if (ledTerm == term) {
+            leading = new LedgerRpcHandler(new KeyDestruction(setup, leader, term, state));
+            leading.leadership.start();
+            succession.inherit(leading.leadership);
+          }
+        });
   }
 
+  /**
+   * It passes the waiting commands, or a later term's confirmation could be taken for this one's.
+   */
   @Override
   public void becameFollower() {
-    if (leading != null) {
-      leading.leadership.end();
-      succession.ended(leading.leadership);
-      leading = null;
-    }
+    ledTerm = 0;
+    setup
+        .loop()
+        .execute(
+            () -> {
+              if (leading != null) {
+                leading.leadership.end();
+                succession.ended(leading.leadership);
+                leading = null;
+              }
+            });
   }
 
   private <Q, R> void serve(
@@ -179,8 +249,7 @@ public final class LedgerMachine implements StateMachine<Outcome> {
         .env()
         .rpc()
         .serve(
-            method,
-            (_, request) -> replica().loop().compose(() -> handler.apply(leader(), request)));
+            method, (_, request) -> setup.loop().compose(() -> handler.apply(leader(), request)));
   }
 
   private LedgerRpcHandler leader() {

@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A leader's answers to clusters. Every method runs on the ledger's loop. */
 final class LedgerRpcHandler {
@@ -61,7 +62,7 @@ final class LedgerRpcHandler {
     this.leadership = leadership;
     this.term = leadership.term;
     this.state = term.state();
-    this.confirmations = new Confirmations(term.env().clock(), term.replica());
+    this.confirmations = new Confirmations(term.env().clock(), term.replica(), term.loop());
     this.erasureEntries = state.erasures().erasureEntries();
     this.holds = state.erasures().holds();
   }
@@ -174,7 +175,7 @@ final class LedgerRpcHandler {
           }
           return leaf(secret.leaf());
         },
-        term.replica().loop());
+        term.loop());
   }
 
   CompletableFuture<Outcome> submit(LedgerCalls.Submission submission) {
@@ -182,20 +183,11 @@ final class LedgerRpcHandler {
     Command.Request request = submission.request();
     validate(registry, request);
     leadership.releases.requireFor(request);
-    // A restarted shard asks this before it hands out any key, so it must need no room on disk.
-    if (request instanceof Command.Witness witness
-        && state.alreadyRecorded(submission.cluster(), witness).isPresent()) {
-      return confirmed(
-          () ->
-              state
-                  .alreadyRecorded(submission.cluster(), witness)
-                  .orElseThrow(LedgerCalls::notTheOwner));
-    }
     new LedgerCapacity(term.setup().memoryBytes())
         .require(state.erasures(), request, submission.mostErasureEntries());
     long now = term.env().clock().epochMillis();
     return term.propose(new Command.Asked(submission.cluster(), now, request))
-        .thenComposeAsync(outcome -> finish(request, outcome), term.replica().loop());
+        .thenComposeAsync(outcome -> finish(request, outcome), term.loop());
   }
 
   CompletableFuture<Progress> progress(LedgerQueries.Awaited awaited) {
@@ -299,7 +291,7 @@ final class LedgerRpcHandler {
       throw LedgerCalls.notTheOwner();
     }
     if (request instanceof Command.TakeOver || request instanceof Command.RecoverShards) {
-      return term.replica().loop().sleep(LedgerCalls.LONGEST_LEASE).thenApply(_ -> outcome);
+      return term.loop().sleep(LedgerCalls.LONGEST_LEASE).thenApply(_ -> outcome);
     }
     return term.await(
             () -> !request.slow() || state.cutsDestroyed() >= outcome.position(), DESTRUCTION_WAIT)
@@ -326,10 +318,12 @@ final class LedgerRpcHandler {
       }
     } else if (request instanceof Command.Note note && note.content().length > LARGEST_NOTE_BYTES) {
       throw Refusal.invalid("A note in the ledger holds 1 MiB at most.");
-    } else if (request instanceof Command.Witness witness) {
-      requireShard(registry, witness.shard());
+
     } else if (request instanceof Command.RecoverShards recover) {
       recover.shards().forEach(shard -> requireShard(registry, shard));
+      if (recover.shards().size() > registry.shards()) {
+        throw Refusal.invalid("Name each key shard once.");
+      }
       requireAnotherEpoch(recover.epoch());
     } else if (request instanceof Command.TakeOver) {
       requireAnotherEpoch(registry.epoch());
@@ -380,11 +374,14 @@ final class LedgerRpcHandler {
               }
               return answer.get();
             },
-            term.replica().loop());
+            term.loop());
   }
 
   private Registry admit(String cluster) {
-    Registry registry = state.registry();
+    return admit(state.registry(), cluster);
+  }
+
+  static Registry admit(@Nullable Registry registry, String cluster) {
     if (registry == null) {
       throw Refusal.unavailable(
           "The keepers have not founded the registry. Start them all, and see `shredlog alarms`.");
@@ -395,7 +392,7 @@ final class LedgerRpcHandler {
     return registry;
   }
 
-  private static void requireShard(Registry registry, int shard) {
+  static void requireShard(Registry registry, int shard) {
     if (shard < 0 || shard >= registry.shards()) {
       throw Refusal.invalid("This registry has " + registry.shards() + " key shards.");
     }

@@ -81,9 +81,8 @@ final class MasterKey {
             _ ->
                 Survey.of(term.env(), nodes, SHARE_TIMEOUT)
                     .thenComposeAsync(
-                        surveys -> openNewest(committed, surveys.values(), nodes),
-                        term.replica().loop()))
-        .whenCompleteAsync((_, error) -> locked = error != null, term.replica().loop());
+                        surveys -> openNewest(committed, surveys.values(), nodes), term.loop()))
+        .whenCompleteAsync((_, error) -> locked = error != null, term.loop());
   }
 
   private CompletableFuture<Root> openNewest(
@@ -123,7 +122,7 @@ final class MasterKey {
     }
     term.when(
         Futures.all(calls.stream().map(call -> call.handle((_, _) -> true)).toList())
-            .thenCompose(_ -> term.replica().loop().sleep(Duration.ZERO)),
+            .thenCompose(_ -> term.loop().sleep(Duration.ZERO)),
         _ -> {
           shares.forEach(Share::wipe);
           opened.completeExceptionally(locked());

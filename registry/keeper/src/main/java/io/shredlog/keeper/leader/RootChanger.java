@@ -193,7 +193,7 @@ final class RootChanger {
             LOG.error("A step of a root change failed, and will be tried again", error);
           }
           term.when(
-              term.replica().loop().sleep(RETRY_AFTER),
+              term.loop().sleep(RETRY_AFTER),
               _ -> {
                 busy = false;
                 term.changed();

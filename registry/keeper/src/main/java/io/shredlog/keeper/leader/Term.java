@@ -2,6 +2,7 @@ package io.shredlog.keeper.leader;
 
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.Env;
+import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Timer;
 import io.shredlog.keeper.ledger.Command;
@@ -17,13 +18,13 @@ import java.util.function.Consumer;
 
 /**
  * One spell of leading the ledger. All that a leader knows beyond the ledger hangs on it, lives on
- * the replica's loop, and ends with it: no callback given here runs afterwards.
+ * the ledger's loop, and ends with it: no callback given here runs afterwards.
  */
 final class Term {
   private record Waiter(BooleanSupplier ready, long untilNanos, CompletableFuture<Boolean> woken) {}
 
   private final KeeperSetup setup;
-  private final Replica<Outcome> replica;
+  private final Replica<CompletableFuture<Outcome>> replica;
   private final long number;
   private final LedgerState state;
   private final Runnable onChange;
@@ -34,7 +35,7 @@ final class Term {
 
   Term(
       KeeperSetup setup,
-      Replica<Outcome> replica,
+      Replica<CompletableFuture<Outcome>> replica,
       long number,
       LedgerState state,
       Runnable onChange) {
@@ -61,8 +62,12 @@ final class Term {
     return state;
   }
 
-  Replica<Outcome> replica() {
+  Replica<?> replica() {
     return replica;
+  }
+
+  Loop loop() {
+    return setup.loop();
   }
 
   boolean ended() {
@@ -79,12 +84,11 @@ final class Term {
   }
 
   CompletableFuture<Outcome> propose(Command command) {
-    return replica.propose(number, Command.FORMAT.encode(command));
+    return replica.propose(number, Command.FORMAT.encode(command)).thenCompose(applied -> applied);
   }
 
   <T> void when(CompletableFuture<T> future, Consumer<T> success, Consumer<Throwable> failure) {
-    replica
-        .loop()
+    loop()
         .when(
             future,
             value -> unlessEnded(() -> success.accept(value)),
@@ -92,13 +96,16 @@ final class Term {
   }
 
   void every(Duration period, Runnable task) {
-    timers.add(replica.loop().every(period, task));
+    timers.add(loop().every(period, task));
   }
 
   /** Completes with whether the condition held, once it does or the time is up. */
   CompletableFuture<Boolean> await(BooleanSupplier condition, Duration limit) {
     if (condition.getAsBoolean()) {
       return CompletableFuture.completedFuture(true);
+    }
+    if (ended) {
+      return CompletableFuture.failedFuture(Refusal.notLeader(null));
     }
     var waiter = new Waiter(condition, nanos() + limit.toNanos(), new CompletableFuture<>());
     waiters.add(waiter);
@@ -109,7 +116,7 @@ final class Term {
   void changed() {
     if (!changeQueued) {
       changeQueued = true;
-      replica.loop().execute(() -> unlessEnded(this::review));
+      loop().execute(() -> unlessEnded(this::review));
     }
   }
 

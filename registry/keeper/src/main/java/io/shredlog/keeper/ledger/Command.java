@@ -31,6 +31,9 @@ public sealed interface Command {
     PersonIds people();
   }
 
+  /** A request that reads and changes only the {@link Ownership}. */
+  sealed interface OfOwnership extends Request {}
+
   /** A request, with who made it and when. */
   record Asked(String cluster, long atMillis, Request request) implements Command {}
 
@@ -150,13 +153,13 @@ public sealed interface Command {
 
   record Note(String name, byte[] content) implements Request {}
 
-  record TakeOver() implements Request {}
+  record TakeOver() implements OfOwnership {}
 
   /** Records how far a shard has got, unless it has been further. */
-  record Witness(int shard, ShardExtent extent) implements Request {}
+  record Witness(int shard, ShardExtent extent) implements OfOwnership {}
 
   /** Ends an epoch, and stops these shards until they have been recovered into the next. */
-  record RecoverShards(int epoch, List<Integer> shards) implements Request {}
+  record RecoverShards(int epoch, List<Integer> shards) implements OfOwnership {}
 
   /** The operator's word that the disks of former keepers are destroyed. */
   record WriteOffShares(String reason) implements Request {}

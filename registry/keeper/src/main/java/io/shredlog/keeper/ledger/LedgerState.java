@@ -14,7 +14,6 @@ import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Stream;
@@ -76,8 +75,7 @@ public final class LedgerState {
   private final SortedMap<String, Secret> secrets;
   private final SortedMap<String, byte[]> notes;
   private final List<String> sharesWrittenOff;
-  private final SortedMap<Integer, ShardExtent> extents;
-  private @Nullable Registry registry;
+  private final Ownership ownership;
   private Roots roots;
   private int cutsDestroyed;
   private @Nullable ListErasure prepared;
@@ -100,14 +98,14 @@ public final class LedgerState {
   }
 
   private LedgerState(Stored stored, Erasures erasures) {
-    registry = stored.registry;
     roots = stored.roots;
     cuts = new ArrayList<>(stored.cuts);
     cutsDestroyed = stored.cutsDestroyed;
     secrets = stored.secrets;
     notes = stored.notes;
     sharesWrittenOff = new ArrayList<>(stored.sharesWrittenOff);
-    extents = Objects.requireNonNullElseGet(stored.extents, TreeMap::new);
+    ownership =
+        new Ownership(stored.registry, Objects.requireNonNullElseGet(stored.extents, TreeMap::new));
     this.erasures = erasures;
   }
 
@@ -135,17 +133,9 @@ public final class LedgerState {
     out.write(frame);
   }
 
-  /** The outcome of the owner's word on a shard, if that would change nothing. */
-  public Optional<Outcome> alreadyRecorded(String cluster, Command.Witness witness) {
-    return Optional.ofNullable(extents.get(witness.shard()))
-        .filter(_ -> registry != null && registry.owner.equals(cluster))
-        .filter(furthest -> !furthest.shortOf(witness.extent()))
-        .map(furthest -> new Outcome(0, 0, 0, furthest, null));
-  }
-
   /** Whether any shard's extent is recorded. */
   public boolean hasExtents() {
-    return !extents.isEmpty();
+    return !ownership.extents().isEmpty();
   }
 
   public Frozen freeze() {
@@ -164,14 +154,14 @@ public final class LedgerState {
     var format = new StoredFormat<>(FORMAT.magic(), version, FORMAT.codec());
     var stored =
         new Stored(
-            registry,
+            registry(),
             roots,
             List.copyOf(cuts),
             cutsDestroyed,
             new TreeMap<>(secrets),
             new TreeMap<>(notes),
             List.copyOf(sharesWrittenOff),
-            new TreeMap<>(extents),
+            new TreeMap<>(ownership.extents()),
             inParts ? Erasures.Stored.EMPTY : all,
             parts.size(),
             erasures.version());
@@ -188,7 +178,12 @@ public final class LedgerState {
   }
 
   public @Nullable Registry registry() {
-    return registry;
+    return ownership.registry();
+  }
+
+  /** A copy, which another thread can keep up to date by itself. */
+  public Ownership copyOfOwnership() {
+    return new Ownership(registry(), new TreeMap<>(ownership.extents()));
   }
 
   public Roots roots() {
@@ -239,7 +234,7 @@ public final class LedgerState {
    */
   public boolean prepare(Command command) {
     if (command instanceof Command.Asked(String cluster, _, Command.ErasePeople erase)
-        && admits(cluster, erase)) {
+        && ownership.admits(cluster, erase)) {
       return preparedFor(erase).advance();
     }
     return true;
@@ -252,22 +247,15 @@ public final class LedgerState {
     return prepared;
   }
 
-  private boolean admits(String cluster, Command.Request request) {
-    return registry != null
-        && !registry.fenced.contains(cluster)
-        && (registry.owner.equals(cluster) || openToDrills(request));
-  }
-
   /** Applies a committed command. One that no longer fits the state changes nothing. */
   public Outcome apply(Command command) {
     switch (command) {
       case Command.Asked(String cluster, long atMillis, Command.Request request) -> {
         return ask(cluster, atMillis, request);
       }
-      case Command.Found(String id, String owner, int shards, Custody custody) -> {
-        if (registry == null) {
-          registry = new Registry(id, shards, owner, List.of(), 0);
-          roots = roots.withCustody(custody);
+      case Command.Found found -> {
+        if (ownership.found(found)) {
+          roots = roots.withCustody(found.custody());
         }
       }
       case Command.ChangeCustody(long generation, Custody custody) -> {
@@ -291,7 +279,7 @@ public final class LedgerState {
   }
 
   private Outcome ask(String cluster, long atMillis, Command.Request request) {
-    if (registry == null || !admits(cluster, request)) {
+    if (!ownership.admits(cluster, request)) {
       return Outcome.NOT_THE_OWNER;
     }
     switch (request) {
@@ -332,24 +320,14 @@ public final class LedgerState {
       }
       case Command.Note(String name, byte[] content) ->
           notes.compute(name, (_, _) -> content.length == 0 ? null : content);
-      case Command.TakeOver() -> takeOver(registry, cluster);
-      case Command.Witness(int shard, ShardExtent extent) -> {
-        ShardExtent furthest = extents.merge(shard, extent, (a, b) -> a.shortOf(b) ? b : a);
-        return new Outcome(0, 0, 0, furthest, null);
+      case Command.OfOwnership change -> {
+        return ownership.ask(cluster, change);
       }
-      case Command.RecoverShards recover -> recover(registry, recover);
       case Command.WriteOffShares(String reason) -> {
         return new Outcome(writeOffShares(reason) ? 1 : 0, 0, 0);
       }
     }
     return Outcome.DONE;
-  }
-
-  private static boolean openToDrills(Command.Request request) {
-    return request instanceof Command.TakeOver
-        || (request instanceof Command.Note note
-            && Stream.of(Ledger.DRILL_NOTES, Ledger.RESTORE_NOTES, Ledger.REVOCATION_NOTES)
-                .anyMatch(note.name()::startsWith));
   }
 
   private Secret name(String name) {
@@ -388,27 +366,6 @@ public final class LedgerState {
     return new Command.Erased(
         claim.through(),
         Stream.concat(claim.writtenOff().stream(), sharesWrittenOff.stream()).toList());
-  }
-
-  private void takeOver(Registry old, String cluster) {
-    if (old.owner.equals(cluster)) {
-      return;
-    }
-    List<String> fenced = Stream.concat(old.fenced.stream(), Stream.of(old.owner)).toList();
-    registry = new Registry(old.id, old.shards, cluster, fenced, old.recoveries);
-    extents.clear();
-  }
-
-  /** A recovery that is run again before it has ended stays in its epoch. */
-  private void recover(Registry old, Command.RecoverShards request) {
-    var begun = ShardExtent.recovering(old.epoch());
-    if (request.epoch() == old.epoch()
-        && !request.shards().stream().allMatch(shard -> begun.equals(extents.get(shard)))) {
-      registry = new Registry(old.id, old.shards, old.owner, old.fenced, old.recoveries + 1);
-      request
-          .shards()
-          .forEach(shard -> extents.put(shard, ShardExtent.recovering(old.epoch() + 1)));
-    }
   }
 
   private static <V> SortedMap<String, V> withPrefix(SortedMap<String, V> map, String prefix) {
