@@ -75,6 +75,23 @@ public final class LayoutRules {
       throw Refusal.invalid(
           node.name() + " needs a role, and a keeper takes no other: its folder is never copied.");
     }
+    if (node.advertise() != null && !node.has(Role.LOG)) {
+      throw Refusal.invalid(
+          node.name()
+              + " serves no clients, so it advertises nothing. Other nodes use its `host`.");
+    }
+    checkDistinct(List.of(node));
+  }
+
+  /** Checks a node's port for probes, which is 0 if it has none. */
+  public static void checkReadyPort(NodeInfo node, int port) {
+    if (port < 0
+        || port > 65_535
+        || (port > 0
+            && List.of(node.peerPort(), node.kafkaPort(), node.adminPort()).contains(port))) {
+      throw Refusal.invalid(
+          "%s can't have %d as its ready port. Choose a free one.".formatted(node.name(), port));
+    }
   }
 
   /** Checks that no two nodes share an id, a name or a port. */
@@ -88,6 +105,9 @@ public final class LayoutRules {
         } else if (port != 0) {
           claims.add("address " + node.host() + ":" + port);
         }
+      }
+      if (node.has(Role.LOG)) {
+        claims.add("advertised address " + NetUtil.toSocketAddressString(node.forClients()));
       }
       for (String claim : claims) {
         if (!taken.add(claim)) {

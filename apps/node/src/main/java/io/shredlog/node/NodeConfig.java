@@ -1,5 +1,6 @@
 package io.shredlog.node;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.access.Secrets;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param format the version of this file's format
  * @param memoryMb the memory that the process aims to stay within; the launcher reads it too
  * @param cores how many cores it sizes its threads for; 0 means all that it has
+ * @param readyPort where it answers {@code /health} and {@code /ready} in plain HTTP, if anywhere
  * @param peerSecret what the nodes of one cluster know each other by
  * @param peers for a node that was added later, some members of that time
  * @param administrator what the first user's password and token are checked against
@@ -26,6 +28,7 @@ public record NodeConfig(
     String data,
     int memoryMb,
     int cores,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer readyPort,
     String peerSecret,
     Secrets.Verifiers administrator,
     @Nullable Tls tls,
@@ -64,6 +67,7 @@ public record NodeConfig(
     }
     LayoutRules.check(config.cluster());
     LayoutRules.checkNode(config.cluster(), config.node());
+    LayoutRules.checkReadyPort(config.node(), Objects.requireNonNullElse(config.readyPort(), 0));
     return config;
   }
 }

@@ -2,6 +2,7 @@ package io.shredlog.node;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterMember;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.metadata.ControllerCalls;
@@ -34,6 +35,8 @@ import io.shredlog.node.admin.ConsoleHandler;
 import io.shredlog.node.admin.MetricsHandler;
 import io.shredlog.partitions.LogService;
 import io.shredlog.partitions.Partitions;
+import io.shredlog.raft.Replica;
+import io.shredlog.raft.Standing;
 import io.shredlog.schemasync.FollowAdmin;
 import io.shredlog.schemasync.Follower;
 import java.io.IOException;
@@ -50,6 +53,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -136,6 +141,8 @@ public final class Server {
     network.listen(listening(self.peerPort()));
     AdminServer admin =
         self.has(Role.LOG) ? new AdminServer(listening(self.adminPort()), tls) : null;
+    var running = new AtomicReference<Node>();
+    serveProbes(running::get);
     var joining =
         new ClusterMember(
             env,
@@ -174,7 +181,30 @@ public final class Server {
       HeapPages.backOnceUsed();
     }
     CompilerThreads.giveWayIfFew(env.threads().cores());
+    running.set(node);
     LOG.info("{} is ready.", self.name());
+  }
+
+  /** They are answered while the node joins, which may take until every other has started. */
+  private void serveProbes(Supplier<@Nullable Node> running) {
+    if (config.readyPort() != null) {
+      var probes = new AdminServer(listening(config.readyPort()), null);
+      probes.serveCheck("/health", () -> true);
+      probes.serveCheck(
+          "/ready", () -> Optional.ofNullable(running.get()).filter(Server::isReady).isPresent());
+      probes.start();
+    }
+  }
+
+  private static boolean isReady(Node node) {
+    NodeContext context = node.context();
+    if (context.self().has(Role.LOG)) {
+      return Objects.requireNonNull(node.keys()).leased();
+    }
+    return context.hosting().lacking() == 0
+        && context.groups().replicas().stream()
+            .map(Replica::status)
+            .allMatch(status -> status.leader() != null && status.standing() == Standing.SOUND);
   }
 
   private static void watchCertificate(NodeTls tls, Node node) {

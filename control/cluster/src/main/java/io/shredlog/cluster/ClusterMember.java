@@ -208,7 +208,7 @@ public final class ClusterMember {
   public CompletableFuture<NodeContext> join() {
     var listed = new CompletableFuture<Void>();
     var enrolled =
-        listed.thenCompose(_ -> persist(tx -> Enrolment.enrol(tx, env.self(), groups.diskId())));
+        listed.thenCompose(_ -> persist(tx -> Enrolment.enrol(tx, setup.self(), groups.diskId())));
     CompletableFuture<Void> current = enrolled.copy();
     loop.after(CONTROLLER_WAIT, () -> current.complete(null));
     var known = new CompletableFuture<Void>();
@@ -264,7 +264,7 @@ public final class ClusterMember {
         image -> {
           long now = Terms.recoveries(image.version());
           if (restarts.getAndSet(now) != now) {
-            persist(tx -> Enrolment.enrol(tx, env.self(), groups.diskId()))
+            persist(tx -> Enrolment.enrol(tx, setup.self(), groups.diskId()))
                 .thenRun(this::reportIfOld);
           }
         });

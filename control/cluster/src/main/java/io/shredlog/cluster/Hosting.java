@@ -8,6 +8,9 @@ import java.util.concurrent.CompletableFuture;
 
 /** Opens and deletes this node's replicas as the placements say. */
 public interface Hosting {
+  /** How many replicas are being opened, or are not whole. Any thread may ask. */
+  long lacking();
+
   /**
    * Starts hosting a kind of group. The factory is called on a disk worker, so it may read files:
    * soon for each group already placed here, and later for each new one.

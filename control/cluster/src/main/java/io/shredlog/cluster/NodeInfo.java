@@ -1,8 +1,14 @@
 package io.shredlog.cluster;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Refusal;
+import java.net.InetSocketAddress;
 import java.util.List;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +18,8 @@ import org.jspecify.annotations.Nullable;
  * @param zone its failure domain
  * @param disk its present data folder; null until it has first started
  * @param draining whether its replicas are being moved away
+ * @param advertise the {@code HOST} or {@code HOST:PORT} that Kafka clients are given, if not its
+ *     own
  */
 public record NodeInfo(
     NodeId id,
@@ -23,10 +31,29 @@ public record NodeInfo(
     int kafkaPort,
     int adminPort,
     @Nullable DiskId disk,
-    boolean draining) {
+    boolean draining,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String advertise) {
+  private static final Pattern ADDRESS =
+      Pattern.compile(
+          "(?:([A-Za-z0-9][\\w.-]{0,252})|\\[([\\p{XDigit}:.]+)])(?::([1-9]\\d{0,4}))?");
 
   /** By node id. */
   public static final Table<NodeInfo> TABLE = new Table<>("nodes", NodeInfo.class);
+
+  /** A node that clients reach at its own address. */
+  public NodeInfo(
+      NodeId id,
+      String name,
+      List<Role> roles,
+      String zone,
+      String host,
+      int peerPort,
+      int kafkaPort,
+      int adminPort,
+      @Nullable DiskId disk,
+      boolean draining) {
+    this(id, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, draining, null);
+  }
 
   /** The node with that id, if any. */
   public static @Nullable NodeInfo find(Rows rows, NodeId id) {
@@ -48,17 +75,41 @@ public record NodeInfo(
     return roles.contains(role);
   }
 
+  /** Where Kafka clients are sent. Refuses an {@link #advertise} that is no address. */
+  public InetSocketAddress forClients() {
+    if (advertise == null) {
+      return InetSocketAddress.createUnresolved(host, kafkaPort);
+    }
+    Matcher parts = ADDRESS.matcher(advertise);
+    if (parts.matches()) {
+      String named = Objects.requireNonNullElse(parts.group(1), parts.group(2));
+      int port = parts.group(3) == null ? kafkaPort : Integer.parseInt(parts.group(3));
+      if (port <= 65_535 && !named.matches("[0.:]+")) {
+        return InetSocketAddress.createUnresolved(named, port);
+      }
+    }
+    throw Refusal.invalid(
+        "%s advertises '%s'. Give the HOST or HOST:PORT at which clients reach it, with an IPv6 address in brackets."
+            .formatted(name, advertise));
+  }
+
+  public NodeInfo advertising(@Nullable String address) {
+    return new NodeInfo(
+        id, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, draining, address);
+  }
+
   NodeInfo withId(NodeId newId) {
     return new NodeInfo(
-        newId, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, draining);
+        newId, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, draining, advertise);
   }
 
   public NodeInfo withDisk(DiskId newDisk) {
     return new NodeInfo(
-        id, name, roles, zone, host, peerPort, kafkaPort, adminPort, newDisk, draining);
+        id, name, roles, zone, host, peerPort, kafkaPort, adminPort, newDisk, draining, advertise);
   }
 
   public NodeInfo withDraining(boolean drain) {
-    return new NodeInfo(id, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, drain);
+    return new NodeInfo(
+        id, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, drain, advertise);
   }
 }

@@ -11,6 +11,7 @@ import io.shredlog.node.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -46,7 +47,12 @@ public final class AdoptKeepers extends BaseCommand {
           old.isLocal() ? file.resolveSibling(config.data()).normalize().toString() : config.data();
       folder.writeNode(
           folder.founding(),
-          new ClusterFolder.Machine(config.node(), data, config.memoryMb(), config.cores()),
+          new ClusterFolder.Machine(
+              config.node(),
+              data,
+              config.memoryMb(),
+              config.cores(),
+              Objects.requireNonNullElse(config.readyPort(), 0)),
           members);
     }
     print(

@@ -16,6 +16,7 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.stream.Stream;
 import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
 import org.bouncycastle.asn1.x509.BasicConstraints;
@@ -72,8 +73,11 @@ record Authority(String certificate, String key) {
   /** A new certificate for a node, followed by its key. */
   String issue(NodeInfo node, Duration life) throws IOException {
     KeyPair pair = newKeyPair();
-    boolean address = NetUtil.createByteArrayFromIpAddressString(node.host()) != null;
-    var host = new GeneralName(address ? GeneralName.iPAddress : GeneralName.dNSName, node.host());
+    GeneralName[] hosts =
+        Stream.of(node.host(), node.forClients().getHostString())
+            .distinct()
+            .map(Authority::nameOf)
+            .toArray(GeneralName[]::new);
     KeyPurposeId[] uses = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     var own = (X509CertificateHolder) parse(certificate);
     X509v3CertificateBuilder draft =
@@ -83,9 +87,14 @@ record Authority(String certificate, String key) {
                 new X500Name(NodeTls.subjectOf(node.id())),
                 publicKeyOf(pair),
                 life)
-            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(host))
+            .addExtension(Extension.subjectAlternativeName, false, new GeneralNames(hosts))
             .addExtension(Extension.extendedKeyUsage, false, new ExtendedKeyUsage(uses));
     return signed(draft, signer()) + pem(pair.getPrivate());
+  }
+
+  private static GeneralName nameOf(String host) {
+    boolean address = NetUtil.createByteArrayFromIpAddressString(host) != null;
+    return new GeneralName(address ? GeneralName.iPAddress : GeneralName.dNSName, host);
   }
 
   private PrivateKey signer() throws IOException {

@@ -24,7 +24,7 @@ record ClientFiles(ClusterFolder folder, ClusterSettings settings, Secrets secre
     var profile =
         new Profile(
             settings.clusterId(),
-            logNodes().map(n -> scheme + address(n, n.adminPort())).toList(),
+            adminAddresses().map(address -> scheme + address).toList(),
             bootstrap(),
             secrets.token(),
             authority == null ? null : authority.certificate(),
@@ -75,10 +75,18 @@ record ClientFiles(ClusterFolder folder, ClusterSettings settings, Secrets secre
   }
 
   private String bootstrap() {
-    return logNodes().map(n -> address(n, n.kafkaPort())).collect(Collectors.joining(","));
+    return logNodes()
+        .map(n -> NetUtil.toSocketAddressString(n.forClients()))
+        .collect(Collectors.joining(","));
   }
 
-  private static String address(NodeInfo node, int port) {
-    return NetUtil.toSocketAddressString(node.host(), port);
+  /** The command may run on either side of whatever translates addresses. */
+  private Stream<String> adminAddresses() {
+    return logNodes()
+        .flatMap(
+            node ->
+                Stream.of(node.host(), node.forClients().getHostString())
+                    .map(host -> NetUtil.toSocketAddressString(host, node.adminPort())))
+        .distinct();
   }
 }

@@ -47,7 +47,7 @@ public record ClusterFolder(Path path) {
       @Nullable Authority authority) {}
 
   /** A node, and how it uses its machine. With 0 memory it gets what its roles usually need. */
-  record Machine(NodeInfo node, String data, int memoryMb, int cores) {}
+  record Machine(NodeInfo node, String data, int memoryMb, int cores, int readyPort) {}
 
   public ClusterFolder {
     path = path.toAbsolutePath().normalize();
@@ -230,6 +230,7 @@ public record ClusterFolder(Path path) {
             machine.data(),
             machine.memoryMb() > 0 ? machine.memoryMb() : usualMb,
             machine.cores(),
+            machine.readyPort() == 0 ? null : machine.readyPort(),
             founding.peerSecret(),
             founding.administrator(),
             founding.authority() == null

@@ -6,6 +6,7 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.node.LayoutRules;
 import io.shredlog.sealing.policy.Yaml;
 import java.nio.file.Path;
 import java.util.List;
@@ -37,8 +38,9 @@ record Inventory(long people, @Nullable String data, List<Entry> nodes) {
       int port,
       int memoryMb,
       int cores,
-      @Nullable String data) {
-
+      @Nullable String data,
+      @Nullable String advertise,
+      int readyPort) {
     Machine machine(NodeId id, String usualData) {
       int first = port == 0 ? DEFAULT_PORT : port;
       boolean log = roles.contains(Role.LOG);
@@ -53,8 +55,11 @@ record Inventory(long people, @Nullable String data, List<Entry> nodes) {
               log ? first : 0,
               log ? first + 2 : 0,
               null,
-              false);
-      return new Machine(node, data != null ? data : usualData + "/" + name, memoryMb, cores);
+              false,
+              advertise);
+      LayoutRules.checkReadyPort(node, readyPort);
+      return new Machine(
+          node, data != null ? data : usualData + "/" + name, memoryMb, cores, readyPort);
     }
   }
 
@@ -75,7 +80,18 @@ record Inventory(long people, @Nullable String data, List<Entry> nodes) {
 
   private static Entry entry(Yaml item) {
     Settings node =
-        Settings.of(item, "name", "host", "zone", "roles", "port", "memory_mb", "cores", "data");
+        Settings.of(
+            item,
+            "name",
+            "host",
+            "zone",
+            "roles",
+            "port",
+            "memory_mb",
+            "cores",
+            "data",
+            "advertise",
+            "ready_port");
     return new Entry(
         node.required("name").text(),
         node.required("host").text(),
@@ -87,7 +103,9 @@ record Inventory(long people, @Nullable String data, List<Entry> nodes) {
         node.count("port"),
         node.count("memory_mb"),
         node.count("cores"),
-        node.parsed("data", Inventory::folder).orElse(null));
+        node.parsed("data", Inventory::folder).orElse(null),
+        node.optional("advertise").map(Yaml::text).orElse(null),
+        node.count("ready_port"));
   }
 
   List<Machine> machines(int firstId) {

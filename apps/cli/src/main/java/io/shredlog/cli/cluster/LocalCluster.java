@@ -83,7 +83,7 @@ public final class LocalCluster {
     files.found(
         settings,
         settings.founders().stream()
-            .map(node -> new ClusterFolder.Machine(node, "../" + node.name(), 0, cores))
+            .map(node -> new ClusterFolder.Machine(node, "../" + node.name(), 0, cores, 0))
             .toList(),
         lender);
   }

@@ -92,6 +92,18 @@ final class NodeCommands {
     @Option(names = "--memory-mb", paramLabel = "N", description = "The memory that it may use.")
     int memoryMb;
 
+    @Option(
+        names = "--advertise",
+        paramLabel = "HOST[:PORT]",
+        description = "The address that Kafka clients are given, if not its own.")
+    @Nullable String advertise;
+
+    @Option(
+        names = "--ready-port",
+        paramLabel = "PORT",
+        description = "A port for /health and /ready, in plain HTTP.")
+    int readyPort;
+
     @Override
     protected void run() throws IOException {
       var folder = new ClusterFolder(target);
@@ -105,7 +117,16 @@ final class NodeCommands {
       int first = port == 0 && local ? LocalCluster.nextPort(ever) : port;
       Machine machine =
           new Inventory.Entry(
-                  name, host, zone == null ? name : zone, roles, first, memoryMb, 0, data)
+                  name,
+                  host,
+                  zone == null ? name : zone,
+                  roles,
+                  first,
+                  memoryMb,
+                  0,
+                  data,
+                  advertise,
+                  readyPort)
               .machine(id, local ? ".." : Inventory.DEFAULT_DATA);
       LayoutRules.checkNode(founding.settings(), machine.node());
       LayoutRules.checkDistinct(

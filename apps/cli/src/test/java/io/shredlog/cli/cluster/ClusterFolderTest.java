@@ -118,7 +118,7 @@ class ClusterFolderTest {
     folder.found(
         settings,
         settings.founders().stream()
-            .map(node -> new ClusterFolder.Machine(node, "../" + node.name(), 0, 1))
+            .map(node -> new ClusterFolder.Machine(node, "../" + node.name(), 0, 1, 0))
             .toList(),
         null);
     return folder;

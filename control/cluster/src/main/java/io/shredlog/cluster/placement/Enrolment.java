@@ -23,18 +23,20 @@ public final class Enrolment {
   }
 
   /**
-   * Records a node's disk and release, reading no other node's row, so that all can do so at once.
-   * Refuses a node that was never added, or has been removed.
+   * Records a node's disk, release and advertised address, reading no other node's row, so that all
+   * can do so at once. Refuses a node that was never added, or has been removed.
    */
-  public static void enrol(MetadataEdit tx, NodeId self, DiskId disk) {
+  public static void enrol(MetadataEdit tx, NodeInfo configured, DiskId disk) {
+    NodeId self = configured.id();
     NodeInfo node = NodeInfo.find(tx, self);
     if (node == null) {
       throw Refusal.notFound(
           "Node " + self + " is not a member of the cluster. Add it with `shredlog node add`.");
     }
     Releases.record(tx, self, disk);
+    tx.put(
+        NodeInfo.TABLE, self.toString(), node.withDisk(disk).advertising(configured.advertise()));
     if (!disk.equals(node.disk())) {
-      tx.put(NodeInfo.TABLE, self.toString(), node.withDisk(disk));
       Placements.loseCopies(tx, self, disk);
       relistCopies(tx, self);
     }

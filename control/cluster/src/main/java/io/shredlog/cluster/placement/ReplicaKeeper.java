@@ -105,7 +105,7 @@ public final class ReplicaKeeper implements Hosting {
         });
   }
 
-  /** How many replicas are being opened, or are not whole. Any thread may ask. */
+  @Override
   public long lacking() {
     return unopened + open.values().stream().filter(each -> !each.hosted().isWhole()).count();
   }

@@ -84,8 +84,8 @@ final class LeaderHints {
           .add(
               new NodeEndpoint()
                   .setNodeId(leader.id().value())
-                  .setHost(leader.host())
-                  .setPort(leader.kafkaPort())
+                  .setHost(leader.forClients().getHostString())
+                  .setPort(leader.forClients().getPort())
                   .setRack(leader.zone()));
     }
   }

@@ -115,7 +115,10 @@ public final class MembershipApi {
     NodeInfo host = leader == null ? null : NodeInfo.find(node.metadata().image(), leader.node());
     return host == null
         ? found.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
-        : found.setNodeId(host.id().value()).setHost(host.host()).setPort(host.kafkaPort());
+        : found
+            .setNodeId(host.id().value())
+            .setHost(host.forClients().getHostString())
+            .setPort(host.forClients().getPort());
   }
 
   private GroupId shardOf(String group) {

@@ -143,8 +143,8 @@ public final class MetadataApi {
             .add(
                 new MetadataResponseBroker()
                     .setNodeId(broker.id().value())
-                    .setHost(broker.host())
-                    .setPort(broker.kafkaPort())
+                    .setHost(broker.forClients().getHostString())
+                    .setPort(broker.forClients().getPort())
                     .setRack(broker.zone()));
       }
     }

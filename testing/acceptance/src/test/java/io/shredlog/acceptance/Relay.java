@@ -1,4 +1,4 @@
-package io.shredlog.acceptance.sealing;
+package io.shredlog.acceptance;
 
 import java.io.IOException;
 import java.net.InetAddress;
@@ -7,21 +7,21 @@ import java.net.Socket;
 import java.net.URI;
 
 /** Passes connections on to one of the test's own nodes, and can silently drop all traffic. */
-final class Relay implements AutoCloseable {
+public final class Relay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
   private final URI node;
   private volatile boolean cut;
 
-  Relay(String nodeUrl) throws IOException {
+  public Relay(String nodeUrl) throws IOException {
     node = URI.create(nodeUrl);
     Thread.startVirtualThread(this::accept);
   }
 
-  String url() {
+  public String url() {
     return node.getScheme() + "://" + node.getHost() + ":" + listener.getLocalPort();
   }
 
-  void cut(boolean on) {
+  public void cut(boolean on) {
     cut = on;
   }
 
