@@ -161,7 +161,7 @@ public final class BatchHeader {
     return (attributes(batch) & 32) != 0;
   }
 
-  static long baseTimestamp(ByteBuffer batch) {
+  public static long baseTimestamp(ByteBuffer batch) {
     return batch.getLong(batch.position() + 27);
   }
 

@@ -5,7 +5,6 @@ import static io.shredlog.partitions.LogWorld.order;
 import static io.shredlog.partitions.LogWorld.send;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.AppendTime;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
@@ -77,8 +76,24 @@ class NewEpochTest {
     var log = LogWorld.plaintext(3);
     log.offer(sent(0, 0, 1));
 
-    assertThat(log.offer(sent(1, 0, 1)).outcome()).isEqualTo(Outcome.PERHAPS_STORED);
-    assertThat(log.offer(sent(2, 0, 1)).outcome()).isEqualTo(Outcome.OK);
+    Appender connection = log.appender();
+
+    assertThat(
+            Stream.of(sent(1, 0, 1), sent(2, 0, 1))
+                .map(one -> log.world.await(send(connection, one)).outcome()))
+        .containsExactly(Outcome.PERHAPS_STORED, Outcome.OK);
+  }
+
+  @Test
+  void soDoesOneThatSendsEqualBytesForAppendTimesOnEachNewConnection() {
+    var log = LogWorld.plaintext(12);
+    List<Event> beats = IntStream.of(1, 2, 2, 3).mapToObj(time -> at(0, time, "beat")).toList();
+    List<ByteBuffer> tries =
+        IntStream.range(0, 4).mapToObj(n -> sent(n, 0, List.of(beats.get(n)))).toList();
+    IntStream.range(0, 4).forEach(n -> AppendTime.stamp(tries.get(n), 1000L * (n + 1)));
+
+    assertThat(tries.stream().map(one -> log.offer(one).outcome()))
+        .containsExactly(Outcome.OK, Outcome.PERHAPS_STORED, Outcome.PERHAPS_STORED, Outcome.OK);
   }
 
   @Test
@@ -150,9 +165,8 @@ class NewEpochTest {
     assertThat(log.offer(sent(1, 0, 2)).outcome()).isEqualTo(Outcome.OK);
   }
 
-  /** Today a partition can't tell this from a program that sends the refused event again. */
+  /** Each offer has a connection of its own, as each try does after a timeout. */
   @Test
-  @KnownBug("embers-5")
   void aClientThatMissesTheRefusalAndRenumbersAgainStoresNothingTwice() {
     var log = LogWorld.plaintext(10);
     log.offer(sent(0, 0, 1));
@@ -164,7 +178,6 @@ class NewEpochTest {
   }
 
   @Test
-  @KnownBug("embers-5")
   void anEventIsKnownThoughItsFirstCopyHasBeenDeleted() {
     var log = LogWorld.plaintext(11);
     log.offer(sent(0, 0, 1));

@@ -4,6 +4,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.append.ProducerTrails.Producer;
+import io.shredlog.partitions.replica.LastBatches;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.partitions.replica.Offer;
 import io.shredlog.partitions.replica.Origin;
@@ -126,7 +127,7 @@ final class OrderedAppender implements Appender {
         partition
             .replica()
             .loop()
-            .executeTogether(() -> screen(batch, partition, List.of(), settled));
+            .executeTogether(() -> screen(batch, partition, LastBatches.NONE, settled));
         offers.add(settled);
       }
     }
@@ -156,7 +157,7 @@ final class OrderedAppender implements Appender {
   private void screen(
       Submission batch,
       LocalPartition partition,
-      List<Origin.Stretch> compared,
+      LastBatches compared,
       CompletableFuture<Offer.Reply> settled) {
     Sequence sequence = batch.sequence();
     boolean suspect =
@@ -164,12 +165,12 @@ final class OrderedAppender implements Appender {
             && sequence.idempotent()
             && !batch.renumbers
             && batch.offer().content() instanceof Offer.Ready;
-    List<Origin.Stretch> earlier = suspect ? inDoubt(batch, partition) : List.of();
-    if (earlier.isEmpty() || earlier.equals(compared)) {
+    LastBatches earlier = suspect ? inDoubt(batch, partition) : LastBatches.NONE;
+    if (earlier.stretches().isEmpty() || earlier.equals(compared)) {
       settled.complete(offer(batch, partition));
       return;
     }
-    new NewEpochCheck(partition, batch, path, earlier)
+    new NewEpochCheck(partition, batch, path, connection, earlier)
         .refusal()
         .thenAccept(
             refusal ->
@@ -184,10 +185,10 @@ final class OrderedAppender implements Appender {
   }
 
   /** The batches of an earlier epoch whose answers the producer may lack. */
-  private List<Origin.Stretch> inDoubt(Submission batch, LocalPartition partition) {
-    return partition.leftBy(batch.sequence()).stream()
-        .filter(one -> !trails.hasAcknowledged(Producer.of(batch), one.fromOffset()))
-        .toList();
+  private LastBatches inDoubt(Submission batch, LocalPartition partition) {
+    return partition
+        .leftBy(batch.sequence())
+        .without(offset -> trails.hasAcknowledged(Producer.of(batch), offset));
   }
 
   private Offer.Reply offer(Submission batch, LocalPartition partition) {

@@ -17,8 +17,12 @@ final class Renumberings {
   private final LinkedHashMap<Producer, Doubt> doubts = new LinkedHashMap<>();
   private long connections;
 
-  /** The stored events for which a batch of this epoch was refused. */
-  record Doubt(short epoch, long fromOffset, long endOffset) {}
+  /**
+   * The stored events for which a batch of this epoch was refused.
+   *
+   * @param madeAt the timestamp that the producer gave the batch's first event
+   */
+  record Doubt(long connection, short epoch, long madeAt, long fromOffset, long endOffset) {}
 
   /** A number that is higher than that of every earlier connection. */
   synchronized long nextConnection() {

@@ -311,11 +311,13 @@ public final class LocalPartition implements Partition {
    * If a batch begins a new epoch, where its producer's last batches lie. Call it on the replica's
    * loop.
    */
-  public List<Origin.Stretch> leftBy(Sequence sequence) {
+  public LastBatches leftBy(Sequence sequence) {
     Leadership leader = leadership;
     ProducerWindow window =
         leader == null ? null : leader.sequencer.windowOf(sequence.producerId());
-    return window == null ? List.of() : window.leftBy(sequence);
+    return window == null
+        ? LastBatches.NONE
+        : window.leftBy(sequence, machine.applied().maxTimestamp());
   }
 
   @Override

@@ -69,7 +69,7 @@ final class ProducerShelf {
         batches.add(new Written((int) (numbers >> 32), (int) numbers, bucket[at + OFFSET]));
       }
     }
-    return batches.isEmpty() ? null : new ProducerWindow(producerId, epoch, batches);
+    return batches.isEmpty() ? null : new ProducerWindow(producerId, epoch, batches, 0);
   }
 
   /** Removes a producer's window, and gives it. */

@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
  * The batches that an idempotent producer may still repeat on one partition, oldest first. They are
  * its last five, and its last five under each of up to three earlier leaders: a client goes on with
  * the next leader while a silent one still holds its requests, and repeats those much later.
+ *
+ * @param latestTimestamp no event of the epoch has a later one. It is 0 if that is not known, as
+ *     after the shelf or release 0.3.0.
  */
-record ProducerWindow(long producerId, short epoch, List<Written> batches) {
+record ProducerWindow(long producerId, short epoch, List<Written> batches, long latestTimestamp) {
   private static final int IN_FLIGHT = 5;
   private static final int MOST_BATCHES = 4 * IN_FLIGHT;
 
@@ -26,7 +29,9 @@ record ProducerWindow(long producerId, short epoch, List<Written> batches) {
   static ProducerWindow after(@Nullable ProducerWindow before, EventsEntry entry, long termStart) {
     Sequence sequence = entry.sequence();
     List<Written> batches = new ArrayList<>(IN_FLIGHT);
+    long latest = entry.maxTimestamp();
     if (before != null && before.epoch == sequence.epoch()) {
+      latest = before.latestTimestamp == 0 ? 0 : Math.max(latest, before.latestTimestamp);
       batches.addAll(before.batches);
       int leaving = batches.size() - IN_FLIGHT;
       if (leaving >= 0 && batches.get(leaving).baseOffset() >= termStart) {
@@ -36,7 +41,7 @@ record ProducerWindow(long producerId, short epoch, List<Written> batches) {
       }
     }
     batches.add(new Written(sequence.first(), sequence.count(), entry.baseOffset()));
-    return new ProducerWindow(sequence.producerId(), sequence.epoch(), batches);
+    return new ProducerWindow(sequence.producerId(), sequence.epoch(), batches, latest);
   }
 
   /** The batch that this one repeats, if any. Sequences wrap, so one that is due repeats none. */
@@ -51,13 +56,16 @@ record ProducerWindow(long producerId, short epoch, List<Written> batches) {
     return null;
   }
 
-  /** Where the batches lie, if this one is the first of a later epoch. */
-  List<Origin.Stretch> leftBy(Sequence sequence) {
-    return sequence.first() != 0 || sequence.epoch() == epoch || supersedes(sequence.epoch())
-        ? List.of()
-        : batches.stream()
+  /** The batches, if this one is the first of a later epoch. */
+  LastBatches leftBy(Sequence sequence, long latestInPartition) {
+    if (sequence.first() != 0 || sequence.epoch() == epoch || supersedes(sequence.epoch())) {
+      return LastBatches.NONE;
+    }
+    return new LastBatches(
+        batches.stream()
             .map(one -> new Origin.Stretch(one.baseOffset(), one.baseOffset() + one.count(), false))
-            .toList();
+            .toList(),
+        latestTimestamp == 0 ? latestInPartition : latestTimestamp);
   }
 
   /** Whether a remembered batch begins at a sequence. */
