@@ -17,7 +17,8 @@ Leaving the entry out moves the positions that paths go by, which is a new forma
 
 **Tests.** `MaskedEventsTest.anErasedBooleanKeyHidesNoOtherEntryFromADecoder`, `ServedBlanksTest.anErasedBooleanKeyHidesNoOtherEntry` and `SealedReaderTest.soDoesAnErasedBooleanKey`.
 
-**Cost.** An event with an erased map key and the bytes `08 00` is decoded once more as it is served. In the library it costs a call, unless its erased keys are all text.
-The library mends values, and not record keys. The stored form, which a `sealed` reader gets, has `false` for every sealed key.
+**Second fix.** The first had three gaps. The library asked only about values, and not about record keys. It skipped the call if the value had `shredlog_` as often as names were erased, which a living person's text can bring about.
+And neither side looked at keys that were lost, and not erased. Keys and values now take one path, by one test of whether any name is gone. `RecordKeysTest` shows the first two.
 
-What is left has an expected failure in `RecordKeysTest`.
+**Cost.** An event with an erased map key and the bytes `08 00` is decoded once more as it is served, and in the library it costs a call.
+The stored form, which a `sealed` reader gets, has `false` for every sealed key.

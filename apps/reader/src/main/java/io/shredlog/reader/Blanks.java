@@ -12,7 +12,7 @@ import java.util.function.IntFunction;
 
 /**
  * Makes opened events' placeholders what an open consumer gets. It asks the cluster, which has the
- * schemas, about a value that may be {@linkplain ErasedBranches of another type} or {@linkplain
+ * schemas, about a key or value that may be {@linkplain ErasedBranches of another type} or {@linkplain
  * DecodableBlanks have an erased boolean key}. Used by one thread at a time.
  */
 final class Blanks {
@@ -30,12 +30,12 @@ final class Blanks {
     if (known.size() > MOST_REMEMBERED) {
       known.clear();
     }
-    EventBatch typed = ask(opened, ErasedBranches.blanksIn(opened, storedTypes), known);
+    EventBatch mended = ask(opened, ErasedBranches.blanksIn(opened, storedTypes), known);
     // These have living people's values, so their answers are not kept.
-    EventBatch keyed =
-        ask(typed, DecodableBlanks.needingSchemas(typed, storedTypes), new HashMap<>());
+    mended = ask(mended, DecodableBlanks.needingSchemas(mended, true, storedTypes), new HashMap<>());
+    mended = ask(mended, DecodableBlanks.needingSchemas(mended, false, storedTypes), new HashMap<>());
     var decodable = new EventBatch();
-    return DecodableBlanks.mend(keyed, () -> null, decodable) ? decodable : keyed;
+    return DecodableBlanks.mend(mended, () -> null, decodable) ? decodable : mended;
   }
 
   private EventBatch ask(
@@ -59,8 +59,10 @@ final class Blanks {
         mended.add(opened, event);
       } else {
         Event old = opened.event(event);
-        byte[] value = HexFormat.of().parseHex(answers.getOrDefault(blank, blank.value()));
-        mended.add(new Event(old.offset(), old.timestamp(), old.key(), value, old.headers()));
+        byte[] answer = HexFormat.of().parseHex(answers.getOrDefault(blank, blank.value()));
+        byte[] key = blank.ofKey() == null ? old.key() : answer;
+        byte[] value = blank.ofKey() == null ? answer : old.value();
+        mended.add(new Event(old.offset(), old.timestamp(), key, value, old.headers()));
       }
     }
     return mended;

@@ -3,7 +3,6 @@ package io.shredlog.reader;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.Clock;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.ErasedBranches;
@@ -26,7 +25,8 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the library leaves of a record's key can be decoded. */
 class RecordKeysTest {
@@ -60,10 +60,10 @@ class RecordKeysTest {
     }
   }
 
-  /** Both keys are erased. In a value, they would read as false and true. */
-  @Test
-  @KnownBug("hunch-136")
-  void anErasedBooleanKeyHidesNoOtherEntry() {
+  /** Both keys are erased. They read as false and true, though a value may look like a placeholder. */
+  @ParameterizedTest
+  @ValueSource(strings = {"0a050801120162", "0a0e0801120a73687265646c6f675f31"})
+  void anErasedBooleanKeyHidesNoOtherEntry(String second) {
     Type votes = Type.map(new Type(Type.Kind.BOOLEAN, ""), new Type(Type.Kind.STRING, ""));
     Type poll =
         new Type(Type.Kind.RECORD, "Poll").add(new Type.Member("m", votes, 1, Type.Absence.EMPTY));
@@ -74,7 +74,7 @@ class RecordKeysTest {
     var hasher = new PersonHasher(new byte[16]);
     var cluster =
         new Emptied(new StreamRules(policy, hasher, hasher.quarantine("s", 0)).with(_ -> schema));
-    byte[] key = HexFormat.of().parseHex("000000000100" + "0a050800120161" + "0a050801120162");
+    byte[] key = HexFormat.of().parseHex("000000000100" + "0a050800120161" + second);
     var plan = new SealPlan();
     var keys = new KeyBatch();
     var sealed = new EventBatch();
@@ -92,5 +92,6 @@ class RecordKeysTest {
 
     assertThat(opened.headerText("shredlog-erased")).contains("key:$.m");
     assertThat(opened.key()).isEqualTo(key);
+    assertThat(opened.value()).isEqualTo(key);
   }
 }

@@ -21,36 +21,9 @@ final class BooleanKeys {
 
   private BooleanKeys() {}
 
-  /** Whether an event may have such a key. It needs no schema. */
+  /** Whether an event's key or value may have such a key. It needs no schema. */
   static boolean mayBeIn(EventBatch events, int event, boolean inKey) {
-    int mark = OwnHeaders.find(events, event, 0, OwnHeaders.ERASED);
-    return mark >= 0
-        && endsAPath(events, event, mark)
-        && text(events, event, inKey).contains(ERASED_KEY);
-  }
-
-  /** The same for a value, and seldom true of another, since a key that is text leaves its name. */
-  static boolean isLikelyIn(EventBatch events, int event) {
-    return mayBeIn(events, event, false)
-        && count(erasedPaths(events, event), "~\"")
-            > count(text(events, event, false), "shredlog_");
-  }
-
-  static String erasedPaths(EventBatch events, int event) {
-    int mark = OwnHeaders.find(events, event, 0, OwnHeaders.ERASED);
-    int start = events.headerValueStart(event, mark);
-    return new String(
-        events.bytes(), start, events.headerValueLength(event, mark), StandardCharsets.UTF_8);
-  }
-
-  private static boolean endsAPath(EventBatch events, int event, int mark) {
-    int start = events.headerValueStart(event, mark);
-    for (int at = start; at < start + events.headerValueLength(event, mark); at++) {
-      if (events.bytes()[at] == '~') {
-        return true;
-      }
-    }
-    return false;
+    return ErasedPaths.listsAName(events, event) && text(events, event, inKey).contains(ERASED_KEY);
   }
 
   private static String text(EventBatch events, int event, boolean inKey) {
@@ -59,10 +32,6 @@ final class BooleanKeys {
     return length <= 0
         ? ""
         : new String(events.bytes(), start, length, StandardCharsets.ISO_8859_1);
-  }
-
-  private static int count(String text, String part) {
-    return text.split(part, -1).length - 1;
   }
 
   /** The key or value of an opened or masked event, if it needs mending. */
@@ -74,8 +43,7 @@ final class BooleanKeys {
       return null;
     }
     BinaryTape tape = payload.binaryTape();
-    int mark = OwnHeaders.find(events, event, 0, OwnHeaders.ERASED);
-    new ErasedPaths(events, event, mark, new JsonTape())
+    ErasedPaths.goneFrom(events, event, new JsonTape())
         .markGone(tape, 0, inKey ? FieldPath.KEY_ROOT : "$");
     int start = inKey ? events.keyStart(event) : events.valueStart(event);
     int length = inKey ? events.keyLength(event) : events.valueLength(event);

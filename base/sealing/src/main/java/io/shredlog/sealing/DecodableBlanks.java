@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.lending.Lending.Blank;
@@ -46,18 +47,19 @@ public final class DecodableBlanks {
   }
 
   /**
-   * By event, the opened values that a reader with no schemas must ask the cluster about.
+   * By event, the opened keys or values that a reader with no schemas must ask the cluster about.
    *
    * @param storedTypes gives the entity type that each was stored with
    */
   public static Map<Integer, Blank> needingSchemas(
-      EventBatch opened, IntFunction<String> storedTypes) {
+      EventBatch opened, boolean inKey, IntFunction<String> storedTypes) {
     var asked = new HashMap<Integer, Blank>();
     for (int event = 0; event < opened.count(); event++) {
-      if (BooleanKeys.isLikelyIn(opened, event)) {
-        Blank one = ErasedBranches.blankOf(opened.event(event), storedTypes.apply(event));
-        String paths = BooleanKeys.erasedPaths(opened, event);
-        asked.put(event, new Blank(one.type(), one.value(), one.schemaHeader(), paths));
+      if (BooleanKeys.mayBeIn(opened, event, inKey)) {
+        String paths = ErasedPaths.goneFrom(opened, event, new JsonTape()).toJson();
+        asked.put(
+            event,
+            ErasedBranches.blankOf(opened.event(event), inKey, storedTypes.apply(event), paths));
       }
     }
     return asked;

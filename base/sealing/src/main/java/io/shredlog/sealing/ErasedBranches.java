@@ -81,44 +81,47 @@ public final class ErasedBranches {
       value.locate(opened, event);
       if (value.encoding() != Payload.Encoding.PLAIN
           && opened.valueLength(event) <= LONGEST_BLANK_BYTES
-          && isWhollyGone(opened, event, headers, spare)) {
-        blanks.put(event, blankOf(opened.event(event), storedTypes.apply(event)));
+          && isWhollyGone(opened, event, spare)) {
+        blanks.put(event, blankOf(opened.event(event), false, storedTypes.apply(event), null));
       }
     }
     return blanks;
   }
 
-  static Blank blankOf(Event event, String type) {
+  static Blank blankOf(Event event, boolean inKey, String type, @Nullable String erasedPaths) {
     String header =
         event.headers().reversed().stream()
-            .filter(one -> one.name().equals(Framing.VALUE_HEADER_NAME))
+            .filter(one -> one.name().equals(Framing.headerName(inKey)))
             .flatMap(one -> Stream.ofNullable(one.value()))
             .findFirst()
             .map(HEX::formatHex)
             .orElse(null);
-    return new Blank(type, HEX.formatHex(Objects.requireNonNull(event.value())), header);
+    byte[] bytes = Objects.requireNonNull(inKey ? event.key() : event.value());
+    return new Blank(type, HEX.formatHex(bytes), header, erasedPaths, inKey ? true : null);
   }
 
   /**
-   * What an open consumer of a stream with those rules gets for a value that was stored so.
+   * What an open consumer of a stream with those rules gets for a key or value that was stored so.
    *
    * @throws IllegalArgumentException if it is not in hexadecimal
    */
   public static Blank mend(StreamRules rules, Blank stored) {
+    boolean inKey = Boolean.TRUE.equals(stored.ofKey());
+    byte[] bytes = HEX.parseHex(stored.value());
     var headers = new ArrayList<Event.Header>();
     if (stored.schemaHeader() != null) {
-      headers.add(new Event.Header(Framing.VALUE_HEADER_NAME, HEX.parseHex(stored.schemaHeader())));
+      headers.add(new Event.Header(Framing.headerName(inKey), HEX.parseHex(stored.schemaHeader())));
     }
     String paths = Objects.requireNonNullElse(stored.erasedPaths(), "[\"$\"]");
     headers.add(new Event.Header(new String(OwnHeaders.ERASED, UTF_8), paths.getBytes(UTF_8)));
-    var one = EventBatch.of(List.of(new Event(0, 0, null, HEX.parseHex(stored.value()), headers)));
+    var one = EventBatch.of(List.of(new Event(0, 0, inKey ? bytes : null, inKey ? null : bytes, headers)));
     var mended = new EventBatch();
     boolean changed =
         stored.erasedPaths() != null
             ? DecodableBlanks.mend(one, () -> rules, mended)
             : rules.policy().compiled().typedBySchema()
                 && mend(rules, one, _ -> stored.type(), mended);
-    return changed ? blankOf(mended.event(0), stored.type()) : stored;
+    return changed ? blankOf(mended.event(0), inKey, stored.type(), null) : stored;
   }
 
   static void copy(EventBatch events, int from, int to, EventBatch out) {
@@ -131,7 +134,7 @@ public final class ErasedBranches {
     Payload value = classifier.value;
     value.locate(events, event);
     Entity stored = rules.policy().compiled().byName().get(storedType);
-    if (stored == null || !value.isUnion() || !isWhollyGone(events, event, headers, spare)) {
+    if (stored == null || !value.isUnion() || !isWhollyGone(events, event, spare)) {
       return null;
     }
     // Another place may have given the type, and the branch is then none of its business.
@@ -151,11 +154,7 @@ public final class ErasedBranches {
     return new Event(old.offset(), old.timestamp(), old.key(), bytes, old.headers());
   }
 
-  private static boolean isWhollyGone(EventBatch events, int event, int headers, JsonTape spare) {
-    var gone =
-        new ErasedPaths(
-            events, event, OwnHeaders.find(events, event, headers, OwnHeaders.ERASED), spare);
-    gone.read(events, event, OwnHeaders.find(events, event, headers, OwnHeaders.LOST), spare);
-    return gone.contains("$");
+  private static boolean isWhollyGone(EventBatch events, int event, JsonTape spare) {
+    return ErasedPaths.goneFrom(events, event, spare).contains("$");
   }
 }

@@ -57,6 +57,33 @@ final class ErasedPaths {
     return paths;
   }
 
+  /** Whether an opened or masked event says that a name in it is erased or lost. */
+  static boolean listsAName(EventBatch events, int event) {
+    return listsAName(events, event, OwnHeaders.ERASED) || listsAName(events, event, OwnHeaders.LOST);
+  }
+
+  private static boolean listsAName(EventBatch events, int event, byte[] header) {
+    int mark = OwnHeaders.find(events, event, 0, header);
+    int start = mark < 0 ? 0 : events.headerValueStart(event, mark);
+    int end = mark < 0 ? 0 : start + events.headerValueLength(event, mark);
+    for (int at = start; at + 1 < end; at++) {
+      if (events.bytes()[at] == '~' && events.bytes()[at + 1] == '"') {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** All that an opened or masked event says is erased or lost. */
+  static ErasedPaths goneFrom(EventBatch events, int event, JsonTape spare) {
+    int headers = OwnHeaders.producerHeaders(events, event, Form.MASKED);
+    var gone =
+        new ErasedPaths(
+            events, event, OwnHeaders.find(events, event, headers, OwnHeaders.ERASED), spare);
+    gone.read(events, event, OwnHeaders.find(events, event, headers, OwnHeaders.LOST), spare);
+    return gone;
+  }
+
   /** Adds those of another header, in the same way. */
   void read(EventBatch events, int event, int header, JsonTape spare) {
     var path = new StringBuilder();

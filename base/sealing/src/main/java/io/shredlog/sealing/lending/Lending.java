@@ -40,19 +40,21 @@ public final class Lending {
       boolean granted, byte[] erased, boolean dropAll, long position, byte @Nullable [] withheld) {}
 
   /**
-   * A framed value that only its schema can make right: as it opened or, in the answer, as it is to
+   * A framed value or record key that only its schema can make right: as it opened or, in the answer, as it is to
    * be read.
    *
    * @param type the entity type that it was stored with
    * @param value in hexadecimal, with any prefix that names its schema
    * @param schemaHeader in hexadecimal, the header that names its schema instead
-   * @param erasedPaths its {@code shredlog-erased} header, unless it is wholly erased
+   * @param erasedPaths what is erased or lost in its record, as {@code shredlog-erased} lists it,
+   *     unless it is wholly erased
+   * @param ofKey present, and true, if it is the record's key
    */
   public record Blank(
-      String type, String value, @Nullable String schemaHeader, @Nullable String erasedPaths) {
+      String type, String value, @Nullable String schemaHeader, @Nullable String erasedPaths, @Nullable Boolean ofKey) {
     /** A value that is wholly erased. */
     public Blank(String type, String value, @Nullable String schemaHeader) {
-      this(type, value, schemaHeader, null);
+      this(type, value, schemaHeader, null, null);
     }
   }
 

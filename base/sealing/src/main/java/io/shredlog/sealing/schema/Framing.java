@@ -11,9 +11,10 @@ import java.util.UUID;
  * its file.
  */
 public final class Framing {
-  public static final String VALUE_HEADER_NAME = "__value_schema_id";
+  private static final String KEY_HEADER_NAME = "__key_schema_id";
+  private static final String VALUE_HEADER_NAME = "__value_schema_id";
 
-  static final byte[] KEY_HEADER = "__key_schema_id".getBytes(StandardCharsets.UTF_8);
+  static final byte[] KEY_HEADER = KEY_HEADER_NAME.getBytes(StandardCharsets.UTF_8);
   static final byte[] VALUE_HEADER = VALUE_HEADER_NAME.getBytes(StandardCharsets.UTF_8);
 
   private static final int NUMBERED_BYTES = 1 + Integer.BYTES;
@@ -87,5 +88,10 @@ public final class Framing {
     int end = start + events.headerValueLength(event, header);
     int afterId = start + idLength(events.bytes(), start, end - start);
     return afterId > start && (afterId == end || afterIndexes(events.bytes(), afterId, end) == end);
+  }
+
+  /** The name of the header that may name a key's schema, or a value's. */
+  public static String headerName(boolean ofKey) {
+    return ofKey ? KEY_HEADER_NAME : VALUE_HEADER_NAME;
   }
 }
