@@ -16,6 +16,17 @@ Bytes are one zero byte, since a decimal of no bytes is no number. A few of Debe
 **Cost.** An erased event is searched for `"payload"` as it is served, and is parsed once more if it has that. Other events cost a look at their last header.
 As in Avro, only `shredlog-erased` tells an erased 0 from a real one, so a sink that upserts by a sealed id merges the erased rows.
 
-**Left as it is.** A key that is erased whole has lost its schema, and stays null. So does a field whose blanks would be over 64 times their event's size, and Connect's JSON inside a string, for which `policy check` still warns.
+**Left as it is.** A field whose blanks would be over 64 times their event's size stays null. So does Connect's JSON inside a string, for which `policy check` still warns.
 
-What is left has an expected failure in `ServedBlanksTest`, for the key only.
+## A key that is erased whole has no fix
+
+It was a known issue that such a key reads as null. That is what the manual promises for every erased key, in any format, and no other answer is both safe and of use:
+
+| what could be served | why not |
+|---|---|
+| The key with its own schema and an empty payload | `owns: key` makes every byte the person's. A schema has free text in its names, defaults and docs, so keeping it would keep what an erasure has promised to destroy. Keys that are erased already have no schema to give back. |
+| One fixed key, such as an empty string with its schema | A sink that needs keys reads fields of the table's key struct, and fails on this as it does on null. It would also break programs that follow the manual, and look for null. |
+| The schema of a living neighbour's key | It is that person's, and a stream can mix tables, or have nobody left. |
+
+A policy that owns only paths under `key:$.payload` gives sinks a whole key. So `policy check` now warns of a Connect key that would turn null, and the manual says what to own instead.
+`ServedBlanksTest.aConnectKeyKeepsItsSchemaUnlessThatIsPersonal` holds both answers, in place of the expected failure, and `ConnectKeysTest` the warning.

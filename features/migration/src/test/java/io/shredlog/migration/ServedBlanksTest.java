@@ -1,9 +1,10 @@
 package io.shredlog.migration;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.records.Event;
 import io.shredlog.schemas.Definition;
@@ -26,24 +27,29 @@ class ServedBlanksTest {
         Event.of(0, "7", row.formatted("")).value());
   }
 
-  @Test
-  @KnownBug("estate-3")
-  void aConnectKeyThatIsErasedWholeIsStillAKey() {
+  /** A key that is the person's as a whole may have her in its schema, so none of it can stay. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          [$, 'key:$'] | key:$.payload | {"schema":{"type":"string"},"payload":""}
+          [$]          | key           |
+          """)
+  void aConnectKeyKeepsItsSchemaUnlessThatIsPersonal(String clear, String owned, String left) {
     var quayside = new Quayside(162, 1);
     String key = "{\"schema\":{\"type\":\"string\"},\"payload\":\"Ada\"}";
     quayside.declare("app", Reads.OPEN);
     quayside
-        .readers("{version: 2, entities: {e: {clear: [$], people: [{id: $.id, owns: key}]}}}")
+        .readers(
+            "{version: 2, entities: {e: {clear: %s, people: [{id: $.id, owns: '%s'}]}}}"
+                .formatted(clear, owned))
         .writers()
         .append(0, List.of(Event.of(0, key, "{\"id\":7}")));
 
     quayside.erase(ErasureState.ERASED, "7");
 
-    assertThat(quayside.read("app", 0, 0).getFirst().key())
-        .isNotNull()
-        .asString()
-        .contains("schema")
-        .doesNotContain("Ada");
+    assertThat(quayside.read("app", 0, 0).getFirst().key()).isEqualTo(Event.of(0, left, "").key());
   }
 
   @Test

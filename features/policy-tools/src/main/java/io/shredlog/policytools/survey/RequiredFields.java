@@ -18,18 +18,25 @@ final class RequiredFields {
     }
   }
 
-  /**
-   * For a document in a string, if it is Kafka Connect's JSON with a schema. A whole key or value
-   * of that kind is served with empty values instead.
-   */
+  /** For a document in a string, if it is Kafka Connect's JSON with a schema. */
   static void markConnect(JsonTape tape, FieldSummary document) {
-    FieldSummary payload = document.members().get("payload");
-    if (payload != null && document.members().containsKey("schema")) {
-      int schema = member(tape, 0, "schema");
-      if (member(tape, schema, "type") >= 0) {
-        markConnect(tape, schema, payload);
-      }
+    if (isConnect(tape, document)) {
+      markConnect(tape, member(tape, 0, "schema"), document.members().get("payload"));
     }
+  }
+
+  /** Such a record key is served with empty values for its fields, unless its schema goes too. */
+  static void markConnectKey(JsonTape tape, FieldSummary key, FieldSummary document) {
+    if (isConnect(tape, document)) {
+      mark(key);
+      mark(document.members().get("schema"));
+    }
+  }
+
+  private static boolean isConnect(JsonTape tape, FieldSummary document) {
+    return document.members().containsKey("payload")
+        && document.members().containsKey("schema")
+        && member(tape, member(tape, 0, "schema"), "type") >= 0;
   }
 
   private static void markConnect(JsonTape tape, int schema, @Nullable FieldSummary shape) {

@@ -240,7 +240,11 @@ final class ShapeWriter {
     spot.shape.add(Trait.HOLDS_JSON, 1);
     FieldSummary inside = counted(spot.shape.makeInside());
     value(spot.below(inside, FieldSummary.INSIDE, Naming.NO_ID).in(spot.planned.inside()), tape, 0);
-    RequiredFields.markConnect(tape, inside);
+    if (spot.place == Row.KEY) {
+      RequiredFields.markConnectKey(tape, spot.shape, inside);
+    } else {
+      RequiredFields.markConnect(tape, inside);
+    }
     return true;
   }
 
