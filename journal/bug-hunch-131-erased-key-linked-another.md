@@ -21,7 +21,23 @@ Refusing such policies was rejected: they are right on a stream that is never mi
 **Tests.** `MaskedEventsTest.aLesserIdDoesNotTakeAValueWhoseLinkIsErased`, `whatWasSealedBeforeItsLinkWasErasedPassesTheAudit`, and the property `anErasedLinkGivesNobodysValueToAnother`, over policies that the older one leaves out.
 
 **Cost.** An operator must assign such a value. A masked event costs two small maps more to scan, and no other event is affected.
-The property test showed that the audit can still report a mismatch, which a redo clears, if the erasure falls between a range's sealing and its audit, and the linked value is empty or is itself a name whose owner is erased too.
-So can a key that is given twice in one Avro or Protobuf map, since its two entries share their paths.
 
-What is left has an expected failure in `MaskedEventsTest`, for an empty value only.
+## The audit's false mismatches
+
+The audit still failed if the linked value was empty, was itself a name whose owner was erased too, or was under a key that an Avro or Protobuf map had twice.
+A new property, `wheneverALinkIsErasedTheAuditPasses`, holds every sealing of an event against every state of its plaintext. With the empty values mended it still failed for 642 of 144,000 events.
+Of those, 614 were of a kind that nobody had listed: the *sealer's* replica had been scrubbed, and the auditor's had not.
+
+**Cause.** The allowance began from what the auditor's own plan doubted. But either side may be the one that knows more.
+
+**Third fix.** If an opened event has lost a name, the audit plans it afresh from what opened, and so knows no more than any sealer did. A value with no id may then be under anyone whom the event names, and an empty one may be sealed or not.
+If the two copies differ, `UnlinkedMatch` blanks both, and allows only that one lacks values which have no id in the other. That is stricter than before, when anything that the sealed copy listed as erased was excused.
+It goes by bytes. Comparing decoded paths, as `ErasedMatch` does, failed for entries that share a key.
+
+The same run showed a loss. If a Protobuf message came in two parts, an id that one part left out passed for the erased id of the other. With the real id that made two, so the next scrub took the event for damaged and dropped all of it.
+A listed id now yields to one of its rank that is still there.
+
+**What has no fix.** Two entries with one key share their paths. If one's id is erased and the other's was sent empty, the scrubbed bytes are also those of an event in which both were erased. No reader can tell which it was, so it takes the safe reading, and the second entry's values go too.
+A range that was sealed before then differs truly, and needs a redo. No encoder writes a key twice unless messages are concatenated. It happened to 2 of 40,000 Protobuf events that were made to repeat keys, and the manual states it.
+
+**Cost.** Only an event that has failed the first comparison is planned again, up to three times.

@@ -20,6 +20,5 @@
       </exclusions></dependency>
     <!-- Only for the .proto files of google/type, which a registry lets a schema import without a reference. -->
     <dependency><groupId>com.google.api.grpc</groupId><artifactId>proto-google-common-protos</artifactId><version>2.63.1</version><scope>runtime</scope></dependency>
-    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-env-sim</artifactId><version>${project.version}</version><scope>test</scope></dependency>
   </dependencies>
 </project>

@@ -12,8 +12,8 @@ import java.util.function.IntFunction;
 
 /**
  * Makes opened events' placeholders what an open consumer gets. It asks the cluster, which has the
- * schemas, about a key or value that may be {@linkplain ErasedBranches of another type} or {@linkplain
- * DecodableBlanks have an erased boolean key}. Used by one thread at a time.
+ * schemas, about a key or value that may be {@linkplain ErasedBranches of another type} or
+ * {@linkplain DecodableBlanks have an erased boolean key}. Used by one thread at a time.
  */
 final class Blanks {
   private static final int MOST_REMEMBERED = 4096;
@@ -32,8 +32,10 @@ final class Blanks {
     }
     EventBatch mended = ask(opened, ErasedBranches.blanksIn(opened, storedTypes), known);
     // These have living people's values, so their answers are not kept.
-    mended = ask(mended, DecodableBlanks.needingSchemas(mended, true, storedTypes), new HashMap<>());
-    mended = ask(mended, DecodableBlanks.needingSchemas(mended, false, storedTypes), new HashMap<>());
+    mended =
+        ask(mended, DecodableBlanks.needingSchemas(mended, true, storedTypes), new HashMap<>());
+    mended =
+        ask(mended, DecodableBlanks.needingSchemas(mended, false, storedTypes), new HashMap<>());
     var decodable = new EventBatch();
     return DecodableBlanks.mend(mended, () -> null, decodable) ? decodable : mended;
   }

@@ -60,7 +60,9 @@ class RecordKeysTest {
     }
   }
 
-  /** Both keys are erased. They read as false and true, though a value may look like a placeholder. */
+  /**
+   * Both keys are erased. They read as false and true, though a value may look like a placeholder.
+   */
   @ParameterizedTest
   @ValueSource(strings = {"0a050801120162", "0a0e0801120a73687265646c6f675f31"})
   void anErasedBooleanKeyHidesNoOtherEntry(String second) {

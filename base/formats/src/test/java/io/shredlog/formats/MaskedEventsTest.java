@@ -5,7 +5,6 @@ import static io.shredlog.formats.FramedStream.framed;
 import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.DecodableBlanks;
@@ -122,6 +121,30 @@ class MaskedEventsTest {
     }
   }
 
+  /** Erasures may come before the sealing, between it and the scrub, and after both. */
+  @Property(tries = 400, seed = "96000000", shrinking = ShrinkingMode.OFF)
+  void wheneverALinkIsErasedTheAuditPasses(@ForAll Format format, @ForAll long seed) {
+    var random = new Random(seed);
+    var tangled = new TangledEvents(format, random);
+    String policy = tangled.policy(true);
+    for (int n = 0; n < 4; n++) {
+      FramedStream stream = tangled.stream(policy);
+      var olds = new ArrayList<>(List.of(List.of(tangled.event())));
+      var sealings = new ArrayList<List<Event>>();
+      var people = new ArrayList<>(TangledEvents.PEOPLE);
+      Collections.shuffle(people, random);
+      for (String person : people) {
+        if (stream.scan(olds.getLast(), Form.MASKED).sealable()) {
+          sealings.add(stream.seal(olds.getLast(), Form.MASKED));
+        }
+        olds.add(stream.erase(person).mask(olds.getLast(), Form.MASKED));
+        for (List<Event> old : olds) {
+          sealings.forEach(copy -> stream.assertPassesAudit(old, Form.MASKED, copy));
+        }
+      }
+    }
+  }
+
   private static List<String> erasedPaths(List<Event> one) {
     String list = Objects.requireNonNullElse(one.getFirst().headerText("shredlog-erased"), "");
     return Pattern.compile("\\$[^\"]*").matcher(list).results().map(MatchResult::group).toList();
@@ -188,7 +211,6 @@ class MaskedEventsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"\"\"", "{}", "[]"})
-  @KnownBug("hunch-131")
   void soItDoesIfTheLinkedValueIsEmpty(String empty) {
     var stream = new FramedStream(PAYERS.formatted("quarantine", BOTH_KEYS));
     var sent = List.of(Event.of(0, null, PAID.valueText().replace("\"of 7\"", empty)));
@@ -208,6 +230,25 @@ class MaskedEventsTest {
 
     assertThat(stream.audit(scrubbed, Form.MASKED, careless.seal(List.of(PAID), Form.PRODUCED)))
         .containsExactly(SealCheck.Flaw.WRONG_KEY);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          of 7      | of 6
+          of 8      | of 6
+          "of 8"    | null
+          "payer":9 | "payer":6
+          """)
+  void norDoesAnyValueThatWasChangedOrThatALivingOwnerLost(String sent, String stored) {
+    var stream = new FramedStream(PAYERS.formatted("quarantine", BOTH_KEYS));
+    var other = List.of(Event.of(0, null, PAID.valueText().replace(sent, stored)));
+    List<Event> sealed = stream.seal(other, Form.PRODUCED);
+    List<Event> scrubbed = stream.erase("1").mask(List.of(PAID), Form.PRODUCED);
+
+    assertThat(stream.audit(scrubbed, Form.MASKED, sealed)).containsExactly(SealCheck.Flaw.CHANGED);
   }
 
   /** Person 1 has the first entry, and 2 the second. The key false may be left out. */

@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,9 @@ final class Attribution {
 
   /** Where those of its holes start that an erased name may have parted from their owner's id. */
   final Set<Integer> unlinked = new HashSet<>();
+
+  /** See {@link SealPlan#withHindsight}. */
+  @Nullable IntPredicate sealedStarts;
 
   /** The schema that the last event could not be read without, if any. */
   @Nullable SchemaId unknownSchema;
@@ -284,7 +288,7 @@ final class Attribution {
       }
       int part = found.owner(hole);
       int person = part >= 0 ? cast.person(part) : -1;
-      if (person >= 0) {
+      if (person >= 0 && !mayNeverHaveHadAnId(person, hole)) {
         holes.addCopy(found, hole, person);
         continue;
       }
@@ -316,21 +320,32 @@ final class Attribution {
       } else if (part < 0 && Boolean.TRUE.equals(takesDrift) && !stranger) {
         drifted = true;
         holes.addCopy(found, hole, PersonalSpans.EVERYONE);
-      } else if (part < 0 || !walk.isEmpty(hole)) {
+      } else if (part < 0 || !walk.isEmpty(hole) || wasSealed(hole)) {
         if (reason == null) {
           reason = part < 0 ? Reason.UNDECLARED_FIELD : Reason.NO_ID;
           reasonPath = walk.found.paths == null ? "" : walk.found.paths.get(hole);
         }
-        if (part >= 0 && cast.mayHaveLostItsId(part)) {
+        if (part >= 0 && person < 0 && cast.hasErasedName()) {
           unlinked.add(found.start(hole));
         }
         holes.addCopy(found, hole, PersonalSpans.UNNAMED);
-      } else if (walk.found.idsInHoles.get(cast.role(part))) {
+      } else if (sealedStarts == null && walk.found.idsInHoles.get(cast.role(part))) {
         // Once that hole is erased, the role passes for an erased person's, and this would go then.
         holes.addCopy(found, hole, PersonalSpans.UNNAMED);
       }
     }
     lacksOnlyIds = reason == Reason.NO_ID && people > 0 && !undeclared;
+  }
+
+  /** An Avro or Protobuf id that was sent empty passes for an erased one that shares its path. */
+  private boolean mayNeverHaveHadAnId(int person, int hole) {
+    return sealedStarts != null
+        && found.isBinaryPart(hole)
+        && cast.people.id(person).equals(EventPeople.GONE);
+  }
+
+  private boolean wasSealed(int hole) {
+    return sealedStarts != null && found.length(hole) > 0 && sealedStarts.test(found.start(hole));
   }
 
   /**

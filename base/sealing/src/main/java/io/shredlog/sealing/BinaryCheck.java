@@ -111,7 +111,10 @@ final class BinaryCheck {
           return Flaw.IN_THE_CLEAR;
         }
         wrongKey |= !keys.are(hole, found.owner(filled));
-        wrongPath |= !opening.envelopeHasPath(filled, due.note(hole).path());
+        // Fields of one owner may swap paths, and those with no id may have had several owners.
+        wrongPath |=
+            !opening.envelopeHasPath(filled, due.note(hole).path())
+                && !(plan.isUnlinked(old, hole) && opening.anyHoleHasPath(due.note(hole).path()));
         int taken = Math.min(wanted, left);
         wanted -= taken;
         left -= taken;

@@ -1,8 +1,8 @@
 package io.shredlog.sealing;
 
-import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.lending.Lending.Blank;
 import java.util.HashMap;
 import java.util.Map;

@@ -114,7 +114,9 @@ public final class ErasedBranches {
     }
     String paths = Objects.requireNonNullElse(stored.erasedPaths(), "[\"$\"]");
     headers.add(new Event.Header(new String(OwnHeaders.ERASED, UTF_8), paths.getBytes(UTF_8)));
-    var one = EventBatch.of(List.of(new Event(0, 0, inKey ? bytes : null, inKey ? null : bytes, headers)));
+    var one =
+        EventBatch.of(
+            List.of(new Event(0, 0, inKey ? bytes : null, inKey ? null : bytes, headers)));
     var mended = new EventBatch();
     boolean changed =
         stored.erasedPaths() != null

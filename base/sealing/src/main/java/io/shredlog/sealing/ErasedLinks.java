@@ -84,11 +84,6 @@ final class ErasedLinks {
             other -> other.getValue() < rank && mayHaveBeenOne(of(binding), other.getKey(), role));
   }
 
-  /** Whether a binding may have been one with another that has any id for the role. */
-  boolean mayHaveLostAnId(int role, int binding) {
-    return mayBeOutranked(role, binding, Integer.MAX_VALUE);
-  }
-
   private List<Name> of(int binding) {
     return bindings.getOrDefault(binding, List.of());
   }

@@ -59,7 +59,8 @@ final class ErasedPaths {
 
   /** Whether an opened or masked event says that a name in it is erased or lost. */
   static boolean listsAName(EventBatch events, int event) {
-    return listsAName(events, event, OwnHeaders.ERASED) || listsAName(events, event, OwnHeaders.LOST);
+    return listsAName(events, event, OwnHeaders.ERASED)
+        || listsAName(events, event, OwnHeaders.LOST);
   }
 
   private static boolean listsAName(EventBatch events, int event, byte[] header) {

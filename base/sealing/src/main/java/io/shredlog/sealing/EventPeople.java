@@ -155,7 +155,7 @@ final class EventPeople {
 
   /** Offers an id for a part. The lowest rank wins, and two ids of one rank are ambiguous. */
   void offer(int part, int rank, long hi, long lo) {
-    if (rank < parts.get(part, RANK)) {
+    if (rank < parts.get(part, RANK) || (rank == parts.get(part, RANK) && isGone(part))) {
       parts.set(part, RANK, rank);
       ids[2 * part] = hi;
       ids[2 * part + 1] = lo;
@@ -175,12 +175,20 @@ final class EventPeople {
     return parts.get(part, RANK) < rank;
   }
 
+  private boolean isGone(int part) {
+    return ids[2 * part] == GONE.hi() && ids[2 * part + 1] == GONE.lo();
+  }
+
+  /**
+   * Offers an id that is listed as erased. One of that rank which is still there wins: had there
+   * been two, the whole event would have gone, so the listed path is another Protobuf entry's too.
+   */
   void offerGone(int part, int rank) {
     if (rank < parts.get(part, RANK)) {
       // An erased Protobuf id is met in its field's turn, which may be later than it came.
       ambiguous.clear(part);
+      offer(part, rank, GONE.hi(), GONE.lo());
     }
-    offer(part, rank, GONE.hi(), GONE.lo());
   }
 
   /** Ends the offers. */
@@ -230,12 +238,6 @@ final class EventPeople {
   /** Whether a name on the way to a declared path is erased or lost. */
   boolean hasErasedName() {
     return erasedNames > 0;
-  }
-
-  /** Whether a part with no id may have had one, by a name that is now erased. */
-  boolean mayHaveLostItsId(int part) {
-    return hasErasedName()
-        && Objects.requireNonNull(links).mayHaveLostAnId(role(part), binding(part));
   }
 
   /** The entry in {@link #people} of whoever has the part, or -1 if it has no id. */

@@ -224,6 +224,25 @@ final class EventRewriter {
     return edit;
   }
 
+  /** Where the fills of the key's and the value's documents lie, in a batch of what it wrote. */
+  BitSet filledIn(EventBatch written) {
+    var filled = new BitSet();
+    int[] shifts = {
+      written.keyStart(0) - events.keyStart(event), written.valueStart(0) - events.valueStart(event)
+    };
+    for (int nth = 0; nth < edits.size(); nth++) {
+      int edit = inOrder(nth);
+      Kind kind = holes.kind(firstHole + edit);
+      if (fillLength(edit) >= 0 && (kind.isJson() || kind.isBinary())) {
+        int side = kind.isInKey() ? 0 : 1;
+        int start = startOf(edit) + shifts[side];
+        filled.set(start, start + fillLength(edit), !kind.isLength());
+        shifts[side] += fillLength(edit) - holes.length(firstHole + edit);
+      }
+    }
+    return filled;
+  }
+
   /** Where the key ended in the body last written. */
   int valueFieldStart() {
     return valueFieldStart;

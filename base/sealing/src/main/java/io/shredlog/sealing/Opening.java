@@ -471,6 +471,10 @@ public final class Opening {
     return enclosedPaths.contains(Map.entry(holes.owner(hole), ByteBuffer.wrap(path)));
   }
 
+  boolean anyHoleHasPath(byte[] path) {
+    return IntStream.range(0, holes.size()).anyMatch(hole -> hasPath(hole, path));
+  }
+
   /** Gives the editor the paths of the binary holes that stay blank. */
   private void notePaths() {
     findPaths();

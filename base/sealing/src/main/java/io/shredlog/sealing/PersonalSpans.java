@@ -64,6 +64,10 @@ final class PersonalSpans {
       return this == KEY || (IN_KEY_DOCUMENT >> ordinal() & 1) != 0;
     }
 
+    boolean isHeader() {
+      return this == HEADER_NAME || this == HEADER_VALUE;
+    }
+
     boolean isName() {
       return this == JSON_NAME || this == KEY_JSON_NAME || this == HEADER_NAME;
     }

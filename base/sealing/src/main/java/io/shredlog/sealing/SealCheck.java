@@ -8,8 +8,8 @@ import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.schema.Schemas;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -106,17 +106,8 @@ public final class SealCheck {
    *     erased
    */
   public @Nullable EventBatch unlessErasedSince(boolean eitherWay) {
-    EventBatch original = plan.events();
-    var expected = new EventBatch();
-    if (isMasked) {
-      expected.beginEvent().put(masked.array(), 0, masked.size());
-      expected.endEvent(original.offset(old), original.timestamp(old));
-    } else {
-      expected.add(original, old);
-    }
-    var found = new EventBatch();
-    found.beginEvent().put(opened.array(), 0, opened.size());
-    found.endEvent(page.events().offset(event), page.events().timestamp(event));
+    EventBatch expected = expectedEvent();
+    EventBatch found = openedEvent();
     Schemas schemas = plan.rules().schemas();
     boolean same =
         new ErasedMatch(expected, found, schemas).holds()
@@ -151,8 +142,9 @@ public final class SealCheck {
   }
 
   /**
-   * As {@link #flaw}, but allows for a sealer that knew more than the plan does: the name that an
-   * erasure has taken since, or the cluster's switch to 0.4.0. It may {@link #expect} anew.
+   * As {@link #flaw}, but allows for a sealer that knew more or less than the plan does: a name
+   * that an erasure has taken from only one replica's plaintext, or the cluster's switch to 0.4.0.
+   * It may {@link #expect} anew.
    *
    * @param lookUp says who is erased
    */
@@ -163,22 +155,40 @@ public final class SealCheck {
     }
     StreamRules rules = plan.rules();
     StreamRules switched = rules.asUnder(Release.V0_4);
-    var original = new EventBatch();
-    original.add(plan.events(), old);
-    if (plan.verdicts.unlinked.containsKey(old)) {
-      // Whatever the policy says of values with no id, these had one.
-      expect(new SealPlan().refusingNothing(), switched, original, plan.form(), lookUp);
-      flaw = flaw();
-      // If their owner is erased too, only the sealed event has lost them.
-      EventBatch sealed = flaw == Flaw.CHANGED ? unlessErasedSince(true) : null;
-      if (sealed == null) {
+    EventBatch sealed = openedEvent();
+    if (ErasedPaths.listsAName(sealed, 0)
+        || (page.opening.isBinary(event) && namesErased(sealed))) {
+      if (flaw == Flaw.CHANGED && !UnlinkedMatch.holds(switched, expectedEvent(), sealed)) {
         return flaw;
       }
-      expect(new SealPlan().refusingNothing(), switched, sealed, Form.MASKED, lookUp);
+      BitSet filled = page.opening.editor.filledIn(sealed);
+      SealPlan knowing = new SealPlan().withHindsight(filled::get);
+      expect(knowing, switched, sealed, Form.MASKED, lookUp);
     } else if (switched.quarantinesUnowned() && !rules.quarantinesUnowned()) {
+      var original = new EventBatch();
+      original.add(plan.events(), old);
       expect(new SealPlan(), switched, original, plan.form(), lookUp);
     }
     return flaw();
+  }
+
+  private EventBatch expectedEvent() {
+    EventBatch original = plan.events();
+    var expected = new EventBatch();
+    if (isMasked) {
+      expected.beginEvent().put(masked.array(), 0, masked.size());
+      expected.endEvent(original.offset(old), original.timestamp(old));
+    } else {
+      expected.add(original, old);
+    }
+    return expected;
+  }
+
+  private EventBatch openedEvent() {
+    var found = new EventBatch();
+    found.beginEvent().put(opened.array(), 0, opened.size());
+    found.endEvent(page.events().offset(event), page.events().timestamp(event));
+    return found;
   }
 
   /** Takes one event as the original, by a plan of its own. */
@@ -305,7 +315,7 @@ public final class SealCheck {
 
   /** Whether a value went to someone in the event, by a name that has been erased since. */
   private boolean wasLinked(int hole, int envelope) {
-    if (!plan.verdicts.unlinked.getOrDefault(old, Set.of()).contains(plan.holes.start(hole))) {
+    if (!plan.isUnlinked(old, hole)) {
       return false;
     }
     List<KeyId> keys = page.opening.keysOf(envelope);

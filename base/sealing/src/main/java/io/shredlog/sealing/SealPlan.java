@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +82,7 @@ public final class SealPlan {
   private final EnvelopeWriter envelopes = new EnvelopeWriter(holes);
   private @Nullable StreamRules rules;
   private @Nullable Attribution attribution;
+  private @Nullable IntPredicate sealedStarts;
   private EventBatch events = new EventBatch();
   private KeyBatch keys = new KeyBatch();
   private Form form = Form.PRODUCED;
@@ -139,6 +141,15 @@ public final class SealPlan {
     return this;
   }
 
+  /**
+   * From now on, an empty value with no id is personal if it starts at one of these places, and not
+   * otherwise. It is for an event that has been opened, whose sealer may have known the value's id.
+   */
+  SealPlan withHindsight(IntPredicate sealedStarts) {
+    this.sealedStarts = sealedStarts;
+    return refusingNothing();
+  }
+
   /** Where the last scan's events end, given where they did before it. */
   public long endOffset(long before) {
     return Math.min(before, cutAt);
@@ -182,6 +193,7 @@ public final class SealPlan {
     if (attribution == null || !attribution.rules().equals(ofStream)) {
       attribution = new Attribution(ofStream);
     }
+    attribution.sealedStarts = sealedStarts;
     this.rules = rules;
     this.events = events;
     this.form = form;
@@ -575,6 +587,11 @@ public final class SealPlan {
     editor.writeKeyAndValue(body);
   }
 
+  /** The length that {@link #writeBlank} gave a hole. */
+  int blankLength(int hole) {
+    return editor.fillLength(hole - editedFrom);
+  }
+
   /**
    * Gives what an open reader may see. It needs each person's outcome, and no keys. Returns how
    * many events lost values.
@@ -783,6 +800,11 @@ public final class SealPlan {
           opening.hasKey(envelope, key, people[2 * (first + key)], people[2 * (first + key) + 1]);
     }
     return same;
+  }
+
+  /** Whether an erased name may have parted a hole from its owner's id. */
+  boolean isUnlinked(int event, int hole) {
+    return verdicts.unlinked.getOrDefault(event, Set.of()).contains(holes.start(hole));
   }
 
   /** Whether release 0.1.0 may have found fewer of the event's people, or fewer of their ids. */

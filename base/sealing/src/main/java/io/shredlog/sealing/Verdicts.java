@@ -96,6 +96,12 @@ final class Verdicts {
     }
   }
 
+  /** Whether an event's holes of that owner are those that have no id. */
+  boolean standsForNobody(int event, int owner) {
+    return nameless.get(event)
+        || ownerOfUnnamed.getOrDefault(event, PersonalSpans.UNNAMED) == owner;
+  }
+
   private boolean isSettled(int event) {
     return assigned.get(event) || ownerOfUnnamed.containsKey(event);
   }

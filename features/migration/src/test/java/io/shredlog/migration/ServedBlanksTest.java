@@ -1,7 +1,5 @@
 package io.shredlog.migration;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
@@ -13,6 +11,8 @@ import io.shredlog.sealing.schema.Schema;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A stock decoder can read what is left of an event, at every step of a migration. */
 class ServedBlanksTest {

@@ -14,7 +14,8 @@ class ConnectKeysTest {
           400,
           n ->
               Tools.event(
-                  "{\"schema\":{\"type\":\"string\"},\"payload\":\"u%d@example.com\"}".formatted(n % 40),
+                  "{\"schema\":{\"type\":\"string\"},\"payload\":\"u%d@example.com\"}"
+                      .formatted(n % 40),
                   "{'user_id':'user-%d','email':'u%d@example.com'}",
                   n % 40,
                   n % 40));

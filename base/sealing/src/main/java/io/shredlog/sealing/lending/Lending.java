@@ -40,8 +40,8 @@ public final class Lending {
       boolean granted, byte[] erased, boolean dropAll, long position, byte @Nullable [] withheld) {}
 
   /**
-   * A framed value or record key that only its schema can make right: as it opened or, in the answer, as it is to
-   * be read.
+   * A framed value or record key that only its schema can make right: as it opened or, in the
+   * answer, as it is to be read.
    *
    * @param type the entity type that it was stored with
    * @param value in hexadecimal, with any prefix that names its schema
@@ -51,7 +51,11 @@ public final class Lending {
    * @param ofKey present, and true, if it is the record's key
    */
   public record Blank(
-      String type, String value, @Nullable String schemaHeader, @Nullable String erasedPaths, @Nullable Boolean ofKey) {
+      String type,
+      String value,
+      @Nullable String schemaHeader,
+      @Nullable String erasedPaths,
+      @Nullable Boolean ofKey) {
     /** A value that is wholly erased. */
     public Blank(String type, String value, @Nullable String schemaHeader) {
       this(type, value, schemaHeader, null, null);
