@@ -23,4 +23,9 @@ final class Policies implements PolicyReader {
     policy.requireSafeDefaults();
     return policy.text();
   }
+
+  @Override
+  public void requireCompactable(String policy) {
+    Policy.parse(policy).requireCompactable();
+  }
 }

@@ -155,6 +155,35 @@ public final class Opening {
     return types.get(event);
   }
 
+  /** Whether any part of a collected event's record key is in an envelope. */
+  public boolean sealsKey(int event) {
+    Kind first = firstHole(event);
+    return first == Kind.KEY || (first != null && first.isInKey());
+  }
+
+  /** Whether a collected event with a clear record key has its whole value in an envelope. */
+  public boolean sealsWholeValue(int event) {
+    return firstHole(event) == Kind.VALUE;
+  }
+
+  private @Nullable Kind firstHole(int event) {
+    if (starts.get(event + 1, FIRST_ENVELOPE) == starts.get(event, FIRST_ENVELOPE)) {
+      return null;
+    }
+    cursor.reset(
+        events.bytes(),
+        starts.get(event, NONCE_START),
+        events.bodyStart(event) + events.bodyLength(event));
+    try {
+      cursor.skip(Gcm.NONCE_SIZE);
+      cursor.varint(1, cursor.remaining());
+      return Kind.ALL[
+          cursor.varint(0, Integer.MAX_VALUE) % Kind.countIn(starts.get(event, FORMAT))];
+    } catch (BadBatchException e) {
+      throw damaged(events, event);
+    }
+  }
+
   /** Everyone whose key a collected event is sealed under. */
   public List<KeyId> owners(int event) {
     var owners = new ArrayList<KeyId>();

@@ -9,6 +9,7 @@ import io.shredlog.sealing.policy.CompiledPolicy.Unattributed;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.policy.FieldPath.Area;
+import io.shredlog.sealing.policy.KeyRule;
 import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.PolicyParser;
 import io.shredlog.sealing.policy.Succession;
@@ -165,9 +166,18 @@ public final class Policy {
     }
   }
 
+  /** Refuses a policy that a compacted stream may not have. See {@link KeyRule}. */
+  public void requireCompactable() {
+    KeyRule.check(compiled);
+  }
+
   /** The oldest release that can read it, of those that this build runs beside. */
   public Release firstRelease() {
-    return Release.PREVIOUS;
+    boolean shortensKeys =
+        Stream.concat(compiled.declared().stream(), Stream.of(compiled.noValue()))
+            .flatMap(entity -> entity.roles().stream())
+            .anyMatch(role -> role.dropLast() > 0);
+    return shortensKeys || compiled.knownIds() ? Release.V0_4 : Release.PREVIOUS;
   }
 
   /** Whether ids that differ only in letter case are one person. */

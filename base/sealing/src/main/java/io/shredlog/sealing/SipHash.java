@@ -7,19 +7,19 @@ import java.nio.ByteOrder;
 /**
  * SipHash-2-4 with 128 bits of output, which are left in fields so that a call makes no garbage.
  */
-final class SipHash {
+public final class SipHash {
   private static final VarHandle LONG =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  long hi;
-  long lo;
+  public long hi;
+  public long lo;
   private long v0;
   private long v1;
   private long v2;
   private long v3;
 
   /** Hashes a span under a 16-byte key. */
-  void hash(byte[] key, byte[] bytes, int start, int length) {
+  public void hash(byte[] key, byte[] bytes, int start, int length) {
     long k0 = (long) LONG.get(key, 0);
     long k1 = (long) LONG.get(key, 8);
     v0 = k0 ^ 0x736f6d6570736575L;

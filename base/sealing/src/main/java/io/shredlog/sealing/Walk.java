@@ -677,10 +677,12 @@ final class Walk {
     boolean placeholder = sources.length > 0;
     for (int n = 0; n < sources.length && length >= 0; n++) {
       PersonRule.Binary as = as(sources[n]);
+      int suffix = entity.roles().get(sources[n].role()).dropLast();
       boolean read =
           (decoded != null && as == null && !decoded.tape().isContainer(0))
               ? ids.readRoot(decoded)
-              : ids.readBytes(bytes, start, length, as);
+              : (suffix == 0 || length > suffix)
+                  && ids.readBytes(bytes, start, length - suffix, as);
       if (!read) {
         placeholder = false;
       } else if (!ids.namesNobody()) {

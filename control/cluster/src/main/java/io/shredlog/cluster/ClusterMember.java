@@ -290,7 +290,7 @@ public final class ClusterMember {
       leaders.keepers().follow(health);
     }
     Access access = settings.secure() ? Users.access(metadata) : (_, _, _) -> true;
-    var streams = new StreamCatalog(env, metadata, leaders, health);
+    var streams = new StreamCatalog(env, metadata, leaders, health, setup.policies());
     var fitness = new FitnessWatch(env, setup.self().name(), groups, metadata, health);
     RoleReach.start(env, setup.self(), metadata, fitness);
     fitness.watchFor(

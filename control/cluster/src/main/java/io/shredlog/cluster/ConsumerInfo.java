@@ -2,6 +2,7 @@ package io.shredlog.cluster;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ public record ConsumerInfo(
   public static final Table<ConsumerInfo> TABLE = new Table<>("consumers", ConsumerInfo.class);
 
   public static final long DEFAULT_MAX_STALL_MILLIS = 45_000;
+
+  /** The entity type that every policy gives a record with no value. */
+  private static final String TOMBSTONES = "no_value";
 
   /** The form in which a consumer gets personal values. */
   public enum Reads {
@@ -77,6 +81,21 @@ public record ConsumerInfo(
 
   public String key() {
     return keyOf(streamId, name);
+  }
+
+  /** With the types that it is served. A filter never hides the deletion of a table's row. */
+  public ConsumerInfo asServedBy(@Nullable StreamInfo stream) {
+    if (types.isEmpty() || stream == null || !stream.compacted() || types.contains(TOMBSTONES)) {
+      return this;
+    }
+    List<String> served = Stream.concat(types.stream(), Stream.of(TOMBSTONES)).sorted().toList();
+    return new ConsumerInfo(
+        name, streamId, declared, reads, served, maxStallMillis, generation, habits);
+  }
+
+  /** The same, by the stream that these rows have. */
+  public ConsumerInfo asServed(Rows rows) {
+    return types.isEmpty() ? this : asServedBy(StreamInfo.withId(rows, streamId));
   }
 
   /** Whether the stream's newest generation answers it. */

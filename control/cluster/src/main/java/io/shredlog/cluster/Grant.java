@@ -1,5 +1,7 @@
 package io.shredlog.cluster;
 
+import io.shredlog.env.Release;
+
 /** A right. Each is separate, and denied by default on a secure cluster. */
 public enum Grant {
   WRITE,
@@ -10,5 +12,12 @@ public enum Grant {
   ERASE,
   ADMIN,
   /** Seeing a stream in the metrics, and nothing else. */
-  MONITOR
+  MONITOR,
+  /** Making, changing, purging and deleting a stream that a {@link StreamRule} covers. */
+  MANAGE;
+
+  /** The oldest release that can read it, of those that this build runs beside. */
+  public Release firstRelease() {
+    return compareTo(MONITOR) < 0 ? Release.PREVIOUS : Release.V0_4;
+  }
 }

@@ -117,9 +117,24 @@ public record StreamInfo(
     return name.startsWith(OWN_PREFIX);
   }
 
-  /** Whether it has a limit of retention. */
+  /** Whether retention or compaction deletes its events by itself. */
   public boolean expires() {
-    return retentionMillis > 0 || retentionBytes > 0;
+    return retentionMillis > 0 || retentionBytes > 0 || compacted();
+  }
+
+  /** Whether it is a table, of which only each key's last record need be kept. */
+  public boolean compacted() {
+    return Cleanup.compacts(topicSettings);
+  }
+
+  /** The limit of time that is in force: none, if it is only compacted. */
+  public long keptMillis() {
+    return Cleanup.deletes(topicSettings) ? retentionMillis : 0;
+  }
+
+  /** The same, of size. */
+  public long keptBytes() {
+    return Cleanup.deletes(topicSettings) ? retentionBytes : 0;
   }
 
   public boolean mayHoldPersonalData() {

@@ -10,6 +10,7 @@ public interface Streams {
   /**
    * A stream to be made. Sealed contents need a policy, which the caller has checked.
    *
+   * @param contents null for what the {@link StreamRule} for its name says
    * @param retentionMillis how long events are kept, or 0 for ever
    * @param retentionBytes how much each partition keeps, or 0 for everything
    * @param appendTime whether an event's timestamp is when it was appended, not its producer's
@@ -18,7 +19,7 @@ public interface Streams {
   record NewStream(
       String name,
       int partitions,
-      StreamInfo.Contents contents,
+      StreamInfo.@Nullable Contents contents,
       @Nullable String policy,
       long retentionMillis,
       long retentionBytes,
@@ -29,7 +30,7 @@ public interface Streams {
     public NewStream(
         String name,
         int partitions,
-        StreamInfo.Contents contents,
+        StreamInfo.@Nullable Contents contents,
         @Nullable String policy,
         long retentionMillis,
         long retentionBytes) {
@@ -37,10 +38,14 @@ public interface Streams {
     }
 
     public NewStream withPolicy(@Nullable String other) {
+      return holding(contents, other);
+    }
+
+    public NewStream holding(StreamInfo.@Nullable Contents what, @Nullable String other) {
       return new NewStream(
           name,
           partitions,
-          contents,
+          what,
           other,
           retentionMillis,
           retentionBytes,

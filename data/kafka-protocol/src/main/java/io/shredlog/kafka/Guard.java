@@ -2,6 +2,7 @@ package io.shredlog.kafka;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.grantlease.GrantLease;
@@ -75,6 +76,19 @@ public final class Guard implements Passwords {
   /** Whether the sender may learn that a stream exists, its shape and its offsets. */
   public boolean maySee(Request<?> request, String stream) {
     return sender(request, user -> user.maySee(stream));
+  }
+
+  /** Whether the sender may make, change, purge and delete a stream. */
+  public boolean mayManage(Request<?> request, String stream) {
+    return allows(request, Grant.ADMIN, null)
+        || (!stream.isEmpty()
+            && allows(request, Grant.MANAGE, stream)
+            && StreamRule.allows(metadata.image(), stream));
+  }
+
+  /** Whether the sender has a grant to do so to any stream. */
+  public boolean mayManageAny(Request<?> request) {
+    return sender(request, User::mayManageAny);
   }
 
   /** Whether the sender may join a consumer group, look at it and move its offsets. */

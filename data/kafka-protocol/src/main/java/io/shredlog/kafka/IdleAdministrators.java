@@ -1,6 +1,5 @@
 package io.shredlog.kafka;
 
-import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
@@ -67,6 +66,6 @@ public final class IdleAdministrators implements IdleRule {
   private static boolean mayAdminister(Peer peer, Image image) {
     Peer.Login login = peer.login();
     User user = login == null ? null : image.get(User.TABLE, login.user());
-    return login == null || (user != null && user.has(Grant.ADMIN, null));
+    return login == null || (user != null && user.mayManageAny());
   }
 }

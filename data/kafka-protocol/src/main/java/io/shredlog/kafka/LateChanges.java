@@ -1,6 +1,5 @@
 package io.shredlog.kafka;
 
-import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
@@ -147,7 +146,7 @@ final class LateChanges {
             && request.peer().mayBeKafkaPython()
             && request.body() instanceof MetadataRequest metadata
             && metadata.isAllTopics()
-            && guard.allows(request, Grant.ADMIN, null)
+            && guard.mayManageAny(request)
         ? node.env()
             .threads()
             .sharedLoop()
@@ -193,7 +192,7 @@ final class LateChanges {
       return CompletableFuture.completedFuture(anyChanged(subjects, silence));
     }
     // It will be denied, and must not tell which streams are busy.
-    if (!guard.allows(request, Grant.ADMIN, null)) {
+    if (!guard.mayManageAny(request)) {
       return CompletableFuture.completedFuture(false);
     }
     return node.metadata()

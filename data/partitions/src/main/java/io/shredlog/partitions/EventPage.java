@@ -5,9 +5,12 @@ import io.shredlog.records.BatchWriter;
 import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +89,23 @@ public final class EventPage {
     types.clear();
     for (int event = 0; event < events.count(); event++) {
       types.add(typeOf.apply(event));
+    }
+  }
+
+  /** Takes some events out of the finished page. */
+  public void remove(IntPredicate unwanted) {
+    var gone = new BitSet();
+    IntStream.range(0, events.count()).filter(unwanted).forEach(gone::set);
+    if (!gone.isEmpty()) {
+      EventBatch left = spare();
+      for (int event = gone.nextClearBit(0);
+          event < events.count();
+          event = gone.nextClearBit(event + 1)) {
+        types.set(left.count(), types.get(event));
+        left.add(events, event);
+      }
+      types.subList(left.count(), types.size()).clear();
+      swap();
     }
   }
 

@@ -6,6 +6,7 @@ import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.LedgerEnd;
 import io.shredlog.partitions.append.AppendPath;
+import io.shredlog.partitions.compaction.CompactionRoutes;
 import io.shredlog.partitions.fetch.FetchPath;
 import io.shredlog.partitions.holds.DeletionCheck;
 import io.shredlog.partitions.holds.EventDeletion;
@@ -70,6 +71,7 @@ public final class LogService implements Partitions {
     var deletionCheck = new DeletionCheck(node, service.replicas.holds);
     node.streams().guardDeletion(deletionCheck);
     new EventDeletion(node, service, deletionCheck).serve();
+    CompactionRoutes.serve(node, service);
     service.replicas.start(histories, service.fetches::changed);
     new ConsumerWatch(node, service.replicas, service.fetches).start();
     new SchemaAdmin(node).serve();

@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import io.shredlog.partitions.compaction.CompactionRoutes;
 import io.shredlog.raft.Replica;
 import io.shredlog.sealing.KeyId;
 import java.util.List;
@@ -21,6 +22,12 @@ public interface PartitionCommands {
    * is left. Refused during a migration.
    */
   CompletableFuture<Long> dropBefore(long offset);
+
+  /** The same, for events that nobody has checked: those that may be a held person's stay too. */
+  CompletableFuture<Long> expireBefore(long offset);
+
+  /** How compaction stands. If forced, a pass over all that is old enough is begun first. */
+  CompletableFuture<CompactionRoutes.Progress> compaction(boolean force);
 
   /** Completes once every batch that has been given offsets is applied here. */
   CompletableFuture<Void> settle();

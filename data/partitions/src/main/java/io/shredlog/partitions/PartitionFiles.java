@@ -21,6 +21,15 @@ public interface PartitionFiles {
    */
   List<Segment> segmentsBelow(long offset);
 
+  /** Some offsets, and about how much their events take. */
+  record Weight(long from, long to, long bytes) {}
+
+  /** The same events by their offsets, in order, wherever in the log they lie. */
+  List<Weight> weightsBelow(long offset);
+
+  /** How many entries of compaction have changed what the partition has. */
+  long rewrites();
+
   /** What some entries of the log have of the events asked for, and the entry after them. */
   record Remains(List<StoredPage> pages, long nextIndex) {}
 
@@ -50,7 +59,8 @@ public interface PartitionFiles {
 
   /**
    * Shows a reader a segment's batches, a page at a time on the bulk workers, while it answers
-   * true. Gives whether it saw the whole of a file that is committed and still as it was listed.
+   * true. Gives whether it saw the whole of a file that is committed and still as it was listed. It
+   * stops at any event that compaction has dropped or moved, which {@link #rewrite} takes out.
    */
   CompletableFuture<Boolean> readWhile(
       Segment segment,

@@ -176,6 +176,19 @@ public record PartitionState(
         firstOpenOffset);
   }
 
+  /** This state after compaction has copied what is left below an offset. */
+  public PartitionState movedTo(long offset) {
+    return new PartitionState(
+        startOffset,
+        appendedEnd,
+        policies,
+        boundaries,
+        oldestGeneration,
+        expiredOffset,
+        Math.max(movedOffset, offset),
+        firstOpenOffset);
+  }
+
   public PartitionState withPolicies(List<AttachedPolicy> attached) {
     return new PartitionState(
         startOffset,

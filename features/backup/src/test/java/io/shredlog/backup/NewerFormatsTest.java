@@ -127,10 +127,10 @@ class NewerFormatsTest {
   @Test
   void aBackupsManifest() {
     String name = firstFile("backup/backups/.*");
-    byte[] newer = new StoredFormat<>("SLBK", 3, Codec.BYTES).encode(new byte[9]);
+    byte[] newer = new StoredFormat<>("SLBK", 4, Codec.BYTES).encode(new byte[9]);
     var repository = new Repository(SPECIMEN.with(name, newer).backup());
 
-    assertThatThrownBy(repository::newest).hasMessageContaining("has format version 3");
+    assertThatThrownBy(repository::newest).hasMessageContaining("has format version 4");
   }
 
   @Test

@@ -81,6 +81,7 @@ final class Quayside {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
+  private final UnaryOperator<NodeContext> forLog;
   final SimWorld world;
   final SimCluster<Optional<Partitions>> cluster;
 
@@ -113,6 +114,12 @@ final class Quayside {
   }
 
   Quayside(long seed, Streams.NewStream stream) {
+    this(seed, stream, UnaryOperator.identity());
+  }
+
+  /** With the node changed for each log service. */
+  Quayside(long seed, Streams.NewStream stream, UnaryOperator<NodeContext> forLog) {
+    this.forLog = forLog;
     world = new SimWorld(seed);
     cluster = new SimCluster<>(world, SimCluster.withoutConsumerGroups(3), this::startServices);
 
@@ -133,7 +140,10 @@ final class Quayside {
             withHearsay(keys));
     Partitions partitions =
         LogService.start(
-            withRoutingFaults(node), withHearsay(keys), migration.histories(), SEGMENT_BYTES);
+            forLog.apply(withRoutingFaults(node)),
+            withHearsay(keys),
+            migration.histories(),
+            SEGMENT_BYTES);
     migration.start(partitions);
     return Optional.of(partitions);
   }

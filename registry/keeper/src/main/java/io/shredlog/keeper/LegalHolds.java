@@ -192,6 +192,13 @@ public final class LegalHolds {
     return clock.nanos() - held.askedAtNanos < GOOD_FOR.toNanos();
   }
 
+  /** Refuses unless a recent answer shows that nobody is held but those of an earlier one. */
+  public void requireNoneBut(Map<KeyId, List<String>> earlier, Held now) {
+    if (!isGood(now) || !now.isWithin(earlier)) {
+      throw Refusal.unavailable("The legal holds may have changed.");
+    }
+  }
+
   /** Gives the same map while nothing changes, which makes comparing two answers cheap. */
   private Map<KeyId, List<String>> learn(
       @Nullable Edition edition, Map<KeyId, List<String>> people) {

@@ -5,6 +5,7 @@ import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Durations;
 import io.shredlog.cli.Text;
+import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.Alteration;
 import io.shredlog.cluster.Streams.NewStream;
@@ -20,6 +21,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -36,14 +40,28 @@ public final class StreamCommands {
         "stream",
         "Make and manage streams, which Kafka clients see as topics.",
         List.of(
-            Create.class, ListAll.class, Alter.class, Classify.class, Trim.class, Delete.class));
+            Create.class,
+            ListAll.class,
+            Alter.class,
+            Classify.class,
+            Trim.class,
+            CompactCommand.class,
+            Delete.class,
+            RuleCommands.class));
     ImportCommands.addTo(tree);
     ConsumerCommands.addTo(tree);
   }
 
   private static String describe(StreamView... streams) {
     return Text.table(
-        List.of("STREAM", "PARTITIONS", "CONTENTS", "MIGRATING", "RETAIN FOR", "RETAIN BYTES"),
+        List.of(
+            "STREAM",
+            "PARTITIONS",
+            "CONTENTS",
+            "MIGRATING",
+            "RETAIN FOR",
+            "RETAIN BYTES",
+            "COMPACTED"),
         List.of(streams),
         s ->
             List.of(
@@ -54,7 +72,15 @@ public final class StreamCommands {
                 s.retentionMillis() == 0
                     ? "all"
                     : Durations.show(Duration.ofMillis(s.retentionMillis())),
-                s.retentionBytes() == 0 ? "all" : s.retentionBytes()));
+                s.retentionBytes() == 0 ? "all" : s.retentionBytes(),
+                s.compacted()));
+  }
+
+  /** Here a limit of retention always applies, though to Kafka that is a further setting. */
+  private static Map<String, String> cleanup(boolean compact, long millis, long bytes) {
+    return Map.of(
+        Cleanup.POLICY,
+        !compact ? Cleanup.DELETE : millis > 0 || bytes > 0 ? Cleanup.BOTH : Cleanup.COMPACT);
   }
 
   /** A command that names a stream, and says what it holds. */
@@ -99,12 +125,25 @@ public final class StreamCommands {
         description = "Delete a partition's oldest events beyond this size.")
     long retentionBytes;
 
+    @Option(names = "--compact", description = "Keep only the last record of each key, as a table.")
+    boolean compact;
+
     @Override
     protected void run() {
-      Contents contents = contents(policy != null, "--policy, --plaintext and --no-personal-data");
+      boolean byRule = policy == null && !plaintext && !impersonal;
+      Contents contents =
+          byRule ? null : contents(policy != null, "--policy, --plaintext and --no-personal-data");
       String text = policy == null ? null : Documents.text(policy);
       var wanted =
-          new NewStream(name, partitions, contents, text, retention.toMillis(), retentionBytes);
+          new NewStream(
+              name,
+              partitions,
+              contents,
+              text,
+              retention.toMillis(),
+              retentionBytes,
+              false,
+              compact ? cleanup(true, retention.toMillis(), retentionBytes) : null);
       StreamView made = client().call(StreamRoutes.CREATE, wanted);
       print(made, () -> describe(made));
     }
@@ -133,7 +172,9 @@ public final class StreamCommands {
     @Mixin Confirmation confirmation = new Confirmation();
   }
 
-  @Command(name = "alter", description = "Change a stream's retention, or add partitions.")
+  @Command(
+      name = "alter",
+      description = "Change a stream's retention or compaction, or add partitions.")
   static final class Alter extends Deleting {
     @Option(
         names = "--partitions",
@@ -153,23 +194,62 @@ public final class StreamCommands {
         description = "Delete a partition's oldest events beyond this size. 0 keeps all.")
     @Nullable Long retentionBytes;
 
+    @Option(
+        names = "--compact",
+        negatable = true,
+        description = "Keep only the last record of each key, or stop doing so.")
+    @Nullable Boolean compact;
+
     @Override
     protected void run() {
-      if (partitions == null && retention == null && retentionBytes == null && !overrideHolds) {
+      if (partitions == null
+          && retention == null
+          && retentionBytes == null
+          && compact == null
+          && !overrideHolds) {
         throw Refusal.invalid(
-            "Give --partitions, --retain-for, --retain-bytes or --override-holds.");
+            "Give --partitions, --retain-for, --retain-bytes, --compact or --override-holds.");
       }
       Long millis = retention == null ? null : retention.toMillis();
-      Stream.of(client().call(StreamRoutes.LIST, Nothing.NOTHING))
-          .filter(stream -> stream.name().equals(name))
-          .forEach(before -> confirm(before, millis));
-      var change = new Alteration(name, partitions, millis, retentionBytes, null, overrideHolds);
+      Optional<StreamView> before =
+          Stream.of(client().call(StreamRoutes.LIST, Nothing.NOTHING))
+              .filter(stream -> stream.name().equals(name))
+              .findAny();
+      before.ifPresent(stream -> confirm(stream, millis));
+      Alteration change =
+          before
+              .filter(
+                  stream ->
+                      compact != null
+                          || (stream.compacted() && (millis != null || retentionBytes != null)))
+              .map(stream -> ofTable(stream, millis))
+              .orElse(
+                  new Alteration(name, partitions, millis, retentionBytes, null, overrideHolds));
       StreamView altered = client().call(StreamRoutes.ALTER, change);
       print(altered, () -> describe(altered));
     }
 
+    /** Both limits are given, so that none which compaction had set aside comes into force. */
+    private Alteration ofTable(StreamView before, @Nullable Long millis) {
+      long time = Objects.requireNonNullElse(millis, before.retentionMillis());
+      long bytes = Objects.requireNonNullElse(retentionBytes, before.retentionBytes());
+      return new Alteration(
+          name,
+          partitions,
+          time,
+          bytes,
+          cleanup(Objects.requireNonNullElse(compact, before.compacted()), time, bytes),
+          overrideHolds);
+    }
+
     private void confirm(StreamView before, @Nullable Long millis) {
       var effects = new ArrayList<String>();
+      if (Boolean.TRUE.equals(compact) && !before.compacted()) {
+        effects.add(
+            "All but the last record of each key in stream '"
+                + name
+                + "' will be deleted for good.");
+      }
       if (overrideHolds) {
         effects.add(
             "Retention will delete the events of unknown people, in spite of the legal holds.");

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param typePaths where the type may be, in the order tried; none if there is one entity
  * @param declared the entities, without the two built in
  * @param notIds the placeholders that name nobody, as ids are compared
+ * @param knownIds whether an event may name only people who have a key, or have been erased
  * @param keysUnsaid the lines of the people whose record key is decoded if it looks framed, though
  *     they don't say that keys are
  * @param saysKeysAreFramed whether any person has {@code as: schema}
@@ -26,6 +27,7 @@ public record CompiledPolicy(
     Entity unknown,
     NameTable<Boolean> notIds,
     boolean ignoresCase,
+    boolean knownIds,
     Unattributed unattributed,
     Counting counting,
     List<Integer> keysUnsaid,

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param idPrefix its kind and a colon, or nothing
  * @param as how an id in the record key or a header is read, or null for as text, or by its schema
+ * @param dropLast how many bytes at the end of the record key are no part of the id
  */
-public record PersonRule(String idPrefix, List<FieldPath> ids, @Nullable Binary as) {
+public record PersonRule(String idPrefix, List<FieldPath> ids, @Nullable Binary as, int dropLast) {
   /** The forms of a binary id. Each is big-endian, and the integers are signed. */
   public enum Binary {
     INT32,
@@ -32,6 +33,7 @@ public record PersonRule(String idPrefix, List<FieldPath> ids, @Nullable Binary 
   /** Whether this takes its id from the same bytes wherever the earlier role names anyone. */
   boolean readsIdsOf(PersonRule earlier) {
     return idPrefix.equals(earlier.idPrefix)
+        && dropLast == earlier.dropLast
         && ids.size() >= earlier.ids.size()
         && ids.subList(0, earlier.ids.size()).equals(earlier.ids);
   }
@@ -40,6 +42,8 @@ public record PersonRule(String idPrefix, List<FieldPath> ids, @Nullable Binary 
   boolean spellsAs(PersonRule earlier) {
     // This changes the names only of keys that were taken for framed ones by mistake.
     boolean stopsDecoding = as == Binary.BYTES && earlier.as == null;
-    return idPrefix.equals(earlier.idPrefix) && (as == earlier.as || stopsDecoding);
+    return idPrefix.equals(earlier.idPrefix)
+        && dropLast == earlier.dropLast
+        && (as == earlier.as || stopsDecoding);
   }
 }

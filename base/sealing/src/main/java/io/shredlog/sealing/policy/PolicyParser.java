@@ -56,6 +56,7 @@ public final class PolicyParser {
             "entities",
             "not_ids",
             "ids",
+            "known_ids",
             "unattributed",
             "message_indexes");
     Yaml stated = fields.get("version");
@@ -87,6 +88,7 @@ public final class PolicyParser {
         commonTo(declared, UNKNOWN_TYPE),
         notIds(fields.get("not_ids"), ignoresCase),
         ignoresCase,
+        is(fields.get("known_ids"), "true", "false"),
         unattributed(fields.get("unattributed")),
         counting(fields.get("message_indexes")),
         List.copyOf(keysUnsaid),
@@ -157,7 +159,7 @@ public final class PolicyParser {
   }
 
   private PersonRule role(Yaml person, int number, List<Claim> claims) {
-    Map<String, Yaml> fields = person.fields("id", "kind", "as", "owns");
+    Map<String, Yaml> fields = person.fields("id", "kind", "as", "drop_last", "owns");
     Yaml kind = fields.get("kind");
     if (kind != null && !kind.text().matches("[a-z][a-z0-9_-]*")) {
       throw kind.error("A kind is a word in lower case, such as courier.");
@@ -167,9 +169,13 @@ public final class PolicyParser {
       throw person.error("'id' is empty. Say where this person's id is.");
     }
     List<FieldPath> paths = ids.stream().map(PolicyParser::path).toList();
+    PersonRule.Binary as = as(person, fields.get("as"), paths);
     var role =
         new PersonRule(
-            kind == null ? "" : kind.text() + ":", paths, as(person, fields.get("as"), paths));
+            kind == null ? "" : kind.text() + ":",
+            paths,
+            as,
+            dropLast(fields.get("drop_last"), paths, as));
     for (int rank = 0; rank < ids.size(); rank++) {
       FieldPath id = role.ids().get(rank);
       if (id.area() == Area.VALUE || id.deep() || (id.area() == Area.HEADER && id.hasWildcard())) {
@@ -216,6 +222,21 @@ public final class PolicyParser {
       throw setting.error("'as' reads a binary id, so the id must be key or header:NAME.");
     }
     return constant(PersonRule.Binary.class, form);
+  }
+
+  private static int dropLast(
+      @Nullable Yaml setting, List<FieldPath> ids, PersonRule.@Nullable Binary as) {
+    if (setting == null) {
+      return 0;
+    }
+    if (!setting.text().matches("[1-9][0-9]{0,2}")) {
+      throw setting.error("'drop_last' is a number of bytes, from 1 to 999.");
+    }
+    if (as == null || ids.stream().anyMatch(id -> id.area() != Area.KEY)) {
+      throw setting.error(
+          "'drop_last' shortens a binary record key, so the id must be key, and 'as' must be bytes, int32, int64 or uuid.");
+    }
+    return Integer.parseInt(setting.text());
   }
 
   private static void checkValueIsReadOneWay(List<Claim> claims) {

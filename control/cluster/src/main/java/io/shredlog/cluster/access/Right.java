@@ -1,6 +1,8 @@
 package io.shredlog.cluster.access;
 
 import io.shredlog.cluster.Grant;
+import io.shredlog.env.Refusal;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +14,22 @@ public record Right(Grant grant, String stream) {
   /** The pattern for the whole cluster. */
   public static final String EVERYTHING = "*";
 
+  private static final Pattern PATTERN = Pattern.compile("[^*]{1,249}\\*?|\\*");
+
   /** Whether this gives the grant on a stream or, with none named, on the whole cluster. */
   public boolean covers(Grant wanted, @Nullable String name) {
     return grant == wanted && (name == null ? stream.equals(EVERYTHING) : matches(stream, name));
   }
 
-  static boolean matches(String pattern, String name) {
+  /** The pattern, or a refusal if it is none. */
+  public static String requirePattern(String pattern) {
+    if (!PATTERN.matcher(pattern).matches()) {
+      throw Refusal.invalid("Give a name, or a prefix with one * at its end.");
+    }
+    return pattern;
+  }
+
+  public static boolean matches(String pattern, String name) {
     return pattern.endsWith("*")
         ? name.regionMatches(0, pattern, 0, pattern.length() - 1)
         : name.equals(pattern);

@@ -2,6 +2,7 @@ package io.shredlog.cluster.access;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Table;
+import io.shredlog.env.Release;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ public record User(
   public static User administrator(String name, Secrets.Verifiers verifiers) {
     List<Right> rights =
         Arrays.stream(Grant.values())
-            .filter(grant -> grant != Grant.MONITOR)
+            .filter(grant -> grant.firstRelease().equals(Release.PREVIOUS))
             .map(grant -> new Right(grant, Right.EVERYTHING))
             .toList();
     return new User(name, verifiers, rights, List.of(Right.EVERYTHING));
@@ -40,7 +41,16 @@ public record User(
 
   /** Whether it may learn that a stream exists, its shape and its offsets. */
   public boolean maySee(String stream) {
-    return has(Grant.READ, stream) || has(Grant.WRITE, stream) || has(Grant.ADMIN, null);
+    return has(Grant.READ, stream)
+        || has(Grant.WRITE, stream)
+        || has(Grant.MANAGE, stream)
+        || has(Grant.ADMIN, null);
+  }
+
+  /** Whether there is any stream that it may make, change or delete. */
+  public boolean mayManageAny() {
+    return has(Grant.ADMIN, null)
+        || rights.stream().anyMatch(right -> right.grant() == Grant.MANAGE);
   }
 
   /** Whether it may join a consumer group, look at it and move its offsets. */

@@ -16,7 +16,6 @@ import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.env.Env;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.RequestScope;
 import io.shredlog.env.Words;
 import java.util.EnumSet;
@@ -37,7 +36,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class UserAdmin {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,127}");
-  private static final Pattern NAMES = Pattern.compile("[^*]{1,249}\\*?|\\*");
 
   // A person is in no one stream, so the grants that concern people are on the whole cluster.
   private static final Set<Grant> CLUSTER_WIDE = EnumSet.of(Grant.EXPORT, Grant.ERASE, Grant.ADMIN);
@@ -182,8 +180,9 @@ public final class UserAdmin {
     return commit(
         change.user(),
         tx -> {
-          if (rights.stream().anyMatch(right -> right.grant() == Grant.MONITOR)) {
-            Releases.require(tx, Release.V0_4, "The monitor grant");
+          for (Right right : rights) {
+            Releases.require(
+                tx, right.grant().firstRelease(), "The " + Words.of(right.grant()) + " grant");
           }
           User user = require(tx, change.user());
           return store(tx, with(user, plus(user.rights(), rights), plus(user.groups(), groups)));
@@ -249,18 +248,11 @@ public final class UserAdmin {
     if (stream == null) {
       throw Refusal.invalid("The " + word + " grant needs --stream NAME, or --stream '*' for all.");
     }
-    return checkPattern(stream);
+    return Right.requirePattern(stream);
   }
 
   private static List<String> groupsIn(Change change) {
-    return change.group() == null ? List.of() : List.of(checkPattern(change.group()));
-  }
-
-  private static String checkPattern(String pattern) {
-    if (!NAMES.matcher(pattern).matches()) {
-      throw Refusal.invalid("Give a name, or a prefix with one * at its end.");
-    }
-    return pattern;
+    return change.group() == null ? List.of() : List.of(Right.requirePattern(change.group()));
   }
 
   /**

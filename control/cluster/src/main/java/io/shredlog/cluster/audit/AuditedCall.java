@@ -51,6 +51,8 @@ public final class AuditedCall {
           "nodes",
           "offset",
           "partition",
+          "pattern",
+          "readers",
           "reads",
           "reason",
           "ref",

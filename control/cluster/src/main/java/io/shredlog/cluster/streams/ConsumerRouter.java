@@ -110,7 +110,11 @@ public final class ConsumerRouter implements Consumers {
     }
     // Until its cutover a consumer sees no change, so the old stream hides no quarantined part.
     boolean quarantine = !sealed || access.allows(consumer, Grant.QUARANTINE, stream.name());
-    return new View(generation, sealed && info.reads() == Reads.SEALED, info.types(), quarantine);
+    return new View(
+        generation,
+        sealed && info.reads() == Reads.SEALED,
+        info.asServedBy(stream).types(),
+        quarantine);
   }
 
   private Refused refuse(String consumer, StreamInfo stream, String why) {

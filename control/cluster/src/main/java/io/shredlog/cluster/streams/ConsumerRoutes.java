@@ -184,9 +184,7 @@ public final class ConsumerRoutes {
   }
 
   private static ConsumerInfo declare(Rows rows, Declaration wanted, StreamInfo stream) {
-    if (!NameRules.isConsumer(wanted.name())) {
-      throw Refusal.invalid("A consumer's name has at most 255 characters, all printable.");
-    }
+    NameRules.requireConsumer(wanted.name());
     long maxStall =
         Objects.requireNonNullElse(wanted.maxStallMillis(), ConsumerInfo.DEFAULT_MAX_STALL_MILLIS);
     if (maxStall < SHORTEST_STALL_MILLIS) {

@@ -21,4 +21,10 @@ final class NameRules {
   static boolean isConsumer(String name) {
     return name.length() <= LONGEST_CONSUMER && name.chars().noneMatch(Character::isISOControl);
   }
+
+  static void requireConsumer(String name) {
+    if (!isConsumer(name)) {
+      throw Refusal.invalid("A consumer's name has at most 255 characters, all printable.");
+    }
+  }
 }

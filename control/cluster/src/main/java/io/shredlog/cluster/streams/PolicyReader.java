@@ -1,7 +1,10 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Rows;
 import io.shredlog.env.Release;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** All that the controller needs to know of a policy's text. */
 @FunctionalInterface
@@ -19,4 +22,17 @@ public interface PolicyReader {
   default Release firstRelease(String policy) {
     return Release.PREVIOUS;
   }
+
+  /** As {@link #acceptNew(String)}, and refuses one that some node could not read. */
+  default @Nullable String acceptNew(Rows rows, @Nullable String given) {
+    if (given == null) {
+      return null;
+    }
+    String policy = acceptNew(given);
+    Releases.require(rows, firstRelease(policy), "A new stream with this policy");
+    return policy;
+  }
+
+  /** Refuses a policy that a compacted stream may not have. */
+  default void requireCompactable(String policy) {}
 }

@@ -1,5 +1,7 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.cluster.Cleanup;
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.Leaders;
@@ -11,6 +13,7 @@ import io.shredlog.cluster.RestoreGuard;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.health.HealthCalls.NodeHealth;
 import io.shredlog.cluster.health.HealthReporter;
@@ -43,12 +46,15 @@ public final class StreamCatalog implements Streams {
   private final Metadata metadata;
   private final Leaders leaders;
   private final HealthReporter health;
+  private final PolicyReader policies;
   private volatile DeletionGuard deletionGuard = (_, _) -> CompletableFuture.completedFuture(false);
   private volatile FinalOffset finalOffset = _ -> CompletableFuture.completedFuture(0L);
   private volatile RestoreGuard restoreGuard = RestoreGuard.NONE;
   private volatile BiPredicate<Rows, String> mirrors = (_, _) -> false;
 
-  public StreamCatalog(Env env, Metadata metadata, Leaders leaders, HealthReporter health) {
+  public StreamCatalog(
+      Env env, Metadata metadata, Leaders leaders, HealthReporter health, PolicyReader policies) {
+    this.policies = policies;
     this.env = env;
     this.metadata = metadata;
     this.leaders = leaders;
@@ -62,20 +68,32 @@ public final class StreamCatalog implements Streams {
     check(metadata.image(), stream);
   }
 
-  private static void check(Rows rows, NewStream stream) {
+  /** What the stream's maker says that it holds, or else the rule for its name. */
+  private static StreamRule ruleFor(Rows rows, NewStream stream) {
+    return stream.contents() == null
+        ? StreamRule.require(rows, stream.name())
+        : new StreamRule(stream.name(), stream.contents(), stream.policy(), List.of());
+  }
+
+  private StreamRule check(Rows rows, NewStream stream) {
     NameRules.requireStream(stream.name());
     StreamLimits.require(
         stream.partitions(),
         stream.retentionMillis(),
         stream.retentionBytes(),
         Objects.requireNonNullElse(stream.topicSettings(), Map.of()));
-    if ((stream.contents() == Contents.SEALED) != (stream.policy() != null)) {
-      throw Refusal.invalid("A sealed stream needs a policy, and no other kind takes one.");
-    }
+    StreamLimits.requirePolicyIfSealed(stream.contents(), stream.policy());
 
     if (rows.get(StreamInfo.TABLE, stream.name()) != null) {
       throw Refusal.conflict("Stream '" + stream.name() + "' exists already. Choose another name.");
     }
+    StreamRule rule = ruleFor(rows, stream);
+    StreamLimits.requireCleanup(
+        rows,
+        Objects.requireNonNullElse(stream.topicSettings(), Map.of()),
+        rule.policy(),
+        policies);
+    return rule;
   }
 
   @Override
@@ -85,27 +103,10 @@ public final class StreamCatalog implements Streams {
 
   @Override
   public CompletableFuture<StreamInfo> create(NewStream wanted, String id) {
-    // Generation 0 is always plaintext, so a stream that is sealed from the start has none.
-    int generation = wanted.policy() == null ? 0 : 1;
-    var stream =
-        new StreamInfo(
-            wanted.name(),
-            id,
-            wanted.partitions(),
-            wanted.contents(),
-            wanted.policy(),
-            wanted.policy(),
-            generation,
-            generation,
-            wanted.retentionMillis(),
-            wanted.retentionBytes(),
-            wanted.appendTime(),
-            Objects.requireNonNullElse(wanted.topicSettings(), Map.of()),
-            List.of());
     return health
         .overview()
-        .thenCompose(overview -> metadata.update(tx -> add(tx, wanted, stream, overview.nodes())))
-        .thenCompose(_ -> awaitUsable(stream));
+        .thenCompose(overview -> metadata.transact(tx -> add(tx, wanted, id, overview.nodes())))
+        .thenCompose(this::awaitUsable);
   }
 
   private CompletableFuture<StreamInfo> awaitUsable(StreamInfo stream) {
@@ -154,9 +155,15 @@ public final class StreamCatalog implements Streams {
   /** One that changes nothing may be the repeat of one that was not noted. */
   private CompletableFuture<?> noteRetention(
       Alteration change, StreamInfo before, StreamInfo after) {
-    boolean named = change.retentionMillis() != null || change.retentionBytes() != null;
+    boolean named =
+        change.retentionMillis() != null
+            || change.retentionBytes() != null
+            || (change.topicSettings() != null
+                && change.topicSettings().containsKey(Cleanup.POLICY));
     boolean onlyShorter =
-        StreamLimits.keepsLess(before, after) && !StreamLimits.keepsLess(after, before);
+        StreamLimits.keepsLess(before, after)
+            && !StreamLimits.keepsLess(after, before)
+            && before.compacted() == after.compacted();
     return named && !onlyShorter ? restoreGuard.noteRetention(after.id()) : Futures.done();
   }
 
@@ -201,6 +208,10 @@ public final class StreamCatalog implements Streams {
             settings);
     StreamLimits.require(
         after.partitions(), after.retentionMillis(), after.retentionBytes(), settings);
+    StreamLimits.requireCleanup(rows, settings, after.policy(), policies);
+    if (after.compacted() && !before.compacted() && before.migrating()) {
+      requireSettled(rows, before, "Have it compacted");
+    }
     // A drill may keep more, or its takeover could delete at once what it has restored.
     if (partitions != before.partitions()
         || !settings.equals(before.topicSettings())
@@ -244,15 +255,37 @@ public final class StreamCatalog implements Streams {
     mirrors = test;
   }
 
-  private static void add(
-      MetadataEdit tx, NewStream wanted, StreamInfo stream, List<NodeHealth> nodes) {
-    StreamInfo existing = tx.get(StreamInfo.TABLE, stream.name());
-    if (existing != null && existing.id().equals(stream.id())) {
-      return;
+  private StreamInfo add(MetadataEdit tx, NewStream wanted, String id, List<NodeHealth> nodes) {
+    StreamInfo existing = tx.get(StreamInfo.TABLE, wanted.name());
+    if (existing != null && existing.id().equals(id)) {
+      return existing;
     }
-    check(tx, wanted);
+    StreamRule rule = check(tx, wanted);
+    // Generation 0 is always plaintext, so a stream that is sealed from the start has none.
+    int generation = rule.policy() == null ? 0 : 1;
+    var stream =
+        new StreamInfo(
+            wanted.name(),
+            id,
+            wanted.partitions(),
+            Objects.requireNonNull(rule.contents()),
+            rule.policy(),
+            rule.policy(),
+            generation,
+            generation,
+            wanted.retentionMillis(),
+            wanted.retentionBytes(),
+            wanted.appendTime(),
+            Objects.requireNonNullElse(wanted.topicSettings(), Map.of()),
+            List.of());
     tx.put(StreamInfo.TABLE, stream.name(), stream);
     place(tx, stream, 0, nodes);
+    for (String reader : rule.readers()) {
+      ConsumerInfo row =
+          ConsumerRouter.undeclared(reader, stream).declaredAs(ConsumerInfo.Reads.OPEN);
+      tx.put(ConsumerInfo.TABLE, row.key(), row);
+    }
+    return stream;
   }
 
   private static void place(MetadataEdit tx, StreamInfo stream, int first, List<NodeHealth> nodes) {

@@ -1,8 +1,14 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.cluster.Cleanup;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The bounds on a stream's settings. */
 public final class StreamLimits {
@@ -33,7 +39,28 @@ public final class StreamLimits {
   }
 
   static boolean keepsLess(StreamInfo before, StreamInfo after) {
-    return isTighter(after.retentionMillis(), before.retentionMillis())
-        || isTighter(after.retentionBytes(), before.retentionBytes());
+    return isTighter(after.keptMillis(), before.keptMillis())
+        || isTighter(after.keptBytes(), before.keptBytes());
+  }
+
+  static void requirePolicyIfSealed(@Nullable Contents contents, @Nullable String policy) {
+    if ((contents == Contents.SEALED) != (policy != null)) {
+      throw Refusal.invalid("A sealed stream needs a policy, and no other kind takes one.");
+    }
+  }
+
+  /** Refuses compaction that the settings, the policy or some node's release would not let work. */
+  static void requireCleanup(
+      Rows rows, Map<String, String> settings, @Nullable String policy, PolicyReader policies) {
+    if (Cleanup.compacts(settings)) {
+      Cleanup.of(settings);
+      if (!Releases.allows(rows, Release.V0_4)) {
+        throw Refusal.invalid(
+            "Compaction needs release 0.4.0 on every node. See `shredlog cluster status`.");
+      }
+      if (policy != null) {
+        policies.requireCompactable(policy);
+      }
+    }
   }
 }

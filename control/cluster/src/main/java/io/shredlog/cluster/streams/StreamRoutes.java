@@ -2,7 +2,6 @@ package io.shredlog.cluster.streams;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.Alteration;
@@ -23,18 +22,19 @@ public final class StreamRoutes {
       long retentionMillis,
       long retentionBytes,
       boolean appendTime,
-      @Nullable String policy) {
-
+      @Nullable String policy,
+      boolean compacted) {
     static StreamView of(StreamInfo stream) {
       return new StreamView(
           stream.name(),
           stream.partitions(),
           stream.contents(),
           stream.migrating(),
-          stream.retentionMillis(),
-          stream.retentionBytes(),
+          stream.keptMillis(),
+          stream.keptBytes(),
           stream.appendTime(),
-          stream.policy());
+          stream.policy(),
+          stream.compacted());
     }
   }
 
@@ -63,7 +63,7 @@ public final class StreamRoutes {
   public static final Route<Alteration, StreamView> ALTER =
       Route.action(
           "stream/alter",
-          "Change a stream's retention, or add partitions.",
+          "Change a stream's retention or compaction, or add partitions.",
           Grant.ADMIN,
           Alteration.class,
           StreamView.class);
@@ -86,15 +86,12 @@ public final class StreamRoutes {
 
   public static void serve(
       AdminApi admin, Metadata metadata, StreamCatalog streams, PolicyReader policies) {
+    RuleRoutes.serve(admin, metadata, policies);
     admin.serve(
         CREATE,
         (_, stream) -> {
           StreamInfo.requireUsers(stream.name());
-          String policy = stream.policy() == null ? null : policies.acceptNew(stream.policy());
-          if (policy != null) {
-            Releases.require(
-                metadata.image(), policies.firstRelease(policy), "A new stream with this policy");
-          }
+          String policy = policies.acceptNew(metadata.image(), stream.policy());
           return streams.create(stream.withPolicy(policy)).thenApply(StreamView::of);
         });
     admin.serve(

@@ -1,19 +1,22 @@
 package io.shredlog.kafka.topics;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.NodeInfo;
-import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Request;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidPartitionsException;
 import org.apache.kafka.common.errors.InvalidReplicaAssignmentException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
@@ -38,7 +41,6 @@ import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 
 /** Creates, deletes and describes streams for Kafka's admin clients. */
 public final class TopicAdminApi {
-  private static final int REPLICAS = 3;
 
   private final NodeContext node;
   private final Guard guard;
@@ -64,7 +66,11 @@ public final class TopicAdminApi {
       var result = new CreatableTopicResult().setName(topic.name()).setErrorMessage(null);
       response.topics().add(result);
       changes.add(
-          () -> create(changes, data.validateOnly(), topic, result),
+          topic.name(),
+          () ->
+              node.metadata()
+                  .latest()
+                  .thenCompose(_ -> create(changes, data.validateOnly(), topic, result)),
           (code, message) -> result.setErrorCode(code).setErrorMessage(message));
     }
     return changes.then(response);
@@ -76,7 +82,7 @@ public final class TopicAdminApi {
       CreatableTopic topic,
       CreatableTopicResult result) {
     Topic.validate(topic.name());
-    int replicas = Math.min(REPLICAS, NodeInfo.withRole(node.metadata().image(), Role.LOG).size());
+    int replicas = BrokerConfigs.replicas(node.metadata().image());
     if (!topic.assignments().isEmpty()) {
       throw new InvalidReplicaAssignmentException("Shredlog places replicas itself.");
     }
@@ -84,11 +90,14 @@ public final class TopicAdminApi {
     if (wanted > replicas || (wanted < 1 && wanted != -1)) {
       throw new InvalidReplicationFactorException("Streams have " + replicas + " replicas here.");
     }
-    NewStream stream = TopicConfigs.parse(topic);
+    boolean unruled =
+        changes.isByAdministrator()
+            && StreamRule.covering(node.metadata().image(), topic.name()).isEmpty();
+    NewStream stream = TopicConfigs.parse(topic, unruled ? StreamInfo.Contents.PLAINTEXT : null);
     if (stream.partitions() < 1) {
       throw new InvalidPartitionsException("A stream needs at least one partition.");
     }
-    node.streams().check(stream);
+    check(stream);
     result.setNumPartitions(stream.partitions()).setReplicationFactor((short) replicas);
     return validateOnly
         ? Futures.done()
@@ -100,6 +109,19 @@ public final class TopicAdminApi {
                         Topics.idOf(StreamInfo.require(node.metadata().image(), stream.name()))));
   }
 
+  /** What is wrong only with the settings has an error of its own. */
+  private void check(NewStream stream) {
+    node.streams()
+        .check(new NewStream(stream.name(), stream.partitions(), stream.contents(), null, 0, 0));
+    try {
+      node.streams().check(stream);
+    } catch (Refusal refusal) {
+      throw refusal.kind() == Refusal.Kind.INVALID
+          ? new InvalidConfigurationException(refusal.getMessage(), refusal)
+          : refusal;
+    }
+  }
+
   private CompletableFuture<ApiMessage> deleteAll(Request<DeleteTopicsRequest> request) {
     var response = new DeleteTopicsResponseData();
     var changes =
@@ -108,10 +130,20 @@ public final class TopicAdminApi {
       var result = new DeletableTopicResult().setName(topic.name()).setTopicId(topic.topicId());
       response.responses().add(result);
       changes.add(
+          nameOf(topic),
           () -> delete(changes, topic),
           (code, message) -> result.setErrorCode(code).setErrorMessage(message));
     }
     return changes.then(response);
+  }
+
+  /** Empty for an id that this node doesn't know, and which only an administrator may name. */
+  private String nameOf(DeleteTopicState topic) {
+    if (topic.name() != null) {
+      return topic.name();
+    }
+    StreamInfo stream = Topics.withId(node.metadata().image(), topic.topicId());
+    return stream == null ? "" : stream.name();
   }
 
   private CompletableFuture<?> delete(TopicChanges changes, DeleteTopicState topic) {
@@ -148,6 +180,12 @@ public final class TopicAdminApi {
     String name = resource.resourceName();
     var result =
         new DescribeConfigsResult().setResourceType(resource.resourceType()).setResourceName(name);
+    if (resource.resourceType() == ConfigResource.Type.BROKER.id() && !name.isEmpty()) {
+      return result.setConfigs(
+          wanted(resource, BrokerConfigs.of(node.metadata().image()))
+              .map(config -> config.setReadOnly(true))
+              .toList());
+    }
     if (resource.resourceType() != ConfigResource.Type.TOPIC.id()) {
       return result;
     }
@@ -158,26 +196,24 @@ public final class TopicAdminApi {
     if (stream == null) {
       return result.setErrorCode(Errors.UNKNOWN_TOPIC_OR_PARTITION.code());
     }
-    List<String> wanted = resource.configurationKeys();
-    TopicConfigs.of(stream)
-        .forEach(
-            (key, value) -> {
-              if (wanted == null || wanted.isEmpty() || wanted.contains(key)) {
-                result.configs().add(config(stream, key, value));
-              }
-            });
-    return result;
+
+    var configs = wanted(resource, TopicConfigs.of(stream)).toList();
+    configs.stream()
+        .filter(config -> TopicConfigs.chosen(stream, config.name(), config.value()))
+        .forEach(config -> config.setConfigSource(ConfigSource.TOPIC_CONFIG.id()));
+    return result.setConfigs(configs);
   }
 
-  private static DescribeConfigsResourceResult config(
-      StreamInfo stream, String name, String value) {
-    ConfigSource source =
-        TopicConfigs.chosen(stream, name, value)
-            ? ConfigSource.TOPIC_CONFIG
-            : ConfigSource.DEFAULT_CONFIG;
-    return new DescribeConfigsResourceResult()
-        .setName(name)
-        .setValue(value)
-        .setConfigSource(source.id());
+  private static Stream<DescribeConfigsResourceResult> wanted(
+      DescribeConfigsResource resource, Map<String, String> configs) {
+    List<String> names = resource.configurationKeys();
+    return configs.entrySet().stream()
+        .filter(config -> names == null || names.isEmpty() || names.contains(config.getKey()))
+        .map(
+            config ->
+                new DescribeConfigsResourceResult()
+                    .setName(config.getKey())
+                    .setValue(config.getValue())
+                    .setConfigSource(ConfigSource.DEFAULT_CONFIG.id()));
   }
 }

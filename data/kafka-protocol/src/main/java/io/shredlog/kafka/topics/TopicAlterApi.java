@@ -1,5 +1,6 @@
 package io.shredlog.kafka.topics;
 
+import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams.Alteration;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.AlterConfigOp.OpType;
@@ -70,6 +72,7 @@ public final class TopicAlterApi {
       var result = new CreatePartitionsTopicResult().setName(topic.name());
       response.results().add(result);
       changes.add(
+          topic.name(),
           () -> alter(changes, topic.name(), data.validateOnly(), stream -> grown(stream, topic)),
           (code, message) -> result.setErrorCode(code).setErrorMessage(message));
     }
@@ -98,6 +101,7 @@ public final class TopicAlterApi {
               .setErrorMessage(null);
       response.responses().add(result);
       changes.add(
+          resource.resourceName(),
           () ->
               alter(
                   changes,
@@ -134,6 +138,7 @@ public final class TopicAlterApi {
               .setErrorMessage(null);
       response.responses().add(result);
       changes.add(
+          resource.resourceName(),
           () ->
               alter(
                   changes,
@@ -154,12 +159,27 @@ public final class TopicAlterApi {
         values.put(config.name(), "");
       } else if (config.configOperation() == OpType.SET.id() && !value.isEmpty()) {
         values.put(config.name(), value);
+      } else if (config.name().equals(Cleanup.POLICY) && !value.isEmpty()) {
+        values.put(
+            config.name(),
+            cleanupAfter(stream, config.configOperation() == OpType.APPEND.id(), value));
       } else {
         throw new InvalidConfigurationException(
             "Set " + config.name() + " to a value, or delete it.");
       }
     }
     return TopicConfigs.parse(stream, values);
+  }
+
+  /** It is the only setting that is a list, which can be appended to or subtracted from. */
+  private static String cleanupAfter(StreamInfo stream, boolean appends, String items) {
+    String present = stream.topicSettings().getOrDefault(Cleanup.POLICY, Cleanup.DELETE);
+    var policy = new TreeSet<>(List.of(present.split(" *, *")));
+    List.of(items.split(" *, *")).forEach(appends ? policy::add : policy::remove);
+    if (policy.isEmpty()) {
+      throw new InvalidConfigurationException(Cleanup.POLICY + " can't be empty.");
+    }
+    return String.join(",", policy);
   }
 
   private static String topic(byte resourceType, String name) {
@@ -201,8 +221,13 @@ public final class TopicAlterApi {
         results.partitions().add(result);
         var trim =
             new EventDeletion.Trim(
-                topic.name(), partition.partitionIndex(), partition.offset(), null);
+                topic.name(),
+                partition.partitionIndex(),
+                partition.offset(),
+                null,
+                changes.isByAdministrator() ? null : true);
         changes.add(
+            topic.name(),
             () ->
                 changes
                     .call(EventDeletion.TRIM, trim)

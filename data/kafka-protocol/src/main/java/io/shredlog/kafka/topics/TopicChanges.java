@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * that a long list doesn't make its own transactions conflict, and each is in the audit trail.
  */
 final class TopicChanges {
+  private static final String DENIED =
+      "This needs the admin grant, or the manage grant and a rule for the topic. See `shredlog stream rule add`.";
+
   private final NodeContext node;
   private final Guard guard;
   private final Request<?> request;
@@ -38,14 +41,18 @@ final class TopicChanges {
   }
 
   /**
-   * Makes a change in its turn if the sender is an administrator, or reports a code and a message.
+   * Makes a change in its turn if the sender may manage the stream, or reports a code and a
+   * message.
    */
-  void add(Supplier<CompletableFuture<?>> change, BiConsumer<Short, @Nullable String> failed) {
+  void add(
+      String stream,
+      Supplier<CompletableFuture<?>> change,
+      BiConsumer<Short, @Nullable String> failed) {
     last =
         last.thenCompose(
                 _ -> {
-                  if (!guard.allows(request, Grant.ADMIN, null)) {
-                    throw guard.denial(Errors.TOPIC_AUTHORIZATION_FAILED).exception();
+                  if (!guard.mayManage(request, stream)) {
+                    throw guard.denial(Errors.TOPIC_AUTHORIZATION_FAILED).exception(DENIED);
                   }
                   return change.get();
                 })
@@ -55,6 +62,10 @@ final class TopicChanges {
                   failed.accept(error.error().code(), error.message());
                   return null;
                 });
+  }
+
+  boolean isByAdministrator() {
+    return guard.allows(request, Grant.ADMIN, null);
   }
 
   /** Does an admin operation in the sender's name. */

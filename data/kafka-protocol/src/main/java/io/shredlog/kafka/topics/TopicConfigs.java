@@ -8,10 +8,12 @@ import static org.apache.kafka.common.config.TopicConfig.RETENTION_MS_CONFIG;
 import static org.apache.kafka.common.record.TimestampType.CREATE_TIME;
 import static org.apache.kafka.common.record.TimestampType.LOG_APPEND_TIME;
 
+import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams.Alteration;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.partitions.Appender;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -29,22 +31,21 @@ import org.jspecify.annotations.Nullable;
  * and shown, and has no effect. One that clients would notice is honoured or refused.
  */
 public final class TopicConfigs {
-  private static final Map<String, String> DEFAULTS =
-      Map.of(
-          RETENTION_MS_CONFIG,
-          "-1",
-          RETENTION_BYTES_CONFIG,
-          "-1",
-          MESSAGE_TIMESTAMP_TYPE_CONFIG,
-          CREATE_TIME.name,
-          MAX_MESSAGE_BYTES_CONFIG,
-          Integer.toString(Appender.MAX_BATCH_BYTES),
-          MIN_IN_SYNC_REPLICAS_CONFIG,
-          "2",
-          "cleanup.policy",
-          "delete",
-          "unclean.leader.election.enable",
-          "false");
+  static final Map<String, String> DEFAULTS =
+      withCleanup(
+          Map.of(
+              RETENTION_MS_CONFIG,
+              "-1",
+              RETENTION_BYTES_CONFIG,
+              "-1",
+              MESSAGE_TIMESTAMP_TYPE_CONFIG,
+              CREATE_TIME.name,
+              MAX_MESSAGE_BYTES_CONFIG,
+              Integer.toString(Appender.MAX_BATCH_BYTES),
+              MIN_IN_SYNC_REPLICAS_CONFIG,
+              "2",
+              "unclean.leader.election.enable",
+              "false"));
 
   private static final Set<String> TUNING =
       Set.of(
@@ -52,21 +53,22 @@ public final class TopicConfigs {
           "compression.lz4.level",
           "compression.type",
           "compression.zstd.level",
-          "delete.retention.ms",
           "file.delete.delay.ms",
           "flush.messages",
           "flush.ms",
           "index.interval.bytes",
-          "max.compaction.lag.ms",
-          "min.cleanable.dirty.ratio",
-          "min.compaction.lag.ms",
           "preallocate",
           "segment.bytes",
           "segment.index.bytes",
-          "segment.jitter.ms",
-          "segment.ms");
+          "segment.jitter.ms");
 
   private TopicConfigs() {}
+
+  private static Map<String, String> withCleanup(Map<String, String> others) {
+    var all = new HashMap<>(Cleanup.DEFAULTS);
+    all.putAll(others);
+    return Map.copyOf(all);
+  }
 
   /** Every setting of the stream, by name. */
   public static SortedMap<String, String> of(StreamInfo stream) {
@@ -79,9 +81,10 @@ public final class TopicConfigs {
     return configs;
   }
 
-  /** Whether it is one of those that are kept and shown, and have no effect. */
+  /** Whether it is one of those that are kept and shown, and have no effect without compaction. */
   public static boolean onlyTunesKafka(String name) {
-    return TUNING.contains(name);
+    return TUNING.contains(name)
+        || (Cleanup.DEFAULTS.containsKey(name) && !name.equals(Cleanup.POLICY));
   }
 
   /** Whether someone chose this value. */
@@ -95,8 +98,8 @@ public final class TopicConfigs {
     return limit != null && limit.matches("[0-9]{1,9}") && bytes > Integer.parseInt(limit);
   }
 
-  /** The plaintext stream that a client asks for. */
-  static NewStream parse(CreatableTopic topic) {
+  /** The stream that a client asks for. With no contents given, it goes by its rule. */
+  static NewStream parse(CreatableTopic topic, StreamInfo.@Nullable Contents contents) {
     var given = new TreeMap<String, String>();
     topic
         .configs()
@@ -107,7 +110,7 @@ public final class TopicConfigs {
     return new NewStream(
         topic.name(),
         topic.numPartitions() == -1 ? 1 : topic.numPartitions(),
-        StreamInfo.Contents.PLAINTEXT,
+        contents,
         null,
         retentionMillis,
         retentionBytes,
@@ -155,7 +158,11 @@ public final class TopicConfigs {
           case MIN_IN_SYNC_REPLICAS_CONFIG -> (int) parsed <= 2 ? null : "1 or 2";
           case MESSAGE_TIMESTAMP_TYPE_CONFIG -> null;
           default ->
-              TUNING.contains(name) || value.equals(DEFAULTS.get(name)) ? null : DEFAULTS.get(name);
+              onlyTunesKafka(name)
+                      || name.equals(Cleanup.POLICY)
+                      || value.equals(DEFAULTS.get(name))
+                  ? null
+                  : DEFAULTS.get(name);
         };
     if (offered != null) {
       throw new InvalidConfigurationException(

@@ -71,6 +71,8 @@ final class Preparer {
   private static final Result TOO_LARGE_TOGETHER =
       Result.failed(
           Outcome.TOO_LARGE, "Sealed, the batches are too large together. Send smaller requests.");
+  private static final Result KEYLESS =
+      Result.failed(Outcome.INVALID_RECORD, "The stream is compacted, so each record needs a key.");
   private static final Result UNTIMED =
       Result.failed(
           Outcome.INVALID_RECORD,
@@ -104,6 +106,7 @@ final class Preparer {
   private final BatchWriter forPlaintext = new BatchWriter(Compression.ZSTD_TEXT);
   private final BatchWriter plain = new BatchWriter(Compression.NONE);
   private final List<Checked> checked = new ArrayList<>();
+  private final List<Checked> needKnownIds = new ArrayList<>();
 
   private long decodedBytes;
   private long weightBytes;
@@ -172,6 +175,7 @@ final class Preparer {
     sealing.clear();
     checked.forEach(batch -> drafts.giveBack(batch.draft(), batch.draft().heldBytes()));
     checked.clear();
+    needKnownIds.clear();
   }
 
   private Fit check(Submission batch) {
@@ -276,6 +280,10 @@ final class Preparer {
     decodedBytes += draft.events.heldBytes();
     if (partition.expiresByTime() && hasUntimed(draft.events)) {
       batch.reject(UNTIMED);
+    } else if (partition.isCompacted()
+        && batch.offer().origin() instanceof Sequence
+        && hasKeyless(draft.events)) {
+      batch.reject(KEYLESS);
     } else if (partition.expiresByTime()
         && batch.offer().origin() instanceof Sequence
         && hasFuture(draft.events, env.clock().epochMillis())) {
@@ -341,6 +349,9 @@ final class Preparer {
       }
     }
     checked.add(new Checked(batch, draft, policy));
+    if (policy != null && draft.plan.rules().policy().compiled().knownIds()) {
+      needKnownIds.add(checked.getLast());
+    }
     return Fit.FITS;
   }
 
@@ -371,6 +382,10 @@ final class Preparer {
     return people.size() > MAX_PEOPLE;
   }
 
+  private static boolean hasKeyless(EventBatch events) {
+    return IntStream.range(0, events.count()).anyMatch(event -> events.keyLength(event) < 0);
+  }
+
   private static boolean hasUntimed(EventBatch events) {
     return IntStream.range(0, events.count())
         .anyMatch(event -> events.timestamp(event) == NO_TIMESTAMP);
@@ -399,7 +414,12 @@ final class Preparer {
   }
 
   private CompletableFuture<Void> resolveAndSeal() {
-    CompletableFuture<Void> done = sealing.findKeys(Keys.Urgency.LIVE).thenRun(this::seal);
+    CompletableFuture<Void> done =
+        needKnownIds.isEmpty()
+            ? findKeysAndSeal()
+            : refuseStrangers()
+                .thenComposeAsync(
+                    refused -> refused ? Futures.done() : findKeysAndSeal(), env.threads().live());
     return done.exceptionally(
         error -> {
           if (!(Futures.cause(error) instanceof Refusal refusal)) {
@@ -412,6 +432,25 @@ final class Preparer {
           }
           return null;
         });
+  }
+
+  private CompletableFuture<Boolean> refuseStrangers() {
+    return Futures.all(
+            needKnownIds.stream()
+                .map(
+                    one ->
+                        KnownIds.check(
+                            keys,
+                            one.batch,
+                            one.draft.plan,
+                            one.draft.events.count(),
+                            sealing.people()))
+                .toList())
+        .thenApply(_ -> needKnownIds.stream().anyMatch(one -> one.batch.invalid()));
+  }
+
+  private CompletableFuture<Void> findKeysAndSeal() {
+    return sealing.findKeys(Keys.Urgency.LIVE).thenRun(this::seal);
   }
 
   private void seal() {

@@ -1,7 +1,9 @@
 package io.shredlog.partitions.holds;
 
+import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
@@ -9,6 +11,7 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.LogBounds;
 import io.shredlog.partitions.Partitions;
@@ -24,8 +27,23 @@ public final class EventDeletion {
   /** As an offset, the partition's end. */
   public static final long END = -1;
 
-  /** The offset is the first to keep, or {@link #END}. */
-  public record Trim(String stream, int partition, long offset, @Nullable Boolean overrideHolds) {}
+  /**
+   * What to delete.
+   *
+   * @param offset the first to keep, or {@link #END}
+   * @param keepHeld if the stream has a policy, held events stay as they do under retention, and
+   *     don't stop the trim
+   */
+  public record Trim(
+      String stream,
+      int partition,
+      long offset,
+      @Nullable Boolean overrideHolds,
+      @Nullable Boolean keepHeld) {
+    public Trim(String stream, int partition, long offset, @Nullable Boolean overrideHolds) {
+      this(stream, partition, offset, overrideHolds, null);
+    }
+  }
 
   /** The first offset that is left. */
   public record Trimmed(long startOffset) {}
@@ -40,6 +58,8 @@ public final class EventDeletion {
 
   private static final Method<Stretch, Long> DROP =
       Method.of("log.drop", Method.Lane.CONTROL, Stretch.class, Long.class).asChange();
+  private static final Method<Stretch, Long> PURGE =
+      Method.of("log.purge", Method.Lane.CONTROL, Stretch.class, Long.class).asChange();
   private static final Duration PER_TRY = Duration.ofSeconds(5);
   private static final Duration LIMIT = Duration.ofSeconds(12);
   private static final String UNFINISHED =
@@ -64,6 +84,12 @@ public final class EventDeletion {
             DROP,
             (_, stretch) ->
                 partitions.requireLed(stretch.group()).commands().dropBefore(stretch.before()));
+    node.env()
+        .rpc()
+        .serve(
+            PURGE,
+            (_, stretch) ->
+                partitions.requireLed(stretch.group()).commands().expireBefore(stretch.before()));
   }
 
   private CompletableFuture<Trimmed> trim(Rows rows, Trim asked) {
@@ -77,28 +103,38 @@ public final class EventDeletion {
       node.streams().restoreGuard().requireChangeable(rows);
     }
     node.streams().requireSettled(rows, stream, "Delete events");
+    if (!Cleanup.deletes(stream.topicSettings()) && !Restoring.isLoading(rows)) {
+      throw Refusal.conflict(
+          "Stream '%s' is only compacted, so its oldest events may be rows that still stand. Delete rows with tombstones, or set cleanup.policy=compact,delete."
+              .formatted(stream.name()));
+    }
     GroupId group = stream.group(asked.partition());
-    return LogBounds.end(node, group)
-        .thenApply(end -> new Stretch(group, resolve(asked.offset(), end), null))
-        .thenCompose(
-            doomed ->
-                holds
-                    .check(
-                        stream,
-                        List.of(doomed),
-                        Boolean.TRUE.equals(asked.overrideHolds()),
-                        "stream trim")
-                    .thenCompose(_ -> drop(doomed))
-                    .thenCompose(
-                        start ->
-                            save(rows, stream.id(), asked.partition(), doomed.before())
-                                .thenApply(_ -> new Trimmed(start))));
+    CompletableFuture<Stretch> stretch =
+        LogBounds.end(node, group)
+            .thenApply(end -> new Stretch(group, resolve(asked.offset(), end), null));
+    if (Boolean.TRUE.equals(asked.keepHeld()) && stream.policy() != null) {
+      Releases.require(rows, Release.V0_4, "A trim that keeps held events");
+      return stretch.thenCompose(doomed -> drop(PURGE, doomed)).thenApply(Trimmed::new);
+    }
+    return stretch.thenCompose(
+        doomed ->
+            holds
+                .check(
+                    stream,
+                    List.of(doomed),
+                    Boolean.TRUE.equals(asked.overrideHolds()),
+                    "stream trim")
+                .thenCompose(_ -> drop(DROP, doomed))
+                .thenCompose(
+                    start ->
+                        save(rows, stream.id(), asked.partition(), doomed.before())
+                            .thenApply(_ -> new Trimmed(start))));
   }
 
   /** The leader goes on with a trim that its caller has stopped waiting for. */
-  private CompletableFuture<Long> drop(Stretch doomed) {
+  private CompletableFuture<Long> drop(Method<Stretch, Long> method, Stretch doomed) {
     return node.leaders()
-        .call(doomed.group(), DROP, doomed, PER_TRY, LIMIT)
+        .call(doomed.group(), method, doomed, PER_TRY, LIMIT)
         .exceptionallyCompose(
             error ->
                 CompletableFuture.failedFuture(

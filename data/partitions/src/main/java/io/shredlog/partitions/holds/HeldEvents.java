@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,6 +56,7 @@ public final class HeldEvents {
   private final SealPlan plan = new SealPlan();
 
   private Set<KeyId> under = Set.of();
+  private Set<Long> anyway = Set.of();
   private long namelessFrom = Long.MAX_VALUE;
   private boolean pickedNameless;
   private long next;
@@ -91,6 +93,12 @@ public final class HeldEvents {
     return this;
   }
 
+  /** Also picks the events at these offsets. */
+  public HeldEvents withAlso(Set<Long> others) {
+    anyway = others;
+    return this;
+  }
+
   /**
    * Reads up to an offset, or stops sooner, but past what has expired, once it has picked or read
    * much.
@@ -99,7 +107,7 @@ public final class HeldEvents {
     return Repeat.on(
             workers,
             () ->
-                next >= to || (hasEnough() && next > partition.state().movedOffset())
+                next >= to || (hasEnough() && next > partition.state().expiredOffset())
                     ? Repeat.STOP
                     : partition
                         .largeEvents()
@@ -228,6 +236,9 @@ public final class HeldEvents {
   }
 
   private void pick(BitSet wanted, BitSet nameless) {
+    IntStream.range(0, anyway.isEmpty() ? 0 : events.count())
+        .filter(event -> anyway.contains(events.offset(event)))
+        .forEach(wanted::set);
     nameless.andNot(wanted);
     for (int event : nameless.stream().toArray()) {
       if (events.offset(event) >= namelessFrom) {

@@ -4,12 +4,10 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
-import io.shredlog.partitions.StoredBatch;
 import io.shredlog.raft.core.Terms;
-import java.util.ArrayList;
+import io.shredlog.segmentlog.Span;
+import java.util.Arrays;
 import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -21,8 +19,9 @@ import java.util.stream.Stream;
  * @param boundaryIndexes the entry of each generation's boundary, generation 1 first
  * @param keepFrom no entry before this one will be read again
  * @param appendTerm the term of the last entry that a producer appended, or 0
- * @param kept all that is left below the expired offset, in order of offset
- * @param spent the large copies that are in force no more, and still take room in the log
+ * @param kept all that is left below the moved offset, in order of offset
+ * @param spent the copies that are in force no more and still take room, but for small ones of held
+ *     events
  * @param trimOwed whether events have been dropped since the files last were
  */
 record Applied(
@@ -35,9 +34,11 @@ record Applied(
     long appendTerm,
     List<KeptEvents> kept,
     List<KeptEvents> spent,
-    boolean trimOwed) {
-  /** Release 0.1.0 stored no kept events. */
+    boolean trimOwed,
+    CompactionState compaction) {
+  /** Release 0.1.0 stored no kept events, and none before 0.4.0 compacted. */
   Applied {
+    compaction = Objects.requireNonNullElse(compaction, CompactionState.NONE);
     kept = Objects.requireNonNullElse(kept, List.of());
     spent = Objects.requireNonNullElse(spent, List.of());
   }
@@ -70,7 +71,17 @@ record Applied(
     PartitionState state = PartitionState.empty(policies, generation);
     List<Long> boundaryIndexes = Collections.nCopies(generation, 1L);
     return new Applied(
-        state, 0, boundaryIndexes, 1, -1, Tally.ZERO, 0, List.of(), List.of(), false);
+        state,
+        0,
+        boundaryIndexes,
+        1,
+        -1,
+        Tally.ZERO,
+        0,
+        List.of(),
+        List.of(),
+        false,
+        CompactionState.NONE);
   }
 
   long boundaryIndex(int generation) {
@@ -91,7 +102,26 @@ record Applied(
         events.loaded() ? appendTerm : term,
         kept,
         spent,
-        trimOwed);
+        trimOwed,
+        compaction);
+  }
+
+  /** The {@link Sequencer} has seen to it that they fit. */
+  Applied afterSurvivors(long entryIndex, EventsEntry survivors) {
+    long from = survivors.baseOffset();
+    long to = survivors.endOffset();
+    return new Applied(
+        state.movedTo(to),
+        entryIndex,
+        boundaryIndexes,
+        keepFrom,
+        maxTimestamp,
+        tally,
+        appendTerm,
+        Copies.replacing(kept, from, to, survivors.keptAt(entryIndex)),
+        spentAfter(Copies.within(kept, from, to), keepFrom),
+        trimOwed,
+        compaction.afterSurvivors(from, to, state.startOffset()));
   }
 
   Applied after(long entryIndex, StateChange control) {
@@ -99,20 +129,41 @@ record Applied(
     boolean marked = next.generation() > state.generation();
     long keep = Math.max(keepFrom, boundaryIndex(next.oldestGeneration()));
     List<KeptEvents> left = kept;
+    List<KeptEvents> replaced = List.of();
     boolean owed = trimOwed;
+    CompactionState compacted = compaction;
     if (next.oldestGeneration() > state.oldestGeneration()) {
       left = List.of();
+      replaced = kept;
       owed = false;
+      compacted = compaction.withRoundUndone();
     } else if (control instanceof StateChange.Keep copy && copy.fits(state)) {
-      left = keptAfter(entryIndex, copy);
+      left = Copies.replacing(kept, copy.from(), copy.to(), copy.keptAt(entryIndex));
+      replaced =
+          Copies.within(kept, copy.from(), copy.to()).stream()
+              .filter(
+                  old -> old.bytes() >= KeptEvents.SMALL_BYTES || old.to() > state.expiredOffset())
+              .toList();
       owed = true;
+      compacted = compaction.withRoundUndone();
     } else if (control instanceof StateChange.Trim trim && trim.fits(state)) {
-      long unneeded = trim.offset() == next.appendedEnd() ? entryIndex : trim.index();
-      keep = Math.max(keep, kept.stream().mapToLong(KeptEvents::index).reduce(unneeded, Math::min));
+      left = Copies.replacing(kept, state.expiredOffset(), trim.offset(), null);
+      replaced = Copies.within(kept, state.expiredOffset(), trim.offset());
+      keep =
+          Math.max(
+              keep,
+              firstNeeded(left, trim.offset() == next.appendedEnd() ? entryIndex : trim.index()));
       owed = false;
+    } else if (control instanceof StateChange.Compact begun) {
+      compacted = compaction.after(begun);
+    } else if (control instanceof StateChange.Compacted round) {
+      keep = Math.max(keep, firstNeeded(kept, round.index()));
+      compacted = compaction.after(round);
     }
     long expired = next.expiredOffset();
-    next = next.expiring(left.isEmpty() ? expired : left.getFirst().from(), expired);
+    next =
+        next.expiring(
+            left.isEmpty() ? expired : Math.min(expired, left.getFirst().from()), expired);
     List<Long> indexes = marked ? StateChange.plus(boundaryIndexes, entryIndex) : boundaryIndexes;
     return new Applied(
         next,
@@ -123,32 +174,51 @@ record Applied(
         tally,
         appendTerm,
         left,
-        spentAfter(left, keep),
-        owed);
+        spentAfter(replaced, keep),
+        owed,
+        compacted);
   }
 
-  private List<KeptEvents> spentAfter(List<KeptEvents> left, long firstIndex) {
-    var inForce = new HashSet<>(left);
-    return Stream.concat(spent.stream(), kept.stream().filter(copy -> !inForce.contains(copy)))
-        .filter(copy -> copy.index() >= firstIndex && copy.bytes() >= KeptEvents.SMALL_BYTES)
-        .toList();
+  private static long firstNeeded(List<KeptEvents> copies, long otherwise) {
+    return copies.stream().mapToLong(KeptEvents::index).reduce(otherwise, Math::min);
   }
 
-  /** Every copy of held events that counts for something in the size of the log. */
+  private List<KeptEvents> spentAfter(List<KeptEvents> replaced, long firstIndex) {
+    return replaced.isEmpty() && firstIndex == keepFrom
+        ? spent
+        : Stream.concat(spent.stream(), replaced.stream())
+            .filter(copy -> copy.index() >= firstIndex)
+            .toList();
+  }
+
+  /** Every copy that counts for something in the size of the log. */
   Stream<KeptEvents> copies() {
     return Stream.concat(kept.stream(), spent.stream());
   }
 
-  private List<KeptEvents> keptAfter(long entryIndex, StateChange.Keep copy) {
-    var after = new ArrayList<>(kept);
-    after.removeIf(old -> old.from() >= copy.from() && old.from() < copy.to());
-    List<StoredBatch> batches = copy.stored();
-    if (!batches.isEmpty()) {
-      long from = batches.getFirst().baseOffset();
-      after.add(
-          new KeptEvents(from, batches.getLast().endOffset(), entryIndex, copy.batches().length));
-      after.sort(Comparator.comparingLong(KeptEvents::from));
-    }
-    return after;
+  /** The copies of events that have expired, and that only a legal hold keeps. */
+  List<KeptEvents> held() {
+    return kept.subList(0, Copies.firstPast(kept, state.expiredOffset()));
+  }
+
+  /** The other copies, which compaction made. */
+  List<KeptEvents> survivors() {
+    return kept.subList(held().size(), kept.size());
+  }
+
+  /** How much each of the log's files takes, in order, without the copies in it. */
+  long[] appendedBytes(List<Span> files) {
+    long[] bytes = files.stream().mapToLong(Span::bytes).toArray();
+    long[] starts = files.stream().mapToLong(Span::firstIndex).toArray();
+    copies()
+        .forEach(
+            copy -> {
+              int found = Arrays.binarySearch(starts, copy.index());
+              int file = found < 0 ? ~found - 1 : found;
+              if (file >= 0) {
+                bytes[file] = Math.max(0, bytes[file] - copy.bytes());
+              }
+            });
+    return bytes;
   }
 }

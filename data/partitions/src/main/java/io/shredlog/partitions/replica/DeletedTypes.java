@@ -53,7 +53,7 @@ final class DeletedTypes {
     Map<String, Long> before = unread == known.to() ? known.fromByType() : Map.of();
     Map<String, Long> fromByType = new TreeMap<>();
     image.withPrefix(ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), "")).stream()
-        .flatMap(consumer -> consumer.types().stream())
+        .flatMap(consumer -> consumer.asServed(image).types().stream())
         .forEach(type -> fromByType.put(type, before.getOrDefault(type, unread)));
     if (from >= to || (fromByType.isEmpty() && known.fromByType().isEmpty())) {
       return Futures.done();

@@ -1,14 +1,19 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.raft.Entry;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.sealing.Form;
 import java.nio.ByteBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The command that covers the next offsets, with one batch or none. Applying it reads only the
  * header, so a replica may scrub the batch that follows without changing what the command does.
+ *
+ * <p>An entry of {@linkplain #survivors survivors} covers earlier offsets instead. It is of this
+ * type so that it is scrubbed, searched and given room on disk like any other events.
  */
 public final class EventsEntry {
   static final byte TYPE = 1;
@@ -23,6 +28,14 @@ public final class EventsEntry {
   private static final int SEQUENCE_AT = 37;
   private static final int TALLY_AT = 41;
   private static final int HEADER_BYTES = 53;
+
+  /** In place of whether it was loaded. */
+  private static final byte SURVIVORS = 2;
+
+  // Survivors have no producer, and keep these in its place.
+  private static final int LOG_END_AT = PRODUCER_AT;
+  private static final int GENERATION_AT = SEQUENCE_AT;
+  private static final int FIRST_SIZE_AT = TALLY_AT;
 
   private final ByteBuffer payload;
 
@@ -54,6 +67,27 @@ public final class EventsEntry {
     return of(ByteBuffer.allocate(0), Form.PRODUCED, stretch, Tally.ZERO);
   }
 
+  /**
+   * All that compaction leaves from one offset up to another: a batch, or no bytes.
+   *
+   * @param state the partition's, just before this entry
+   */
+  static EventsEntry survivors(long from, long to, ByteBuffer batch, PartitionState state) {
+    Form form = state.oldestGeneration() == 0 ? Form.PRODUCED : Form.SEALED;
+    EventsEntry entry = of(batch, form, new Origin.Stretch(from, to, false), Tally.ZERO);
+    entry.payload.put(LOADED_AT, SURVIVORS).putLong(LOG_END_AT, state.appendedEnd());
+    entry
+        .payload
+        .putInt(GENERATION_AT, state.oldestGeneration())
+        .putInt(FIRST_SIZE_AT, batch.remaining());
+    return entry;
+  }
+
+  /** Whether an entry has events that are where they were appended. */
+  static boolean isAppended(Entry entry) {
+    return is(entry) && !in(entry).isSurvivors();
+  }
+
   static boolean is(Entry entry) {
     return entry.kind() == Entry.Kind.COMMAND && entry.payload()[0] == TYPE;
   }
@@ -82,6 +116,28 @@ public final class EventsEntry {
 
   boolean loaded() {
     return payload.get(LOADED_AT) != 0;
+  }
+
+  boolean isSurvivors() {
+    return payload.get(LOADED_AT) == SURVIVORS;
+  }
+
+  /** Where the log ends after it. */
+  long logEnd() {
+    return isSurvivors() ? payload.getLong(LOG_END_AT) : endOffset();
+  }
+
+  /** The generation that its events are stored in. */
+  int generationIn(PartitionState state) {
+    return isSurvivors() ? payload.getInt(GENERATION_AT) : state.generationAt(baseOffset());
+  }
+
+  /** The survivors as they were proposed, whatever a scrub has done since, if there were any. */
+  @Nullable KeptEvents keptAt(long index) {
+    int bytes = payload.getInt(FIRST_SIZE_AT);
+    return bytes == 0
+        ? null
+        : new KeptEvents(baseOffset(), endOffset(), index, bytes, maxTimestamp());
   }
 
   int count() {

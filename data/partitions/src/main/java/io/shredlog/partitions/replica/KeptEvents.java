@@ -1,13 +1,19 @@
 package io.shredlog.partitions.replica;
 
 /**
- * Held people's events that have outlived retention, which one {@link StateChange.Keep} carries.
+ * Events that one command carries, away from where they were appended: held people's that have
+ * outlived retention, or those that have survived compaction.
  *
- * @param from the first one's offset
- * @param to the offset after the last one's
+ * @param from the command's events below this offset count no more
+ * @param to it has none from this offset on
  * @param index the command's place in the log
+ * @param maxTimestamp that of survivors
  */
-record KeptEvents(long from, long to, long index, int bytes) {
+record KeptEvents(long from, long to, long index, int bytes, long maxTimestamp) {
   /** A copy below this size is a negligible part of a file. */
   static final int SMALL_BYTES = 64 << 10;
+
+  KeptEvents notBefore(long offset) {
+    return new KeptEvents(Math.max(from, offset), to, index, bytes, maxTimestamp);
+  }
 }

@@ -17,9 +17,7 @@ final class Leadership {
     this.partition = partition;
     sequencer = new Sequencer(partition, term, machine);
     admission = new Admission(host, partition, term, machine, sequencer);
-    trimmer =
-        new Trimmer(
-            host.node, partition, machine, sequencer, host.holds, host.layout.segmentBytes());
+    trimmer = new Trimmer(host, partition, machine, sequencer);
     idleProducers = new IdleProducers(machine, sequencer, host.producerRoom);
   }
 

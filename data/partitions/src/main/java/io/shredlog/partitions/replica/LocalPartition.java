@@ -190,7 +190,7 @@ public final class LocalPartition implements Partition {
     long start = state().startOffset();
     return declared == null || declared.types().isEmpty()
         ? start
-        : machine.absent().since(declared.types(), start);
+        : machine.absent().since(declared.asServedBy(orders().stream()).types(), start);
   }
 
   /** Notes a committed event that this node sealed during a migration. */
@@ -201,6 +201,11 @@ public final class LocalPartition implements Partition {
   /** The offset of the latest such event of each entity type. */
   public Map<String, Long> latestByType() {
     return new TreeMap<>(latestByType);
+  }
+
+  public boolean isCompacted() {
+    StreamInfo stream = orders().stream();
+    return stream != null && stream.compacted();
   }
 
   /** Whether the stream's retention goes by its events' timestamps. */

@@ -42,6 +42,11 @@ final class LogReader {
       int wanted = (int) Math.max(maxBytes - bytes, batches.isEmpty() ? SEEK_BYTES : 0);
       for (Entry entry : entries(index, applied, wanted, largestEventBytes)) {
         index = entry.index() + 1;
+        if (EventsEntry.is(entry) && EventsEntry.in(entry).isSurvivors()) {
+          // A whole table may lie between two appends.
+          index = Math.max(index, log.seekOffset(next));
+          break;
+        }
         if (next < end && EventsEntry.is(entry) && EventsEntry.in(entry).endOffset() > next) {
           EventsEntry events = EventsEntry.in(entry);
           // Entries cover every offset, so a jump means that the prefix has just been deleted.
@@ -59,20 +64,40 @@ final class LogReader {
     return new StoredPage(batches, next);
   }
 
-  /** The first copy of held events that reaches an expired offset, and the gap after it. */
-  StoredPage readKept(Applied applied, long offset, int largestEventBytes) {
-    List<KeptEvents> next =
-        applied.kept().stream().filter(kept -> kept.to() > offset).limit(2).toList();
-    long end = next.size() == 2 ? next.getLast().from() : applied.state().movedOffset();
-    if (next.isEmpty()) {
-      return new StoredPage(List.of(), end);
+  /** The first copies that reach a moved offset, and the gap after them. */
+  StoredPage readKept(
+      Applied applied, long offset, long endOffset, int maxBytes, int largestEventBytes) {
+    List<KeptEvents> copies = applied.kept();
+    List<StoredBatch> batches = new ArrayList<>();
+    int next = Copies.firstPast(copies, offset);
+    for (long bytes = 0; next < copies.size(); bytes += copies.get(next++).bytes()) {
+      KeptEvents copy = copies.get(next);
+      if (bytes > 0 && (bytes + copy.bytes() > maxBytes || copy.from() >= endOffset)) {
+        break;
+      }
+      List<StoredBatch> more =
+          batchesIn(entries(copy.index(), applied, 1, largestEventBytes).getFirst()).stream()
+              .filter(batch -> batch.endOffset() > Math.max(offset, copy.from()))
+              .toList();
+      // What a batch has below its copy's start is hidden only from a read that starts there.
+      if (offset < copy.from() && !more.isEmpty() && more.getFirst().baseOffset() < copy.from()) {
+        break;
+      }
+      batches.addAll(more);
     }
-    var copy =
-        (StateChange.Keep)
-            StateChange.in(
-                entries(next.getFirst().index(), applied, 1, largestEventBytes).getFirst());
     return new StoredPage(
-        copy.stored().stream().filter(batch -> batch.endOffset() > offset).toList(), end);
+        batches, next < copies.size() ? copies.get(next).from() : applied.state().movedOffset());
+  }
+
+  private static List<StoredBatch> batchesIn(Entry copy) {
+    if (!EventsEntry.is(copy)) {
+      return ((StateChange.Keep) StateChange.in(copy)).stored();
+    }
+    // It came from a replica that is further on, whose scrub has emptied it.
+    if (!EventsEntry.in(copy).hasBatch()) {
+      throw lacking();
+    }
+    return List.of(EventsEntry.in(copy).batch());
   }
 
   /** An offset before which no event in the log has this timestamp or a later one. */
@@ -81,7 +106,7 @@ final class LogReader {
     while (index <= applied.index()) {
       for (Entry entry : entries(index, applied, SEEK_BYTES, largestEventBytes)) {
         index = entry.index() + 1;
-        if (EventsEntry.is(entry) && EventsEntry.in(entry).maxTimestamp() >= timestamp) {
+        if (EventsEntry.isAppended(entry) && EventsEntry.in(entry).maxTimestamp() >= timestamp) {
           return EventsEntry.in(entry).baseOffset();
         }
       }
@@ -95,7 +120,7 @@ final class LogReader {
     long index = log.seekOffset(offset);
     while (index <= last) {
       for (Entry entry : entries(index, last, SEEK_BYTES, Integer.MAX_VALUE)) {
-        if (EventsEntry.is(entry) && EventsEntry.in(entry).endOffset() > offset) {
+        if (EventsEntry.isAppended(entry) && EventsEntry.in(entry).endOffset() > offset) {
           return entry.index() - 1;
         }
         index = entry.index() + 1;

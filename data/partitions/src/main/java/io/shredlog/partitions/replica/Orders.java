@@ -53,7 +53,7 @@ record Orders(
 
   /** Whether the stream's retention goes by its events' timestamps. */
   boolean expiresByTime() {
-    return stream != null && stream.retentionMillis() > 0;
+    return stream != null && stream.keptMillis() > 0;
   }
 
   boolean policyIsLackedBy(PartitionState state) {

@@ -16,6 +16,7 @@ import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.RowMarks;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
 import java.util.List;
@@ -101,12 +102,21 @@ final class PageMaker {
     return fill(order, stored, own).thenApply(_ -> own.encode(order.offset()));
   }
 
-  /** As {@link #make}, for a consumer, and not for sealing again. */
-  CompletableFuture<ViewPage> serve(Order order, StoredPage stored) {
+  /**
+   * As {@link #make}, for a consumer, and not for sealing again.
+   *
+   * @param table whether to leave out rows that lack part of their key, and so could pass for
+   *     others
+   */
+  CompletableFuture<ViewPage> serve(Order order, StoredPage stored, boolean table) {
     return fill(order, stored, own, true)
         .thenApply(
             _ -> {
               boolean marked = form == Form.SEALED ? order.view().open() : order.mask() != null;
+              if (marked && table) {
+                EventBatch rows = own.events();
+                own.remove(row -> RowMarks.isKeyErased(rows, row) || RowMarks.isKeyLost(rows, row));
+              }
               if (marked && DecodableBlanks.mend(own.events(), order.rules(), own.spare())) {
                 own.swap();
               }

@@ -14,12 +14,17 @@ record PartitionLayout(long segmentBytes, DiskSpace space) implements Layout {
 
   @Override
   public long endOffset(Entry command) {
-    return EventsEntry.is(command) ? EventsEntry.in(command).endOffset() : NONE;
+    if (!EventsEntry.is(command)) {
+      return NONE;
+    }
+    // A file with survivors has a label too, so that nobody takes it for one with no events.
+    EventsEntry events = EventsEntry.in(command);
+    return events.isSurvivors() && events.keptAt(command.index()) == null ? NONE : events.logEnd();
   }
 
   @Override
   public long maxTime(Entry command) {
-    return EventsEntry.is(command) ? EventsEntry.in(command).maxTimestamp() : NONE;
+    return EventsEntry.isAppended(command) ? EventsEntry.in(command).maxTimestamp() : NONE;
   }
 
   @Override

@@ -107,6 +107,11 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     Applied before = applied;
     if (EventsEntry.is(command)) {
       EventsEntry events = EventsEntry.in(command);
+      if (events.isSurvivors()) {
+        applied = before.afterSurvivors(command.index(), events);
+        owner.changed(applied.state());
+        return applied.state();
+      }
       producers.add(events, command.term());
       applied = before.after(command.index(), command.term(), events);
       owner.committed(events);

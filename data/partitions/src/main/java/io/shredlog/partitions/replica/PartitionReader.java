@@ -98,7 +98,8 @@ public final class PartitionReader {
       return CompletableFuture.failedFuture(LogReader.lacking());
     }
     if (offset < state.storedFrom(generation)) {
-      return workers.submit(() -> reader.readKept(applied, offset, largestEventBytes));
+      return workers.submit(
+          () -> reader.readKept(applied, offset, endOffset, maxBytes, largestEventBytes));
     }
     return offset < state.boundary(generation)
         ? partition.history().read(generation, offset, maxBytes, largestEventBytes, workers)
@@ -113,7 +114,13 @@ public final class PartitionReader {
   /** As {@link Partition#read(View, long, long, int)}, for a consumer, at either priority. */
   public CompletableFuture<ViewPage> read(
       View view, long offset, long endOffset, int maxBytes, Priority priority) {
-    return page(view, offset, endOffset, maxBytes, priority, PageMaker::serve);
+    return page(
+        view,
+        offset,
+        endOffset,
+        maxBytes,
+        priority,
+        (maker, order, stored) -> maker.serve(order, stored, partition.isCompacted()));
   }
 
   private CompletableFuture<ViewPage> page(

@@ -1,11 +1,14 @@
 package io.shredlog.partitions.replica;
 
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.Deletions;
 import io.shredlog.partitions.PartitionCommands;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import io.shredlog.partitions.compaction.CompactionRoutes;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Policy;
 import java.util.List;
@@ -50,7 +53,23 @@ final class Proposals implements PartitionCommands {
 
   @Override
   public CompletableFuture<Long> dropBefore(long offset) {
-    return partition.replica().loop().compose(() -> partition.trimmer().dropBefore(offset));
+    return partition.replica().loop().compose(() -> partition.trimmer().dropBefore(offset, true));
+  }
+
+  @Override
+  public CompletableFuture<Long> expireBefore(long offset) {
+    return partition.replica().loop().compose(() -> partition.trimmer().dropBefore(offset, false));
+  }
+
+  @Override
+  public CompletableFuture<CompactionRoutes.Progress> compaction(boolean force) {
+    Loop loop = partition.replica().loop();
+    return loop.compose(
+        () -> {
+          Compactor compactor = partition.trimmer().compactor;
+          return (force ? compactor.force() : Futures.done())
+              .thenApplyAsync(_ -> compactor.progress(), loop);
+        });
   }
 
   @Override

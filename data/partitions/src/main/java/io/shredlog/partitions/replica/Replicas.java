@@ -17,6 +17,7 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.PartitionHistory;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.compaction.PassMemory;
 import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
 import io.shredlog.sealing.StreamRules;
@@ -57,6 +58,7 @@ public final class Replicas {
   final PolicyCache policyCache;
   final Pool<PageMaker> pageMakers;
   final LargeEvents largeEvents;
+  final PassMemory passMemory;
   volatile Runnable onEvents = () -> {};
 
   private final Map<Key, LocalPartition> open = new ConcurrentHashMap<>();
@@ -77,6 +79,7 @@ public final class Replicas {
     logs.recover(node.env());
     policyCache = new PolicyCache(node, keys);
     largeEvents = new LargeEvents(node.env().threads().live(), node.memoryBytes());
+    passMemory = new PassMemory(node.memoryBytes());
     pageMakers =
         new Pool<>(
             2 * node.env().threads().cores() + 2,

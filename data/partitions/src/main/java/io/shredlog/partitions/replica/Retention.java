@@ -9,6 +9,7 @@ import io.shredlog.segmentlog.Span;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
 /**
  * Decides how much of a partition has outlived its stream's retention. It drops whole files. One
@@ -36,15 +37,15 @@ final class Retention {
       long epochMillis,
       long nanos) {
     PartitionState state = applied.state();
-    undated.noteRefused(stream.retentionMillis() > 0);
-    if (stream.retentionMillis() <= 0) {
-      return stream.retentionBytes() == 0 && !applied.trimOwed()
+    undated.noteRefused(stream.keptMillis() > 0);
+    if (stream.keptMillis() <= 0) {
+      return stream.keptBytes() == 0 && !applied.trimOwed()
           ? Optional.empty()
           : due(stream, applied, reach, files, history, Expiry.NEVER);
     }
-    long cutoff = epochMillis - stream.retentionMillis();
+    long cutoff = epochMillis - stream.keptMillis();
     long future = epochMillis + Appender.FURTHEST_AHEAD.toMillis();
-    Duration period = Duration.ofMillis(stream.retentionMillis());
+    Duration period = Duration.ofMillis(stream.keptMillis());
     long aged = age.olderThan(period, nanos, state.appendedEnd());
     return due(
             stream,
@@ -75,6 +76,11 @@ final class Retention {
    */
   private record Expiry(long cutoff, long future, long aged, long limit) {
     static final Expiry NEVER = new Expiry(Layout.NONE, Long.MAX_VALUE, 0, Long.MAX_VALUE);
+
+    /** Whether events that end at an offset, with that highest timestamp, have all expired. */
+    boolean covers(long endOffset, long maxTime, boolean misdated) {
+      return (misdated ? endOffset <= aged : maxTime < cutoff) && endOffset <= limit;
+    }
   }
 
   private static Optional<StateChange.Trim> due(
@@ -85,10 +91,32 @@ final class Retention {
       PartitionHistory history,
       Expiry expiry) {
     PartitionState state = applied.state();
-    long limit = stream.retentionBytes() > 0 ? stream.retentionBytes() : Long.MAX_VALUE;
+    long limit = stream.keptBytes() > 0 ? stream.keptBytes() : Long.MAX_VALUE;
     long boundary = state.boundary(state.generation());
     long offset = state.expiredOffset();
-    if (offset < boundary && expiry.cutoff != Layout.NONE) {
+    // Held events don't count toward a limit of size, or they would push live ones out.
+    long[] appended = applied.appendedBytes(files);
+    long base = state.expiredOffset();
+    for (int n = 0; n < appended.length && base < state.movedOffset(); n++) {
+      // Nor does a file that may still have what compaction has dropped.
+      appended[n] = 0;
+      base = Math.max(base, files.get(n).endOffset());
+    }
+    long bytes =
+        LongStream.of(appended).sum()
+            + applied.survivors().stream().mapToLong(KeptEvents::bytes).sum();
+    for (KeptEvents copy : applied.survivors()) {
+      bytes -= copy.bytes();
+      boolean misdated = copy.maxTimestamp() > expiry.future || copy.maxTimestamp() < 0;
+      if (copy.to() > reach.offset
+          || !(expiry.covers(copy.to(), copy.maxTimestamp(), misdated) || bytes >= limit)) {
+        return offset > state.expiredOffset() || applied.trimOwed()
+            ? Optional.of(upTo(offset, applied, reach.index, files))
+            : Optional.empty();
+      }
+      offset = copy.to();
+    }
+    if (Math.max(offset, state.movedOffset()) < boundary && expiry.cutoff != Layout.NONE) {
       long unexpired = history.offsetNear(state.generation(), expiry.cutoff);
       boolean misdated = unexpired == history.offsetNear(state.generation(), expiry.future);
       long expired = misdated && expiry.aged >= boundary ? boundary : unexpired;
@@ -96,15 +124,14 @@ final class Retention {
           Math.clamp(Math.min(expired, Math.min(expiry.limit, reach.offset)), offset, boundary);
     }
     long index = applied.keepFrom();
-    long bytes =
-        files.stream().mapToLong(Span::bytes).sum()
-            - applied.copies().mapToLong(KeptEvents::bytes).sum();
-    for (Span file : files) {
-      bytes -= file.bytes() - keptBytes(applied, file);
+    for (int n = 0; n < appended.length; n++) {
+      Span file = files.get(n);
+      bytes -= appended[n];
+      long passed = Math.max(offset, state.movedOffset());
       boolean misdated =
-          file.maxTime() > expiry.future || (file.maxTime() < 0 && file.endOffset() > offset);
-      boolean old = misdated ? file.endOffset() <= expiry.aged : file.maxTime() < expiry.cutoff;
-      boolean expired = offset >= boundary && old && file.endOffset() <= expiry.limit;
+          file.maxTime() > expiry.future || (file.maxTime() < 0 && file.endOffset() > passed);
+      boolean expired =
+          passed >= boundary && expiry.covers(file.endOffset(), file.maxTime(), misdated);
       if (file.lastIndex() > reach.index
           || file.endOffset() > reach.offset
           || !(expired || bytes >= limit)) {
@@ -122,18 +149,12 @@ final class Retention {
   static StateChange.Trim upTo(long offset, Applied applied, long settledIndex, List<Span> files) {
     long index =
         files.stream()
-            .takeWhile(file -> file.lastIndex() <= settledIndex && file.endOffset() <= offset)
+            .takeWhile(
+                file ->
+                    file.lastIndex() <= settledIndex
+                        && file.endOffset() <= Math.max(offset, applied.state().movedOffset()))
             .mapToLong(file -> file.lastIndex() + 1)
             .reduce(applied.keepFrom(), Math::max);
     return new StateChange.Trim(offset, index, offset == applied.state().appendedEnd());
-  }
-
-  /** Held events don't count toward a limit of size, or they would push live ones out. */
-  private static long keptBytes(Applied applied, Span file) {
-    return applied
-        .copies()
-        .filter(kept -> kept.index() >= file.firstIndex() && kept.index() <= file.lastIndex())
-        .mapToLong(KeptEvents::bytes)
-        .sum();
   }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 
 /** Reads and changes the batches in one file of a log, a page at a time, for a scrub. */
 final class Rewriting {
@@ -25,15 +26,19 @@ final class Rewriting {
       Workers workers,
       Span file,
       LongFunction<List<Entry>> pageAt,
+      Predicate<Entry> mayStay,
       Function<List<StoredBatch>, CompletableFuture<Boolean>> wanted) {
     var next = new AtomicLong(file.firstIndex());
     return Repeat.on(
             workers,
             () -> {
               List<Entry> entries = pageAt.apply(next.get());
-              return wanted
-                  .apply(batchesOf(entries))
-                  .thenApply(more -> more && next.addAndGet(entries.size()) <= file.lastIndex());
+              return !entries.stream().allMatch(mayStay)
+                  ? Repeat.STOP
+                  : wanted
+                      .apply(batchesOf(entries))
+                      .thenApply(
+                          more -> more && next.addAndGet(entries.size()) <= file.lastIndex());
             })
         .thenApply(_ -> next.get() > file.lastIndex());
   }

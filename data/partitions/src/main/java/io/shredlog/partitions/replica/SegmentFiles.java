@@ -12,9 +12,12 @@ import io.shredlog.segmentlog.SegmentLog;
 import io.shredlog.segmentlog.SegmentRewrite;
 import io.shredlog.segmentlog.Span;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -60,7 +63,9 @@ final class SegmentFiles implements PartitionFiles {
     List<Segment> segments = new ArrayList<>();
     long base = 0;
     for (Span file : log.spans()) {
-      if (file.firstIndex() < beforeIndex && base < offset && file.endOffset() != Layout.NONE) {
+      // A file that ends where the last one did has only survivors.
+      boolean below = base < offset || file.endOffset() == offset;
+      if (file.firstIndex() < beforeIndex && below && file.endOffset() != Layout.NONE) {
         segments.add(
             new Segment(
                 file.firstIndex(),
@@ -73,6 +78,33 @@ final class SegmentFiles implements PartitionFiles {
       }
     }
     return segments;
+  }
+
+  @Override
+  public List<Weight> weightsBelow(long offset) {
+    Applied applied = machine.applied();
+    List<Span> files = log.spans();
+    long[] appended = applied.appendedBytes(files);
+    Map<Long, Long> bytes = new HashMap<>();
+    IntStream.range(0, appended.length)
+        .forEach(n -> bytes.put(files.get(n).firstIndex(), appended[n]));
+    long moved = applied.state().movedOffset();
+    return Stream.concat(
+            applied.kept().stream().map(copy -> new Weight(copy.from(), copy.to(), copy.bytes())),
+            segmentsBelow(offset).stream()
+                .filter(file -> file.endOffset() > moved)
+                .map(
+                    file ->
+                        new Weight(
+                            Math.max(moved, file.baseOffset()),
+                            file.endOffset(),
+                            bytes.getOrDefault(file.firstIndex(), 0L))))
+        .toList();
+  }
+
+  @Override
+  public long rewrites() {
+    return machine.applied().compaction().rewrites();
   }
 
   @Override
@@ -91,9 +123,12 @@ final class SegmentFiles implements PartitionFiles {
     for (Entry entry : entries) {
       if (Rewriting.hasBatch(entry)) {
         EventsEntry events = EventsEntry.in(entry);
-        if (events.baseOffset() < offset
-            && applied.state().generationAt(events.baseOffset()) == generation) {
-          appended.add(events.batch());
+        if (events.baseOffset() < offset && events.generationIn(applied.state()) == generation) {
+          if (events.isSurvivors()) {
+            pages.add(new StoredPage(List.of(events.batch()), offset));
+          } else {
+            appended.add(events.batch());
+          }
         }
       } else if (entry.kind() == Entry.Kind.COMMAND && !EventsEntry.is(entry)) {
         StateChange command = StateChange.in(entry);
@@ -122,7 +157,11 @@ final class SegmentFiles implements PartitionFiles {
         () -> log.rewrite(segment.firstIndex(), stamp.stored()),
         file ->
             Rewriting.changeBatches(
-                reader.entries(file.nextIndex(), applied, Rewriting.PAGE_BYTES, largestEventBytes),
+                reader
+                    .entries(file.nextIndex(), applied, Rewriting.PAGE_BYTES, largestEventBytes)
+                    .stream()
+                    .map(entry -> Superseded.removeFrom(entry, applied, largestEventBytes))
+                    .toList(),
                 change));
   }
 
@@ -140,6 +179,7 @@ final class SegmentFiles implements PartitionFiles {
             env.threads().bulk(),
             file,
             from -> reader.entries(from, applied, Rewriting.PAGE_BYTES, largestEventBytes),
+            entry -> !Superseded.isIn(entry, applied),
             wanted)
         .thenApply(whole -> whole && spanOf(segment) != null);
   }

@@ -6,9 +6,11 @@ import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import io.shredlog.partitions.compaction.Sieve;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.core.Terms;
 import io.shredlog.segmentlog.SegmentLog;
+import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -229,5 +231,26 @@ final class Sequencer {
   CompletableFuture<PartitionState> propose(StateChange control) {
     draft = control.applyTo(draft);
     return propose(control.encode()).copy();
+  }
+
+  /**
+   * Refuses once a migration has begun to replace a generation. This check, made in log order,
+   * keeps a pass's plaintext out of the log from a boundary on.
+   */
+  void requireOnly(int generation) {
+    if (draft.migrating() || draft.oldestGeneration() != generation) {
+      throw Refusal.unavailable("A migration has begun.");
+    }
+  }
+
+  /** Proposes what a pass has left of some offsets, once {@link #requireOnly} has let it. */
+  CompletableFuture<PartitionState> propose(Sieve.Piece piece) {
+    if (piece.from() > draft.movedOffset() || piece.to() > draft.stableEnd()) {
+      throw new IllegalStateException("survivors must follow on, and lie below the stable end");
+    }
+    var entry =
+        EventsEntry.survivors(piece.from(), piece.to(), ByteBuffer.wrap(piece.batch()), draft);
+    draft = draft.movedTo(piece.to());
+    return propose(entry.command()).copy();
   }
 }

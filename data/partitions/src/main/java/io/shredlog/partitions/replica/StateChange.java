@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A command that takes no offsets. One that is repeated, or out of order, changes nothing. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -31,7 +32,9 @@ sealed interface StateChange {
 
   /** Whether everything before the command is meant to be deleted, now or later. */
   default boolean startsFile() {
-    return this instanceof Boundary || (this instanceof Trim trim && trim.all());
+    return this instanceof Boundary
+        || this instanceof Compact
+        || (this instanceof Trim trim && trim.all());
   }
 
   default byte[] encode() {
@@ -109,7 +112,7 @@ sealed interface StateChange {
 
   /**
    * Drops the events from one offset up to another, all but the sealed batches given. It leaves no
-   * unexpired events before it, and splits no earlier one's batches.
+   * unexpired events before it, and starts inside no earlier copy.
    */
   record Keep(int generation, long from, long to, byte[] batches) implements StateChange {
     boolean fits(PartitionState state) {
@@ -126,8 +129,46 @@ sealed interface StateChange {
           : state;
     }
 
+    @Nullable KeptEvents keptAt(long index) {
+      List<StoredBatch> all = stored();
+      return all.isEmpty()
+          ? null
+          : new KeptEvents(
+              all.getFirst().baseOffset(), all.getLast().endOffset(), index, batches.length, 0);
+    }
+
     List<StoredBatch> stored() {
       return StoredPage.ofSealed(batches, to).batches();
+    }
+  }
+
+  /** Begins a pass of compaction up to an offset, or takes the present one that far. */
+  record Compact(long goal) implements StateChange {
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      return state;
+    }
+  }
+
+  /**
+   * Ends a round of compaction, all of whose survivors are in the log. See {@link CompactionState}.
+   *
+   * @param index no entry before this one holds an offset from {@code through} on
+   * @param spentBelow the tombstones below this have had their time
+   * @param timedFrom those from this offset on begin their time now, if they had begun it before
+   */
+  record Compacted(
+      long through,
+      long atMillis,
+      long index,
+      long mapFrom,
+      long firstTombstone,
+      long spentBelow,
+      long timedFrom)
+      implements StateChange {
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      return state;
     }
   }
 

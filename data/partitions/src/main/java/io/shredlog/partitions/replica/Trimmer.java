@@ -13,6 +13,7 @@ import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.SourceStarts;
+import io.shredlog.partitions.compaction.Pins;
 import io.shredlog.partitions.holds.HeldEvents;
 import io.shredlog.sealing.KeyId;
 import java.time.Duration;
@@ -58,11 +59,17 @@ final class Trimmer {
   /** New held events join a copy that is smaller than this, so that copies stay few. */
   private final long smallCopyBytes;
 
+  /** Its passes take their turns with those of retention. */
+  final Compactor compactor;
+
   private final Retention retention;
   private final DeletedTypes deletedTypes;
 
   /** What every kept event is kept for, if that is known. */
   private @Nullable Keeping keptFor;
+
+  /** In a table, the expired events that stay because they supersede held ones. */
+  private volatile Set<Long> lastRecords = Set.of();
 
   private volatile boolean keepsNameless;
   private @Nullable Long failingSinceNanos;
@@ -70,27 +77,25 @@ final class Trimmer {
   /** Passes go one after another. */
   private CompletableFuture<?> lastPass = Futures.done();
 
+  private boolean compactedLast;
+  private long reviewedAtNanos;
   private long endedAtNanos;
   private long restNanos;
 
-  Trimmer(
-      NodeContext node,
-      LocalPartition partition,
-      PartitionMachine machine,
-      Sequencer sequencer,
-      LegalHolds holds,
-      long segmentBytes) {
-    smallCopyBytes = Math.min(KeptEvents.SMALL_BYTES, segmentBytes / 8);
-    this.node = node;
+  Trimmer(Replicas host, LocalPartition partition, PartitionMachine machine, Sequencer sequencer) {
+    smallCopyBytes = Math.min(KeptEvents.SMALL_BYTES, host.layout.segmentBytes() / 8);
+    node = host.node;
+    compactor = new Compactor(host, partition, machine, sequencer);
     env = node.env();
     retention = new Retention(new UndatedEvents(partition, env.threads().bulk()));
     deletedTypes = new DeletedTypes(node, partition, machine, sequencer);
     this.partition = partition;
     this.machine = machine;
     this.sequencer = sequencer;
-    this.holds = holds;
+    holds = host.holds;
     loop = partition.replica().loop();
     endedAtNanos = env.clock().nanos();
+    reviewedAtNanos = endedAtNanos;
   }
 
   /** Starts a pass, if one is due. */
@@ -123,15 +128,24 @@ final class Trimmer {
             .or(() -> inherited(applied));
     PartitionState state = applied.state();
     boolean expires = due.filter(trim -> trim.offset() > state.expiredOffset()).isPresent();
-    if (state.policy() == null && !(expires && stream.mayHoldPersonalData())) {
+    boolean reviews =
+        !applied.held().isEmpty() && began - reviewedAtNanos >= LOOK_FOR_RELEASES_NANOS;
+    // They take turns, so that neither keeps the other waiting for good.
+    Optional<CompletableFuture<?>> compaction =
+        compactedLast && (due.isPresent() || reviews)
+            ? Optional.empty()
+            : compactor.tick(stream, agreed.getAsLong());
+    compactedLast = compaction.isPresent();
+    if (compaction.isPresent()) {
+      lastPass = compaction.get().whenCompleteAsync((_, error) -> rest(began, error), loop);
+    } else if (state.policy() == null && !(expires && stream.mayHoldPersonalData())) {
       due.ifPresent(
           trim ->
               lastPass =
                   confirm(stream, false)
                       .thenComposeAsync(_ -> sequencer.propose(trim), loop)
                       .whenCompleteAsync((_, error) -> end(stream, began, error), loop));
-    } else if (due.isPresent()
-        || (!applied.kept().isEmpty() && began - endedAtNanos >= LOOK_FOR_RELEASES_NANOS)) {
+    } else if (due.isPresent() || reviews) {
       lastPass =
           holds
               .recent()
@@ -191,24 +205,28 @@ final class Trimmer {
   /** Starts to repeat an operator's trim that a recovery took back, unless a pass is under way. */
   void repeat(long offset) {
     if (lastPass.isDone()) {
-      node.alarms().watch("trim " + partition.id() + " again", dropBefore(offset));
+      node.alarms().watch("trim " + partition.id() + " again", dropBefore(offset, true));
     }
   }
 
-  /** See {@link Proposals#dropBefore}. */
-  CompletableFuture<Long> dropBefore(long offset) {
+  /**
+   * See {@link Proposals#dropBefore}.
+   *
+   * @param checked whoever asks has had the events checked, or has overridden the holds
+   */
+  CompletableFuture<Long> dropBefore(long offset, boolean checked) {
     CompletableFuture<Long> pass =
         lastPass
             .handle((_, _) -> offset)
             // A shared answer may predate a release, and would keep that person's events.
             .thenCompose(_ -> holds.refresh())
-            .thenComposeAsync(held -> dropBefore(offset, held), loop)
+            .thenComposeAsync(held -> dropBefore(offset, checked, held), loop)
             .thenApply(_ -> machine.applied().state().startOffset());
     lastPass = pass;
     return pass;
   }
 
-  private CompletableFuture<?> dropBefore(long offset, LegalHolds.Held held) {
+  private CompletableFuture<?> dropBefore(long offset, boolean checked, LegalHolds.Held held) {
     Applied applied = machine.applied();
     PartitionState state = applied.state();
     var trim =
@@ -216,12 +234,11 @@ final class Trimmer {
                 Retention.upTo(offset, applied, partition.settledIndex(), partition.log().spans()))
             .filter(_ -> offset > state.expiredOffset());
     if (state.policy() == null) {
-      return trim.isEmpty()
+      return trim.isEmpty() || !checked
           ? Futures.done()
           : sequencer.propose(trim.get()).thenAccept(after -> requireSame(after, 0));
     }
-    // Whoever asked has had the events below the offset checked, or has overridden the holds.
-    Keeping keeping = keeping(held, held.people().isEmpty() ? NEVER : offset);
+    Keeping keeping = keeping(held, held.people().isEmpty() ? NEVER : checked ? offset : 0);
     return new Pass(keeping, state, Futures::done).run(trim);
   }
 
@@ -238,8 +255,9 @@ final class Trimmer {
                   || stream.migrating()
                   || stream.contents() != believed.contents()
                   || (overridden && !HoldStamp.isOverridden(image, stream.id()))
-                  || stream.retentionMillis() != believed.retentionMillis()
-                  || stream.retentionBytes() != believed.retentionBytes()) {
+                  || stream.compacted() != believed.compacted()
+                  || stream.keptMillis() != believed.keptMillis()
+                  || stream.keptBytes() != believed.keptBytes()) {
                 throw Refusal.unavailable("The stream's retention has changed.");
               }
             });
@@ -251,13 +269,18 @@ final class Trimmer {
     }
   }
 
-  private void end(StreamInfo stream, long beganNanos, @Nullable Throwable error) {
+  private void rest(long beganNanos, @Nullable Throwable error) {
     endedAtNanos = env.clock().nanos();
     restNanos = Math.min(LONGEST_REST_NANOS, REST_PER_WORK * (endedAtNanos - beganNanos));
     if (error != null && !(Futures.cause(error) instanceof Refusal)) {
-      LOG.error("Retention can't read {}, and keeps its events.", partition.id(), error);
+      LOG.error("A pass can't read {}, and keeps its events.", partition.id(), error);
       restNanos = LONGEST_REST_NANOS;
     }
+  }
+
+  private void end(StreamInfo stream, long beganNanos, @Nullable Throwable error) {
+    rest(beganNanos, error);
+    reviewedAtNanos = endedAtNanos;
     if (error == null) {
       failingSinceNanos = null;
     } else if (failingSinceNanos == null) {
@@ -283,7 +306,28 @@ final class Trimmer {
     }
 
     CompletableFuture<?> run(Optional<StateChange.Trim> due) {
-      return due.isEmpty() ? review(0) : trimTo(due.get());
+      Supplier<CompletableFuture<Void>> work = () -> due.isEmpty() ? review(0) : trimTo(due.get());
+      if (held.isEmpty() || !partition.isCompacted()) {
+        keepAlso(Set.of());
+      } else if (due.isPresent() || !keeping.equals(keptFor)) {
+        long to =
+            Math.max(
+                partition.state().expiredOffset(), due.map(StateChange.Trim::offset).orElse(0L));
+        return new Pins(this::heldFrom)
+            .lastRecords(env, partition, to)
+            .thenAcceptAsync(this::keepAlso, loop)
+            .thenComposeAsync(_ -> work.get(), loop);
+      }
+      return work.get();
+    }
+
+    private void keepAlso(Set<Long> offsets) {
+      keptFor = offsets.containsAll(lastRecords) ? keptFor : null;
+      lastRecords = offsets;
+    }
+
+    private HeldEvents heldFrom(long offset) {
+      return new HeldEvents(partition, held, offset).withNamelessFrom(keeping.namelessFrom);
     }
 
     private CompletableFuture<Void> trimTo(StateChange.Trim trim) {
@@ -305,7 +349,7 @@ final class Trimmer {
       boolean same = keeping.equals(keptFor);
       keepsNameless &= same;
       List<KeptEvents> doubtful =
-          machine.applied().kept().stream().filter(k -> !same || k.index() < beforeIndex).toList();
+          machine.applied().held().stream().filter(k -> !same || k.index() < beforeIndex).toList();
       keptFor = same ? keeping : null;
       return Repeat.forEach(
               env.threads().bulk(),
@@ -326,8 +370,8 @@ final class Trimmer {
     }
 
     private CompletableFuture<HeldEvents> read(long from, long to) {
-      return new HeldEvents(partition, held, from)
-          .withNamelessFrom(keeping.namelessFrom)
+      return heldFrom(from)
+          .withAlso(lastRecords)
           .readTo(to, env.threads().bulk())
           .thenApply(
               read -> {
@@ -347,7 +391,7 @@ final class Trimmer {
             if (expired >= offset) {
               return Repeat.STOP;
             }
-            List<KeptEvents> kept = applied.kept();
+            List<KeptEvents> kept = applied.held();
             boolean joins = !kept.isEmpty() && kept.getLast().bytes() < smallCopyBytes;
             long from = joins ? kept.getLast().from() : expired;
             return read(from, offset)
@@ -363,9 +407,7 @@ final class Trimmer {
           .thenCompose(_ -> holds.recent())
           .thenComposeAsync(
               now -> {
-                if (!holds.isGood(now) || !now.isWithin(held)) {
-                  throw Refusal.unavailable("The legal holds may have changed.");
-                }
+                holds.requireNoneBut(held, now);
                 return sequencer.propose(command);
               },
               loop)

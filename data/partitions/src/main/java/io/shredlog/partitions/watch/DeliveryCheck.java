@@ -6,6 +6,8 @@ import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.fetch.ConsumerProgress;
 import io.shredlog.partitions.replica.LocalPartition;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.policy.KeyRule;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -68,13 +70,21 @@ final class DeliveryCheck {
         boolean wanted = consumer.types().isEmpty() || consumer.types().contains(type);
         if (wanted
             && event.getValue() >= sample.fromOffset()
-            && progress.passedUnsent(type, event.getValue())) {
+            && progress.passedUnsent(type, event.getValue())
+            && !hidesErasedRows(partition)) {
           raise(partition, consumer, type, event.getValue());
         }
       }
       sample = new Sample(sample.fromOffset(), latest, state.stableEnd());
     }
     samples.put(key, sample);
+  }
+
+  private static boolean hidesErasedRows(LocalPartition partition) {
+    PartitionState.AttachedPolicy policy = partition.state().policy();
+    return partition.isCompacted()
+        && policy != null
+        && KeyRule.sealsKeys(Policy.parse(policy.text()).compiled());
   }
 
   private void raise(LocalPartition partition, ConsumerInfo consumer, String type, long offset) {

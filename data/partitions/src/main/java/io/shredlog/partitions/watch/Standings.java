@@ -37,7 +37,10 @@ final class Standings {
   private final Map<String, Map<Integer, Long>> commits;
 
   Standings(Rows rows, String streamId, GroupCommits commits) {
-    consumers = rows.withPrefix(ConsumerInfo.TABLE, ConsumerInfo.keyOf(streamId, ""));
+    consumers =
+        rows.withPrefix(ConsumerInfo.TABLE, ConsumerInfo.keyOf(streamId, "")).stream()
+            .map(consumer -> consumer.asServed(rows))
+            .toList();
     Readership.of(rows, streamId).forEach(row -> begun.put(row.consumer(), row));
     this.commits = commits.byGroup();
   }

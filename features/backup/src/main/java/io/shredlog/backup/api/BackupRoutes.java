@@ -45,15 +45,17 @@ public final class BackupRoutes {
    *     that can't be told.
    * @param assigned the events that an operator has given owners; absent if there are none
    * @param deletions what is known of the offsets below the start, if anything
+   * @param rewrites how often compaction has changed the partition; absent if it never has
    */
   public record Bounds(
       long start,
       long end,
       @Nullable String past,
       @Nullable List<Manifest.Assigned> assigned,
-      @Nullable Deletions deletions) {
+      @Nullable Deletions deletions,
+      @Nullable Long rewrites) {
     public Bounds(long start, long end) {
-      this(start, end, null, null, null);
+      this(start, end, null, null, null, null);
     }
   }
 

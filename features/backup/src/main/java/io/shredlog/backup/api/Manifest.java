@@ -30,7 +30,13 @@ public record Manifest(
     List<PlaintextCopy> copies,
     @Nullable List<Chunk> schemas) {
   public static final StoredFormat<Manifest> FORMAT =
-      new StoredFormat<>("SLBK", 2, Codec.cbor(Manifest.class));
+      new StoredFormat<>("SLBK", 3, Codec.cbor(Manifest.class));
+
+  /**
+   * For one with no compacted stream, which release 0.3.0 would restore with retention in force.
+   */
+  private static final StoredFormat<Manifest> SECOND_FORMAT =
+      new StoredFormat<>(FORMAT.magic(), 2, FORMAT.codec());
 
   /** For a backup from before the switch to 0.3.0, which earlier releases can still restore. */
   private static final StoredFormat<Manifest> FIRST_FORMAT =
@@ -177,7 +183,8 @@ public record Manifest(
   /** Its stored form. */
   public byte[] encode() {
     boolean switched = outline.streams.stream().anyMatch(stream -> stream.sound != null);
-    return (switched ? FORMAT : FIRST_FORMAT).encode(this);
+    boolean hasTable = outline.streams.stream().anyMatch(stream -> stream.info.compacted());
+    return (hasTable ? FORMAT : switched ? SECOND_FORMAT : FIRST_FORMAT).encode(this);
   }
 
   public String id() {

@@ -19,6 +19,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -154,10 +155,11 @@ public final class BackupJob {
     long missing = 0;
     for (int i = 0; i < places.size(); i++) {
       Place place = places.get(i);
-      long end = bounds.get(i).end();
-      Run shared = sharedEvents(place, bounds.get(i));
+      Bounds first = bounds.get(i);
+      long end = first.end();
+      Run shared = sharedEvents(place, first);
       missing += end - shared.end();
-      tasks.add(() -> copyPartition(place, shared, end));
+      tasks.add(() -> unlessCompacted(place, first, shared, copyPartition(place, shared, end)));
     }
     host.stage("Copying events", missing);
     var runs = host.all(tasks).iterator();
@@ -169,6 +171,20 @@ public final class BackupJob {
       }
     }
     return byStream;
+  }
+
+  /**
+   * A pass may have dropped a row for a record past the copy's end, or a copied row's tombstone.
+   */
+  private Run unlessCompacted(Place place, Bounds first, Run shared, Run copied) {
+    if (copied.end() > shared.end()
+        && !Objects.equals(boundsOf(place).rewrites(), first.rewrites())
+        && survives(place.stream())) {
+      throw Refusal.conflict(
+          "Stream '%s' was compacted during the backup. Run it again."
+              .formatted(place.stream().info().name()));
+    }
+    return copied;
   }
 
   /** Whether the stream has not been found deleted during the backup, which then leaves it out. */

@@ -3,6 +3,7 @@ package io.shredlog.backup.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -13,6 +14,7 @@ import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.model.MisplacedValues;
 import java.util.List;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -176,15 +178,29 @@ sealed interface BackupFact {
     }
   }
 
-  /** The latest retention of a stream that some backup has. A limit of 0 is none. */
-  record Retained(String streamId, long millis, long bytes) implements BackupFact {
+  /**
+   * The latest retention of a stream that some backup has. A limit of 0 is none.
+   *
+   * @param compacted absent unless it is
+   */
+  record Retained(String streamId, long millis, long bytes, @Nullable Boolean compacted)
+      implements BackupFact {
+    static Retained of(StreamInfo stream) {
+      return new Retained(
+          stream.id(), stream.keptMillis(), stream.keptBytes(), stream.compacted() ? true : null);
+    }
+
     /** The stream with whichever limits keep more: its own, or these. */
     StreamInfo lengthening(StreamInfo stream) {
+      var settings = new TreeMap<>(stream.topicSettings());
+      if (compacted == null) {
+        settings.replace(Cleanup.POLICY, Cleanup.DELETE);
+      }
       return stream.altered(
           stream.partitions(),
-          longer(millis, stream.retentionMillis()),
-          longer(bytes, stream.retentionBytes()),
-          stream.topicSettings());
+          longer(millis, stream.keptMillis()),
+          longer(bytes, stream.keptBytes()),
+          settings);
     }
 
     private static long longer(long one, long other) {

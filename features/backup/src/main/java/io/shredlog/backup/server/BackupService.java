@@ -11,6 +11,7 @@ import io.shredlog.env.Nothing;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.Partitions;
+import io.shredlog.partitions.compaction.CompactionPause;
 import io.shredlog.partitions.quarantine.Quarantines;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -53,12 +54,22 @@ public final class BackupService {
                 ? tables.salvage(from.shard(), from.first(), from.count())
                 : tables.read(from.shard(), from.first(), from.count()));
     admin.serve(BackupRoutes.COPIES, (_, _) -> backups.copies());
-    admin.serve(BackupRoutes.FINISH, (_, finish) -> backups.finish(finish));
+    admin.serve(
+        BackupRoutes.FINISH,
+        (_, finish) ->
+            backups
+                .finish(finish)
+                .whenComplete((_, _) -> CompactionPause.end(node, finish.backup())));
     admin.serve(BackupRoutes.LIST, (_, _) -> backups.list());
     admin.serve(BackupRoutes.CHECK, (_, claim) -> backups.check(claim));
     admin.serve(BackupRoutes.SEARCH, (_, search) -> chunks.search(search));
     admin.serve(BackupRoutes.SOUND, (_, stream) -> backups.noteSound(stream));
-    admin.serve(BackupRoutes.REVOKE, (_, of) -> backups.revoke(of.backup()));
+    admin.serve(
+        BackupRoutes.REVOKE,
+        (_, of) ->
+            backups
+                .revoke(of.backup())
+                .whenComplete((_, _) -> CompactionPause.end(node, of.backup())));
 
     admin.serve(RestoreRoutes.BEGIN, (_, begin) -> drills.begin(begin));
     admin.serve(

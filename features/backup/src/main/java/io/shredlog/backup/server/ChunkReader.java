@@ -136,30 +136,35 @@ final class ChunkReader {
   }
 
   /**
-   * What is saved for an offset changes with the policy, an assignment, and a recovery. Below the
-   * expired offset it changes with every legal hold, so nothing is said of a partition with those.
+   * What is saved for an offset changes with the policy, an assignment, compaction and a recovery.
+   * Below the expired offset it changes with every legal hold, so nothing is said of a partition
+   * with those.
    */
   static Bounds boundsOf(Partition partition) {
+    // Asked first, so that whatever has superseded an event by then is below the end.
+    long rewrites = partition.files().rewrites();
     PartitionState state = partition.state();
     PartitionState.AttachedPolicy policy = state.policy();
     String past =
         "%d %s %s"
-            .formatted(
-                Terms.recoveries(partition.replica().status().term()),
-                partition.assignedOffsets(),
-                policy == null ? "" : policy.version() + policy.text());
+                .formatted(
+                    Terms.recoveries(partition.replica().status().term()),
+                    partition.assignedOffsets(),
+                    policy == null ? "" : policy.version() + policy.text())
+            + (rewrites == 0 ? "" : " " + rewrites);
     List<Assigned> assigned =
         partition.assignedOffsets().stream()
             .map(at -> new Assigned(at, partition.assignedTo(at).stream().map(KeyId::hex).toList()))
             .toList();
     Deletions deletions = partition.deletions();
-    boolean keepsHeld = state.movedOffset() > state.startOffset();
+    boolean keepsHeld = state.expiredOffset() > state.startOffset();
     return new Bounds(
         state.startOffset(),
         state.stableEnd(),
         keepsHeld ? null : Sha256.hex(past.getBytes(UTF_8)),
         assigned.isEmpty() ? null : assigned,
-        deletions.equals(Deletions.NONE) ? null : deletions);
+        deletions.equals(Deletions.NONE) ? null : deletions,
+        rewrites == 0 ? null : rewrites);
   }
 
   static Refusal changed(StreamInfo stream) {

@@ -34,6 +34,7 @@ import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.StoredPage;
+import io.shredlog.partitions.compaction.CompactionPause;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Misplacement;
@@ -79,7 +80,15 @@ final class PartitionCalls {
 
   void serve() {
     Rpc rpc = node.env().rpc();
-    rpc.serve(BOUNDS, (_, place) -> leading(place).thenApply(ChunkReader::boundsOf));
+    rpc.serve(
+        BOUNDS,
+        (_, place) ->
+            leading(place)
+                .thenCompose(
+                    found ->
+                        stilled(found, place)
+                            .thenApplyAsync(
+                                _ -> ChunkReader.boundsOf(found), node.env().threads().bulk())));
     var reads = new PendingChunks(node.env().threads().sharedLoop(), this::makeChunk);
     rpc.serve(
         READ,
@@ -90,6 +99,13 @@ final class PartitionCalls {
     rpc.serve(LOAD, (_, load) -> leading(load.place()).thenCompose(found -> load(found, load)));
   }
 
+  /** Completes once a leader knows of the backup's pause, and has applied its pass's last entry. */
+  private CompletableFuture<Void> stilled(Partition partition, Place place) {
+    return place.stream().info().compacted()
+        ? node.metadata().latest().thenCompose(_ -> partition.commands().settle())
+        : Futures.done();
+  }
+
   private CompletableFuture<Events> makeChunk(EventsFrom read) {
     return leading(read.place())
         .thenCompose(found -> reader.read(found, read.place().stream().info(), read.offset()))
@@ -97,7 +113,9 @@ final class PartitionCalls {
   }
 
   CompletableFuture<Bounds> bounds(Place place) {
-    return requireStream(place).thenCompose(_ -> call(place, BOUNDS, place));
+    return requireStream(place)
+        .thenCompose(_ -> CompactionPause.renew(node, place.backup()))
+        .thenCompose(_ -> call(place, BOUNDS, place));
   }
 
   CompletableFuture<Events> read(EventsFrom read) {
@@ -108,6 +126,7 @@ final class PartitionCalls {
       throw ChunkReader.changed(then);
     }
     return requireStream(place)
+        .thenCompose(_ -> CompactionPause.renew(node, place.backup()))
         .thenCompose(_ -> call(place, READ, read))
         .thenCompose(events -> requireStillSound(place.stream()).thenApply(_ -> events))
         .exceptionallyCompose(PartitionCalls::notDone)

@@ -67,8 +67,7 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
   }
 
   private List<BackupFact> retention(StreamInfo stream) {
-    var retained =
-        new BackupFact.Retained(stream.id(), stream.retentionMillis(), stream.retentionBytes());
+    var retained = BackupFact.Retained.of(stream);
     return catalogue.has(retained) ? List.of() : List.of(retained);
   }
 

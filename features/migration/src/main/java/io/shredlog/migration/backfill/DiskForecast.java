@@ -18,6 +18,7 @@ import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.RangeFiles;
 import io.shredlog.migration.model.Hosts;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionFiles;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import java.time.Duration;
@@ -158,9 +159,9 @@ public final class DiskForecast {
                         Math.max(start, file.from()),
                         file.to(),
                         file.bytes() * lacking)));
-    for (Partition.Segment file : partition.files().segmentsBelow(end)) {
-      long from = Math.max(start, file.baseOffset());
-      long to = Math.min(end, file.endOffset());
+    for (PartitionFiles.Weight file : partition.files().weightsBelow(end)) {
+      long from = Math.max(start, file.from());
+      long to = Math.min(end, file.to());
       pieces.add(new Piece(partition, policy, from, to, file.bytes() * lacking));
     }
     return pieces.stream().filter(piece -> piece.from() < piece.to());

@@ -90,6 +90,10 @@ final class Steps {
     // The present policy is how a stream is sealed afresh, and shares nothing that it did not.
     if (!policy.text().equals(stream.policy())) {
       policy.requireSafeDefaults();
+      if (policy.compiled().knownIds()) {
+        throw Refusal.invalid(
+            "A migration doesn't check history against known_ids. See with `shredlog policy check` that the policy reads the right ids, and take that line out.");
+      }
     }
     OrderedPolicy present = OrderedPolicy.inForce(tx, stream);
     if (present != null) {
@@ -520,8 +524,12 @@ final class Steps {
   }
 
   private void order(StreamInfo changed, OrderedPolicy ordered) {
-    Releases.require(
-        tx, Policy.parse(ordered.policy().text()).firstRelease(), "Attaching this policy");
+    Policy policy = Policy.parse(ordered.policy().text());
+    Releases.require(tx, policy.firstRelease(), "Attaching this policy");
+    // A drill masks by whatever its original has, which may be compacted no longer.
+    if (changed.compacted() && Restoring.find(tx) == null) {
+      policy.requireCompactable();
+    }
     tx.put(OrderedPolicy.TABLE, stream.id(), ordered);
     tx.put(StreamInfo.TABLE, stream.name(), changed);
   }

@@ -130,7 +130,7 @@ final class ScrubPass {
     if (segments == null || state.generation() == 0) {
       return false;
     }
-    return (segments.isEmpty() ? state.startOffset() : segments.getLast().endOffset())
+    return (segments.isEmpty() ? state.storedFrom(0) : segments.getLast().endOffset())
         >= state.boundary(1);
   }
 

@@ -20,6 +20,7 @@ import io.shredlog.partitions.PartitionState;
 import io.shredlog.raft.GroupId;
 import io.shredlog.schemas.MissingSchemas;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -172,8 +173,9 @@ public final class Reconciler {
     List<RangeBounds.File> files =
         Stream.concat(
                 history.namedFiles().map(file -> new RangeBounds.File(file.to(), file.bytes())),
-                history.partition().files().segmentsBelow(boundary).stream()
-                    .map(file -> new RangeBounds.File(file.endOffset(), file.bytes())))
+                history.partition().files().weightsBelow(boundary).stream()
+                    .map(part -> new RangeBounds.File(part.to(), part.bytes())))
+            .sorted(Comparator.comparingLong(RangeBounds.File::endOffset))
             .toList();
     long bytes = files.stream().mapToLong(RangeBounds.File::bytes).sum();
     StreamInfo stream = StreamInfo.withId(node.metadata().image(), history.streamId());

@@ -53,9 +53,9 @@ class JavaClientTest extends SharedCluster {
   @Test
   void whatIsNotOfferedIsRefusedWithKafkasOwnError() throws Exception {
     create("taken", 1);
-    var compacted = topic("compacted", 1).configs(Map.of("cleanup.policy", "compact"));
+    var unclean = topic("unclean", 1).configs(Map.of("unclean.leader.election.enable", "true"));
 
-    assertRefused(compacted, InvalidConfigurationException.class);
+    assertRefused(unclean, InvalidConfigurationException.class);
     assertRefused(
         topic("odd", 1).configs(Map.of("remote.storage.enable", "true")),
         InvalidConfigurationException.class);

@@ -98,7 +98,7 @@ class TopicUpkeepTest extends SharedCluster {
     var topic = new ConfigResource(ConfigResource.Type.TOPIC, "strict");
     for (String wrong :
         List.of(
-            "cleanup.policy=compact",
+            "cleanup.policy=shred",
             "segment.bytes=large",
             "retention.ms=0",
             "min.insync.replicas=3",

@@ -1,0 +1,184 @@
+package io.shredlog.partitions.compaction;
+
+import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Repeat;
+import io.shredlog.env.Workers;
+import io.shredlog.keyshards.Keys;
+import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.StoredEvents;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.Opening;
+import io.shredlog.sealing.RowMarks;
+import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.SipHash;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * Reads a partition's stored events as a table's rows, a window at a time. A window is opened only
+ * if it has a sealed record key. Keys are known by their SipHash under a secret that is made for
+ * one pass and never stored. Used by one thread at a time.
+ */
+final class KeyedEvents {
+  private static final int PAGE_BYTES = 512 << 10;
+
+  /** What an event is to its table. */
+  enum Row {
+    VALUE,
+    TOMBSTONE,
+    /** An erasure took part of its key, and all else that was personal in it. */
+    ERASED,
+    /** Its key is under a data key that is lost, and may yet be recovered. */
+    LOST,
+    /** It has no key, being older than the stream's compaction or its rule for keys. */
+    NO_KEY;
+
+    boolean hasKey() {
+      return this == VALUE || this == TOMBSTONE;
+    }
+  }
+
+  /** The present window, in its stored form. */
+  final EventBatch events = new EventBatch();
+
+  private final Partition partition;
+  private final int generation;
+  private final Workers workers;
+  private final byte[] secret = new byte[16];
+  private final SipHash hash = new SipHash();
+  private final Opening opening = new Opening();
+  private final KeyBatch people = new KeyBatch();
+  private final EventBatch opened = new EventBatch();
+  private Row[] rows = {};
+  private long[] hashes = {};
+  private long next;
+
+  KeyedEvents(Env env, Partition partition, int generation) {
+    this.partition = partition;
+    this.generation = generation;
+    workers = env.threads().bulk();
+    env.entropy().nextBytes(secret);
+  }
+
+  Row row(int event) {
+    return rows[event];
+  }
+
+  long hi(int event) {
+    return hashes[2 * event];
+  }
+
+  long lo(int event) {
+    return hashes[2 * event + 1];
+  }
+
+  /**
+   * Reads from one offset up to another, which may fall meanwhile.
+   *
+   * @param pins are made to cover each window
+   * @param visit is run for each window
+   */
+  CompletableFuture<Void> forEachWindow(
+      long from, LongSupplier to, Pins pins, Supplier<CompletableFuture<?>> visit) {
+    next = from;
+    return Repeat.on(
+        workers,
+        () ->
+            next >= to.getAsLong()
+                ? Repeat.STOP
+                : pins.cover(next, to.getAsLong(), workers)
+                    .thenCompose(
+                        end ->
+                            partition
+                                .largeEvents()
+                                .run(workers, limit -> readPage(end, limit, visit))));
+  }
+
+  private CompletableFuture<Boolean> readPage(
+      long to, int largestEventBytes, Supplier<CompletableFuture<?>> visit) {
+    return partition
+        .readStored(generation, next, PAGE_BYTES, largestEventBytes)
+        .thenCompose(
+            page -> {
+              var stored = new StoredEvents(page, next, to, largestEventBytes);
+              return Repeat.on(
+                  workers,
+                  () -> {
+                    next = stored.position();
+                    return stored.hasMore()
+                        ? decode(stored).thenCompose(_ -> visit.get()).thenApply(_ -> true)
+                        : Repeat.STOP;
+                  });
+            })
+        .thenApply(_ -> true);
+  }
+
+  private CompletableFuture<Void> decode(StoredEvents stored) {
+    boolean sealed = stored.decode(events.clear(), PAGE_BYTES) == Form.SEALED;
+    int count = events.count();
+    if (rows.length < count) {
+      rows = new Row[count];
+      hashes = new long[2 * count];
+    }
+    if (!sealed) {
+      for (int event = 0; event < count; event++) {
+        rows[event] = hashed(events, event, events.valueLength(event) < 0);
+      }
+      return Futures.done();
+    }
+    opening.collect(events, people.clear());
+    if (IntStream.range(0, count).noneMatch(opening::sealsKey)) {
+      classify(events, opening::sealsWholeValue);
+      return Futures.done();
+    }
+    Keys keys = partition.keys();
+    return keys.resolve(people, Keys.Need.FIND, Keys.Urgency.BULK)
+        .thenComposeAsync(_ -> keys.open(opening, people, true, opened, workers), workers)
+        .thenRun(() -> classify(opened, _ -> false))
+        .whenComplete((_, _) -> people.clear());
+  }
+
+  private void classify(EventBatch withKeys, IntPredicate valueIsSealed) {
+    for (int event = 0; event < withKeys.count(); event++) {
+      if (RowMarks.isKeyErased(withKeys, event)) {
+        rows[event] = isNobodys(event) ? Row.ERASED : Row.NO_KEY;
+      } else if (RowMarks.isKeyLost(withKeys, event)) {
+        rows[event] = Row.LOST;
+      } else {
+        boolean deletes =
+            withKeys.valueLength(event) < 0
+                && !valueIsSealed.test(event)
+                && !RowMarks.isValueGone(withKeys, event);
+        rows[event] = hashed(withKeys, event, deletes);
+      }
+    }
+  }
+
+  private boolean isNobodys(int event) {
+    return opening.ownersByEnvelope(event).stream()
+        .allMatch(
+            ids ->
+                ids.stream()
+                    .anyMatch(
+                        id ->
+                            SealPlan.isGone(id)
+                                || partition.keys().erasedAt(id.hi(), id.lo()) != 0));
+  }
+
+  private Row hashed(EventBatch withKeys, int event, boolean deletes) {
+    int length = withKeys.keyLength(event);
+    if (length < 0) {
+      return Row.NO_KEY;
+    }
+    hash.hash(secret, withKeys.bytes(), withKeys.keyStart(event), length);
+    hashes[2 * event] = hash.hi;
+    hashes[2 * event + 1] = hash.lo;
+    return deletes ? Row.TOMBSTONE : Row.VALUE;
+  }
+}

@@ -1,0 +1,226 @@
+package io.shredlog.partitions.compaction;
+
+import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Repeat;
+import io.shredlog.env.Workers;
+import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionState;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
+import io.shredlog.records.EventBatch;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * One pass over a partition, in rounds. Each {@linkplain #map maps} as many further keys as fit in
+ * memory, and then {@linkplain #sift sifts} everything before them.
+ *
+ * <p>Invariant: no piece that it writes changes the table that folding the log by key gives, so a
+ * pass may stop anywhere. Pieces go in order of offset, so a tombstone goes only after every
+ * earlier record of its key. Where one of those stays, the tombstone is a <em>guard</em>, and stays
+ * too.
+ */
+public final class Sieve {
+  private static final int MOST_GUARDS = 100_000;
+  private static final long LONGEST_BATCH = Integer.MAX_VALUE;
+
+  /** All that is left from one offset up to another: one batch, or no bytes. */
+  public record Piece(long from, long to, byte[] batch) {}
+
+  /**
+   * What a round sifts.
+   *
+   * @param written what is left below this is in the log already, from a round that was stopped
+   * @param spentBelow the tombstones below this have had their time
+   */
+  public record Round(long written, long through, long spentBelow) {}
+
+  private final Partition partition;
+  private final PartitionState state;
+  private final Workers workers;
+  private final KeyedEvents rows;
+  private final KeyMap lastOffsets;
+  private final Pins pins;
+  private final int pieceBytes;
+  private final BatchWriter writer;
+  private final List<Piece> pieces = new ArrayList<>();
+
+  /** The records that supersede one which stays. */
+  private final NavigableSet<Long> guards = new TreeSet<>();
+
+  /** From here on, any record may be a guard. */
+  private long doubtFrom = Long.MAX_VALUE;
+
+  private long firstSuperseder = Long.MAX_VALUE;
+  private long firstTombstone;
+  private long mappedTo;
+  private boolean mapIsStale;
+  private long pieceFrom;
+  private long batchFrom;
+
+  public Sieve(Env env, Partition partition, KeyMap lastOffsets, Pins pins, int pieceBytes) {
+    this.partition = partition;
+    this.lastOffsets = lastOffsets;
+    this.pins = pins;
+    this.pieceBytes = pieceBytes;
+    state = partition.state();
+    workers = env.threads().bulk();
+    rows = new KeyedEvents(env, partition, state.oldestGeneration());
+    writer =
+        new BatchWriter(state.oldestGeneration() == 0 ? Compression.ZSTD_TEXT : Compression.ZSTD);
+  }
+
+  /** Notes each key's last offset between two, and gives how far the memory reached. */
+  public CompletableFuture<Long> map(long from, long to) {
+    mappedTo = to;
+    mapIsStale = true;
+    return rows.forEachWindow(
+            Math.max(from, state.startOffset()), () -> mappedTo, new Pins(null), this::mapWindow)
+        .thenApply(_ -> mappedTo);
+  }
+
+  private CompletableFuture<?> mapWindow() {
+    EventBatch events = rows.events;
+    if (mapIsStale && events.count() > 0) {
+      // It starts at an event, so that no gap, however long, leaves a round with none.
+      lastOffsets.clear(events.offset(0));
+      mapIsStale = false;
+    }
+    for (int event = 0; event < events.count() && events.offset(event) < mappedTo; event++) {
+      if (rows.row(event).hasKey()
+          && !lastOffsets.put(rows.hi(event), rows.lo(event), events.offset(event))) {
+        mappedTo = events.offset(event);
+      }
+    }
+    return Futures.done();
+  }
+
+  /** Gives what is left to the log, each piece once the last is there. */
+  public CompletableFuture<Void> sift(Round round, Function<Piece, CompletableFuture<?>> log) {
+    pieceFrom = Math.max(round.written, state.startOffset());
+    firstTombstone = Long.MAX_VALUE;
+    return rows.forEachWindow(
+            state.startOffset(),
+            round::through,
+            pins,
+            () -> {
+              siftWindow(round);
+              return write(log);
+            })
+        .thenComposeAsync(
+            _ -> {
+              endPiece(Math.min(round.through, state.expiredOffset()));
+              endPiece(round.through);
+              return write(log);
+            },
+            workers);
+  }
+
+  private void siftWindow(Round round) {
+    EventBatch events = rows.events;
+    for (int event = 0; event < events.count(); event++) {
+      long offset = events.offset(event);
+      if (!stays(event, offset, round) || offset < round.written) {
+        continue;
+      }
+      if (offset >= state.expiredOffset()) {
+        // What only a hold keeps shares no copy with the rest.
+        endPiece(state.expiredOffset());
+      }
+      if (writer.openBytes() > 0
+          && (writer.openBytes() + events.bodyLength(event) > pieceBytes
+              || offset - batchFrom >= LONGEST_BATCH)) {
+        endPiece(offset);
+      }
+      batchFrom = writer.openBytes() == 0 ? offset : batchFrom;
+      writer.add(events, event);
+    }
+  }
+
+  private boolean stays(int event, long offset, Round round) {
+    KeyedEvents.Row row = rows.row(event);
+    long last = row.hasKey() ? lastOffsets.get(rows.hi(event), rows.lo(event)) : -1;
+    if (last > offset) {
+      if (isPinned(offset, round)) {
+        guardWith(last);
+        return true;
+      }
+      firstSuperseder = Math.min(firstSuperseder, last);
+      return false;
+    }
+    return switch (row) {
+      case VALUE, NO_KEY -> true;
+      case ERASED -> isPinned(offset, round);
+      case LOST -> {
+        doubtFrom = Math.min(doubtFrom, offset);
+        yield true;
+      }
+      case TOMBSTONE -> tombstoneStays(offset, round);
+    };
+  }
+
+  private boolean tombstoneStays(long offset, Round round) {
+    if (offset >= doubtFrom || guards.contains(offset) || isHeld(offset)) {
+      return true;
+    }
+    boolean stays = offset >= Math.min(round.spentBelow, firstSuperseder) || offset < round.written;
+    firstTombstone = stays ? Math.min(firstTombstone, offset) : firstTombstone;
+    return stays;
+  }
+
+  private boolean isPinned(long offset, Round round) {
+    return offset < round.written || isHeld(offset);
+  }
+
+  /** An assigned event has a copy elsewhere, which only retention drops. */
+  private boolean isHeld(long offset) {
+    return offset < state.expiredOffset()
+        || pins.has(offset)
+        || !partition.assignedTo(offset).isEmpty();
+  }
+
+  private void guardWith(long offset) {
+    if (guards.size() < MOST_GUARDS) {
+      guards.add(offset);
+    } else {
+      doubtFrom = Math.min(doubtFrom, offset);
+    }
+  }
+
+  private void endPiece(long to) {
+    if (to > pieceFrom) {
+      pieces.add(new Piece(pieceFrom, to, writer.toArray()));
+      writer.clear();
+      pieceFrom = to;
+    }
+  }
+
+  private CompletableFuture<Void> write(Function<Piece, CompletableFuture<?>> log) {
+    List<Piece> ready = List.copyOf(pieces);
+    pieces.clear();
+    return Repeat.forEach(workers, ready, log);
+  }
+
+  /** The first record that may supersede one which this pass has left. */
+  public long firstGuard() {
+    return guards.isEmpty() ? doubtFrom : Math.min(doubtFrom, guards.first());
+  }
+
+  /**
+   * The first record for which this pass has dropped another. A consumer may just have read that
+   * one.
+   */
+  public long firstSuperseder() {
+    return firstSuperseder;
+  }
+
+  /** The first tombstone that the last round left for its time alone. */
+  public long firstTombstone() {
+    return firstTombstone;
+  }
+}

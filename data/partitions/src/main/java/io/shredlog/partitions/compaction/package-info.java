@@ -1,0 +1,2 @@
+/** Decides which of a compacted stream's records stay. */
+package io.shredlog.partitions.compaction;

@@ -1,0 +1,84 @@
+package io.shredlog.partitions.replica;
+
+import io.shredlog.cluster.Cleanup;
+import io.shredlog.partitions.PartitionState;
+import io.shredlog.segmentlog.Span;
+import java.util.List;
+import java.util.OptionalLong;
+
+/** Decides when a partition is due a pass of compaction, and how far that goes. */
+final class CompactionSchedule {
+  private final long fileBytes;
+
+  /** Since when this leader has seen events past {@link #dirtyFrom}, which no pass has covered. */
+  private long dirtySinceMillis;
+
+  private long dirtyFrom = -1;
+
+  CompactionSchedule(long fileBytes) {
+    this.fileBytes = fileBytes;
+  }
+
+  /**
+   * The goal of the pass that is due, if one is.
+   *
+   * @param limit the first offset that is too young
+   */
+  OptionalLong due(
+      Cleanup cleanup,
+      Applied applied,
+      List<Span> files,
+      long historyBytes,
+      long limit,
+      long nowMillis) {
+    PartitionState state = applied.state();
+    CompactionState compaction = applied.compaction();
+    long clean = Math.max(compaction.through(), state.expiredOffset());
+    long boundary = state.boundary(state.generation());
+    long age = limit > clean ? ageOfFirst(clean, files, nowMillis) : -1;
+    if (age >= cleanup.mostLagMillis()) {
+      return OptionalLong.of(limit);
+    }
+    long cleanBytes = applied.kept().stream().mapToLong(KeptEvents::bytes).sum();
+    long dirtyBytes = 0;
+    long goal = clean;
+    if (boundary <= clean) {
+      cleanBytes += historyBytes;
+    } else if (boundary <= limit) {
+      dirtyBytes += historyBytes;
+      goal = boundary;
+    }
+    boolean closesAll = age >= cleanup.fileMillis();
+    long[] bytes = applied.appendedBytes(files);
+    for (int n = 0; n < bytes.length - (closesAll ? 0 : 1) && goal < limit; n++) {
+      long end = files.get(n).endOffset();
+      if (end > goal && (end <= limit || closesAll)) {
+        dirtyBytes += bytes[n];
+        goal = Math.min(end, limit);
+      }
+    }
+    // Each pass closes a file, which must not by itself bring on the next.
+    boolean enough = closesAll || dirtyBytes >= fileBytes / 2;
+    boolean dirty =
+        goal > clean && enough && dirtyBytes >= cleanup.dirtyRatio() * (dirtyBytes + cleanBytes);
+    boolean spent =
+        compaction.firstTombstone() < compaction.coveredBy(nowMillis - cleanup.tombstoneMillis());
+    return dirty || spent ? OptionalLong.of(goal) : OptionalLong.empty();
+  }
+
+  /** How old the event at an offset is at least, by its file's timestamps or its time here. */
+  private long ageOfFirst(long offset, List<Span> files, long nowMillis) {
+    if (dirtyFrom != offset) {
+      dirtyFrom = offset;
+      dirtySinceMillis = nowMillis;
+    }
+    long stamped =
+        files.stream()
+            .filter(file -> file.endOffset() > offset)
+            .findFirst()
+            .map(Span::maxTime)
+            .filter(time -> time >= 0)
+            .orElse(nowMillis);
+    return nowMillis - Math.min(stamped, dirtySinceMillis);
+  }
+}

@@ -1,0 +1,161 @@
+package io.shredlog.backup;
+
+import static io.shredlog.backup.Site.STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.backup.client.AdminCalls;
+import io.shredlog.backup.client.BackupJob;
+import io.shredlog.backup.client.Repository;
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.partitions.Fetch;
+import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.compaction.CompactionRoutes;
+import io.shredlog.records.BatchHeader;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+
+/** A backup of a table restores a table that once stood. */
+class CompactedBackupTest {
+  private static final CompactionRoutes.OfStream TABLE = new CompactionRoutes.OfStream(STREAM);
+
+  private final MemoryStore store = new MemoryStore();
+
+  private static Site table(long seed, String policy) {
+    Site site = Site.owner(seed, policy);
+    alter(site, 1000L, "compact");
+    return site;
+  }
+
+  private static void alter(Site site, Long retentionMillis, String cleanup) {
+    var settings = Map.of("cleanup.policy", cleanup, "delete.retention.ms", "0");
+    site.call(
+        StreamRoutes.ALTER,
+        new Streams.Alteration(STREAM, null, retentionMillis, null, settings, null));
+  }
+
+  private static void put(Site site, String person, String name) {
+    String value =
+        name == null
+            ? null
+            : "{\"type\":\"visit\",\"id\":\"%s\",\"name\":\"%s\"}".formatted(person, name);
+    site.eventually(
+        "it is written", () -> site.tryAppend(Event.of(0, person, value)) == Outcome.OK);
+  }
+
+  private static void compact(Site site) {
+    site.call(CompactionRoutes.COMPACT, TABLE);
+    site.sleep(Duration.ofSeconds(15));
+  }
+
+  private static List<String> namesIn(Site site) {
+    var names = new ArrayList<String>();
+    var next = new AtomicLong();
+    site.eventually(
+        "the consumer reaches the end",
+        () -> {
+          Fetch.Part part = site.fetch(site.leader(), next.get());
+          for (ByteBuffer batch : part.batches()) {
+            new EventBatch()
+                .read(batch.duplicate())
+                .events()
+                .forEach(event -> names.add(Site.nameIn(event)));
+            next.set(BatchHeader.lastOffset(batch) + 1);
+          }
+          return part.outcome() == Outcome.OK && next.get() >= part.highWatermark();
+        });
+    return names;
+  }
+
+  private Site takeOver(Site owner) {
+    owner.loseLogNodes();
+    Site heir = owner.attached().restoreAndTakeOver(store);
+    heir.sleep(Duration.ofSeconds(60));
+    return heir;
+  }
+
+  @Test
+  void aLaterBackupSharesNoRowWhoseTombstoneIsGoneAndATakeoverKeepsTheTable() {
+    Site owner = table(1, Site.POLICY);
+    put(owner, "ada", "A");
+    put(owner, "ben", "B");
+    owner.backUp(store);
+    put(owner, "ada", null);
+    compact(owner);
+    owner.backUp(store);
+    assertThat(owner.backUp(store).newBytes()).as("between passes, chunks are shared").isZero();
+
+    Site heir = takeOver(owner);
+    assertThat(namesIn(heir)).containsExactly("B");
+    put(heir, "ben", "C");
+    compact(heir);
+    assertThat(namesIn(heir)).containsExactly("C");
+  }
+
+  /** Backs up, and supersedes a row and forces a pass between finding its end and copying it. */
+  private void backUpBesideAPass(Site owner, Duration stall) {
+    put(owner, "ada", "A");
+    var once = new AtomicBoolean();
+    var calls =
+        new AdminCalls() {
+          @Override
+          public <Q, R> R call(Route<Q, R> route, Q request) {
+            if (route.equals(BackupRoutes.EVENTS) && !once.getAndSet(true)) {
+              put(owner, "ada", "B");
+              compact(owner);
+              owner.sleep(stall);
+            }
+            return owner.call(route, request);
+          }
+        };
+    new BackupJob(calls, new Repository(store), owner).run(List.of(), false);
+  }
+
+  @Test
+  void passesWaitForABackup() {
+    Site owner = table(2, Site.POLICY);
+    backUpBesideAPass(owner, Duration.ofSeconds(30));
+    assertThat(namesIn(owner.attached().restore(store))).startsWith("A");
+    owner.sleep(Duration.ofSeconds(10));
+    assertThat(namesIn(owner)).containsExactly("B");
+  }
+
+  @Test
+  void aBackupThatStallsUntilAPassOvertakesItFails() {
+    Site owner = table(3, Site.POLICY);
+    assertThatThrownBy(() -> backUpBesideAPass(owner, Duration.ofMinutes(6)))
+        .hasMessageContaining("compacted during the backup");
+  }
+
+  @Test
+  void aTakeoverCompactsNoStreamThatHadStoppedBeingCompacted() {
+    Site owner = table(4, Site.POLICY);
+    put(owner, "ada", "A");
+    put(owner, "ada", "B");
+    owner.backUp(store);
+    alter(owner, 0L, "delete");
+    Site heir = takeOver(owner);
+    assertThatThrownBy(() -> compact(heir)).hasMessageContaining("is not compacted");
+    assertThat(namesIn(heir)).containsExactly("A", "B");
+  }
+
+  @Test
+  void aTakeoverExpiresNothingOfAStreamThatHadBecomeATable() {
+    Site owner = Site.owner(5, Site.POLICY).visit("ada");
+    alter(owner, 30_000L, "delete");
+    owner.backUp(store);
+    alter(owner, null, "compact");
+    assertThat(namesIn(takeOver(owner))).containsExactly("ADA");
+  }
+}

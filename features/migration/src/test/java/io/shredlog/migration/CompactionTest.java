@@ -1,0 +1,274 @@
+package io.shredlog.migration;
+
+import static io.shredlog.migration.Customers.BY_KEY;
+import static io.shredlog.migration.Customers.CLEAR_KEYS;
+import static io.shredlog.migration.Customers.ON_DEMAND;
+import static io.shredlog.migration.Customers.record;
+import static io.shredlog.migration.Customers.row;
+import static io.shredlog.migration.Customers.tombstone;
+import static io.shredlog.migration.Quayside.LOG_NODES;
+import static io.shredlog.migration.Quayside.STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.cluster.AlteredNodes;
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.partitions.Appender;
+import io.shredlog.partitions.EventPage;
+import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.View;
+import io.shredlog.partitions.holds.EventDeletion;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.NullSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a pass leaves of a table, and when it runs. */
+class CompactionTest {
+  private static final String OFF = "cleanup.policy=delete";
+  private static final String ON = "cleanup.policy=compact";
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = {CLEAR_KEYS, BY_KEY})
+  void aPassLeavesEachKeysLastRecordAndLaterDropsTombstones(String policy) {
+    var table = new Customers(1, policy, "delete.retention.ms=60000").churn(3000, 200).compact();
+    assertThat(table.read()).isEqualTo(table.last()).anyMatch(event -> event.value() == null);
+    table.sleep(40);
+    assertThat(table.compact().read()).isEqualTo(table.last());
+
+    table.sleep(30);
+    assertThat(table.read())
+        .as("a value that is sealed whole is no tombstone")
+        .isEqualTo(table.rows());
+    assertThat(table.leader().state().startOffset()).isZero();
+    assertThat(table.site.read("behind", 0, 5)).as("it is not reset").isEqualTo(table.rows());
+    LOG_NODES.forEach(node -> assertThat(table.logBytes(node)).isLessThan(50_000));
+  }
+
+  @Test
+  void theDiskStaysBoundedWithNoPassForced() {
+    var table = new Customers(2, CLEAR_KEYS);
+    for (int turn = 0; turn < 20; turn++) {
+      table.churn(500, 50).sleep(3);
+      assertThat(table.logBytes(1)).isLessThan(100_000);
+    }
+    table.assertTableIsRight();
+  }
+
+  @Test
+  void recentEventsStayUntilTheirGreatestLag() {
+    var table = new Customers(3, CLEAR_KEYS, "max.compaction.lag.ms=60000");
+    table.write(stampedNow(table, row(1, 0)), stampedNow(table, row(1, 1)));
+    table.sleep(55);
+    assertThat(table.read()).hasSize(2);
+    table.sleep(10);
+    assertThat(table.read()).isEqualTo(table.last());
+    table.sleep(200);
+    assertThat(table.progress().passes()).isOne();
+  }
+
+  @Test
+  void noPassCoversAnEventBeforeItsLeastLag() {
+    var table = new Customers(4, null, "min.compaction.lag.ms=60000");
+    table.write(row(1, 0), row(1, 1));
+    table.write(stampedNow(table, row(1, 2)), stampedNow(table, row(1, 3)));
+    assertThat(table.compact().read()).map(Event::offset).containsExactly(1L, 2L, 3L);
+    table.sleep(61);
+    assertThat(table.compact().read()).map(Event::offset).containsExactly(3L);
+  }
+
+  private static Event stampedNow(Customers table, Event event) {
+    return new Event(
+        0, table.site.anyNode().env().clock().epochMillis(), event.key(), event.value(), List.of());
+  }
+
+  @Test
+  void aTableWithMoreKeysThanFitInMemoryTakesSeveralRounds() {
+    var table =
+        new Customers(
+            5, null, node -> AlteredNodes.withMemory(node, 64 << 10), OFF, "delete.retention.ms=0");
+    table.churn(4000, 1500).alter(null, ON);
+    table.compact().sleep(20);
+    assertThat(table.read()).isEqualTo(table.rows());
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = BY_KEY)
+  void theTableIsRightWhenTheLeaderDiesAfterEachEntryOfAPass(String policy) {
+    var table = new Customers(6, policy, ON_DEMAND).churn(1000, 400).compact().churn(600, 400);
+    table.alter(null, "delete.retention.ms=0");
+    table.beginPass();
+    int deaths = 0;
+    for (; table.progress().goal() != null; deaths++) {
+      Partition leader = table.leader();
+      long before = leader.files().rewrites();
+      long deadline = table.site.world.nanos() + Duration.ofSeconds(5).toNanos();
+      table.site.world.runUntil(
+          "an entry",
+          () -> leader.files().rewrites() > before || table.site.world.nanos() > deadline);
+      table.site.machine(table.site.leader(0)).cutPower();
+      table.site.cluster.startAll();
+      table.assertTableIsRight();
+      assertThat(deaths).as("each leader goes on where the last stopped").isLessThan(40);
+    }
+    assertThat(deaths).isPositive();
+    table.compact().sleep(20);
+    assertThat(table.read()).isEqualTo(table.rows());
+  }
+
+  @Test
+  void aReplicaThatMissedATombstoneAndItsRemovalLacksTheRow() {
+    var table = new Customers(7, CLEAR_KEYS, "delete.retention.ms=0");
+    table.write(row(1, 0), row(2, 0));
+    table.sleep(2);
+    int away = table.site.leader(0);
+    table.site.machine(away).kill();
+    table.write(tombstone(1));
+    table.compact().sleep(10);
+    table.site.cluster.startAll();
+    table.sleep(10);
+
+    Partition back = table.site.partitions(away).find(new PartitionId(STREAM, 0)).orElseThrow();
+    var page = new EventPage();
+    table.site.world.await(back.readInto(page, new View(1, true, false), 0, 3, 1 << 20));
+    assertThat(page.endOffset()).isEqualTo(3);
+    assertThat(page.events().events()).isEqualTo(table.rows()).hasSize(1);
+  }
+
+  @Test
+  void aPassCrossesTheGapOfARecovery() {
+    var table = new Customers(8, CLEAR_KEYS).churn(300, 100).compact();
+    table.site.recover(0);
+    assertThat(table.churn(100, 100).compact().read()).isEqualTo(table.last());
+  }
+
+  @Test
+  void retentionWaitsWhileTheStreamIsOnlyCompactedAndNothingCanTrimIt() {
+    var table = new Customers(9, CLEAR_KEYS).churn(1000, 100).compact();
+    table.alter(1000L);
+    table.sleep(60);
+    assertThat(table.read()).isEqualTo(table.last());
+    assertThatThrownBy(() -> trim(table, 10)).hasMessageContaining("only compacted");
+
+    table.alter(null, "cleanup.policy=compact,delete");
+    table.sleep(60);
+    assertThat(table.read()).isEmpty();
+    assertThat(table.leader().state().startOffset()).isEqualTo(1000);
+    assertThat(table.logBytes(1)).isLessThan(10_000);
+  }
+
+  @Test
+  void theTableOutlivesTheEndOfCompactionAndCanThenBeTrimmedAnywhere() {
+    var table = new Customers(10, CLEAR_KEYS).churn(1000, 100).compact();
+    table.alter(null, OFF);
+    table.sleep(60);
+    List<Event> last = table.last();
+    assertThat(table.read()).isEqualTo(last);
+
+    trim(table, last.get(33).offset());
+    assertThat(table.read()).isEqualTo(last.subList(33, last.size()));
+  }
+
+  @Test
+  void survivorsExpireInOrderByTimeAndBySize() {
+    var table = new Customers(11, CLEAR_KEYS, "cleanup.policy=compact,delete");
+    table.write(
+        IntStream.range(0, 600)
+            .mapToObj(n -> n < 200 ? row(n, 0) : stampedNow(table, row(n, 0)))
+            .toArray(Event[]::new));
+    table.compact().alter(Duration.ofDays(1).toMillis());
+    table.sleep(20);
+    assertThat(table.leader().state().startOffset()).isBetween(150L, 200L);
+
+    table.site.call(
+        StreamRoutes.ALTER, new Streams.Alteration(STREAM, null, null, 10_000L, null, null));
+    table.sleep(20);
+    int start = (int) table.leader().state().startOffset();
+    assertThat(start).isBetween(400, 550);
+    assertThat(table.read()).isEqualTo(table.written.subList(start, 600));
+  }
+
+  private static void trim(Customers table, long offset) {
+    table.site.call(EventDeletion.TRIM, new EventDeletion.Trim(STREAM, 0, offset, null));
+  }
+
+  @Test
+  void anErasedKeyIsAGapAtOnceAndItsDeletionIsAccepted() {
+    var table = new Customers(12, BY_KEY);
+    List<Event> first = table.write(row(1, 0), row(2, 0), row(1, 1));
+    table.site.erase(ErasureState.ERASED, "1");
+    table.write(tombstone(1));
+    assertThat(table.read()).containsExactly(first.get(1));
+
+    table.site.declare("archive", Reads.SEALED);
+    assertThat(table.site.read("archive", 0, 0)).hasSize(4);
+    table.compact().sleep(5);
+    assertThat(table.site.read("archive", 0, 0)).map(Event::offset).containsExactly(1L);
+  }
+
+  @Test
+  void anErasedRowWithAClearKeyStaysEvenIfItsWholeValueIsGone() {
+    var table =
+        new Customers(
+            13,
+            BY_KEY
+                .replace("{people", "{clear: [key], people")
+                .replace("key, value", "value")
+                .replace(", owns: [key]", ""),
+            "delete.retention.ms=0");
+    table.write(row(1, 0), row(2, 0), row(3, 0));
+    table.site.erase(ErasureState.ERASED, "1", "2");
+    table.write(row(2, 1));
+    table.compact().compact().sleep(5);
+    assertThat(table.read()).map(Event::offset).containsExactly(0L, 2L, 3L);
+  }
+
+  @Test
+  void aFilteredConsumerGetsItsRowsTombstone() {
+    var table = new Customers(14, CLEAR_KEYS.replace("shop", "order"));
+    table.site.call(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration(
+            "crm",
+            STREAM,
+            Reads.OPEN,
+            List.of("order"),
+            null,
+            ConsumerInfo.Start.EARLIEST,
+            null,
+            null));
+    table.write(record("2", "{\"type\":\"order\"}"), row(1, 0), tombstone(2));
+    assertThat(table.site.read("crm", 0, 0)).map(Event::offset).containsExactly(0L, 2L);
+  }
+
+  @Test
+  void aRecordNeedsAKeyButOneFromBeforeCompactionStays() {
+    var table = new Customers(15, null, OFF);
+    table.write(record(null, "a"), record(null, "b"));
+    table.alter(null, ON);
+    assertThat(table.compact().read()).isEqualTo(table.written);
+
+    var bytes =
+        ByteBuffer.wrap(BatchWriter.uncompressed(EventBatch.of(List.of(record(null, "c"))), 0));
+    Appender appender = table.site.partitions(table.site.leader(0)).appender();
+    var results = appender.append(List.of(new Appender.Batch(new PartitionId(STREAM, 0), bytes)));
+    assertThat(table.site.world.await(results).getFirst().outcome())
+        .isEqualTo(Outcome.INVALID_RECORD);
+  }
+}
