@@ -27,6 +27,22 @@ offset each acknowledgement must name. A lost, repeated or reordered append ther
 
 Several producers on one partition are left to the client tests and the simulation.
 
+## Making it cheaper
+
+At the full rate the checker took five of the clients' cores, and their backlog prolonged every stall of the servers: 2.7 to compare, 1.9 to make the expected event, and 0.6 to check skipped offsets.
+Its cache of recent events had a slot of 1 KiB for each event number. So a partition's next event was 49 KiB further on, and profiles and long events, which didn't fit, were made again by each of their readers.
+
+Now the producer's thread keeps what it has generated in a ring for each partition, with a byte for each event's type. A reader that is too late for the ring generates the event, as before. Every byte is still compared.
+
+| samples of 2 ms, at 20,000 appends a second for 12 s | before (two runs) | after (one run) |
+|---|---|---|
+| The expected event | 470, 442 | 202 |
+| Skipped offsets | 169, 121 | 42 |
+| Comparing, which now reads 16 records ahead | 709, 493 | 558 |
+| All of the checker, as a share of Kafka's own `poll` in that run | 0.57, 0.43 | 0.36 |
+
+Reading ahead gained nothing that these runs can show, and their polls are small. Half of the comparing is Kafka's client decoding headers. A checksum for each event would be cheaper, but is a weaker check.
+
 ## When a read begins
 
 A stock consumer fetches ahead, so a record that a poll returns after an erasure may have been read

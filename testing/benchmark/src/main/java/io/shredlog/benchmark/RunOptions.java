@@ -6,6 +6,7 @@ import io.shredlog.benchmark.job.Report;
 import io.shredlog.benchmark.job.Workload;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.RunFailed;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.operator.Time;
@@ -14,6 +15,7 @@ import io.shredlog.benchmark.promises.Fault;
 import io.shredlog.benchmark.promises.PlantedMismatch;
 import io.shredlog.benchmark.promises.PromiseCheck;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +43,23 @@ final class RunOptions {
   @Option(names = "--secure", description = "Starts the cluster with TLS, logins and grants.")
   boolean secure;
 
+  @Option(
+      names = "--package",
+      paramLabel = "FOLDER",
+      description = "Starts the cluster from another build's package, for these same clients.")
+  @Nullable Path servers;
+
+  private Path launcher() {
+    if (servers == null) {
+      return Shredlog.ownLauncher();
+    }
+    Path launcher = servers.toAbsolutePath().resolve("bin/shredlog");
+    if (!Files.isExecutable(launcher)) {
+      throw new RunFailed("--package must name a folder that has bin/shredlog.");
+    }
+    return launcher;
+  }
+
   /** Runs a migration with faults on a cluster of its own. */
   Report campaign(
       Workload workload,
@@ -48,8 +67,7 @@ final class RunOptions {
       List<Fault> faults,
       int roundsDuring,
       int roundsAfter) {
-    var planting =
-        new ArrayList<>(PlantedMismatch.wrapper(Shredlog.ownLauncher().resolveSibling("..")));
+    var planting = new ArrayList<>(PlantedMismatch.wrapper(launcher().resolveSibling("..")));
     planting.addAll(wrapper);
     try (var cluster = startCluster(4 * workload.diskBytesNeeded(), planting)) {
       return checkPromises(
@@ -78,8 +96,7 @@ final class RunOptions {
     Folders.requireFreeSpace(diskBytesNeeded);
     say("Starting three log nodes and four keepers (seed " + seed + ")");
     var cluster =
-        LocalCluster.start(
-            Shredlog.ownLauncher(), wrapper, secure ? new String[] {"--secure"} : new String[0]);
+        LocalCluster.start(launcher(), wrapper, secure ? new String[] {"--secure"} : new String[0]);
     if (keep) {
       cluster.keepFiles();
     }

@@ -2,6 +2,7 @@ package io.shredlog.benchmark.check;
 
 import io.shredlog.benchmark.traffic.Event;
 import java.util.Arrays;
+import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
@@ -17,11 +18,28 @@ final class Comparison {
   private static final String RESERVED_PREFIX = "shredlog-";
   private static final String ERASED_HEADER = "shredlog-erased";
 
+  private static final int CACHE_LINE_BYTES = 64;
+
   // Bit sets of the event's seats.
   private int shown;
   private int masked;
   private boolean markedErased;
   private boolean hasEnvelopes;
+
+  /** Written only so that the compiler keeps the reads in {@link #touch}. */
+  int touched;
+
+  /** A large poll's records have left the processor's cache. Reading ahead overlaps the waits. */
+  void touch(List<ConsumerRecord<byte[], byte[]>> records, int from, int to) {
+    int sum = 0;
+    for (int i = from; i < to; i++) {
+      byte[] value = records.get(i).value();
+      for (int at = 0; value != null && at < value.length; at += CACHE_LINE_BYTES) {
+        sum += value[at];
+      }
+    }
+    touched = sum;
+  }
 
   /** Returns what differs, or null if nothing does but masking. */
   @Nullable String compare(Event sent, ConsumerRecord<byte[], byte[]> received) {

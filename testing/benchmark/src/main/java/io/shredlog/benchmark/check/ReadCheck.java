@@ -2,8 +2,6 @@ package io.shredlog.benchmark.check;
 
 import io.shredlog.benchmark.traffic.EntityType;
 import io.shredlog.benchmark.traffic.Event;
-import io.shredlog.benchmark.traffic.Layout;
-import io.shredlog.benchmark.traffic.Traffic;
 import java.util.List;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -18,8 +16,9 @@ public final class ReadCheck {
   // One for each thread, and not each partition, so that it is in the processor's cache.
   private static final ThreadLocal<Event> SENT = ThreadLocal.withInitial(Event::new);
 
+  private static final int TOUCHED_TOGETHER = 16;
+
   private final Truth truth;
-  private final Layout layout;
   private final Audience audience;
   private final int wantedTypes;
   private final int partition;
@@ -30,7 +29,6 @@ public final class ReadCheck {
   /** Starts checking a consumer that, at {@code now}, hasn't yet asked for {@code firstOffset}. */
   public ReadCheck(Truth truth, Audience audience, int partition, long firstOffset, long now) {
     this.truth = truth;
-    this.layout = truth.traffic().layout();
     this.audience = audience;
     this.wantedTypes = audience.types().stream().mapToInt(EntityType::bit).sum();
     this.partition = partition;
@@ -42,7 +40,11 @@ public final class ReadCheck {
   public void received(List<ConsumerRecord<byte[], byte[]>> records, long pollBegan) {
     long next = nextOffset;
     Event sent = SENT.get();
-    for (var record : records) {
+    for (int i = 0; i < records.size(); i++) {
+      if (i % TOUCHED_TOGETHER == 0) {
+        comparison.touch(records, i, Math.min(records.size(), i + TOUCHED_TOGETHER));
+      }
+      var record = records.get(i);
       long expected = firstWanted(next, record.offset());
       if (record.offset() < next) {
         broken(Rule.ONCE_AND_IN_ORDER, record.offset(), "came after offset " + (next - 1));
@@ -83,17 +85,12 @@ public final class ReadCheck {
   }
 
   private long firstWanted(long from, long limit) {
-    long offset = from;
-    Traffic traffic = truth.traffic();
-    while (offset < limit && !traffic.isAmong(layout.number(partition, offset), wantedTypes)) {
-      offset++;
-    }
-    return offset;
+    return truth.recent().firstAmong(wantedTypes, partition, from, limit);
   }
 
   private void checkContent(ConsumerRecord<byte[], byte[]> record, Event sent) {
     long offset = record.offset();
-    truth.recent().generate(layout.number(partition, offset), sent);
+    truth.recent().generate(partition, offset, sent);
     if (!audience.types().contains(sent.type())) {
       broken(Rule.ONCE_AND_IN_ORDER, offset, "is of a type that the consumer didn't ask for");
     }

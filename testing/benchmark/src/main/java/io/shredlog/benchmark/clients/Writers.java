@@ -128,6 +128,7 @@ public final class Writers implements AutoCloseable {
       long due = truth.timetable().due(number);
       long offset = layout.offset(number);
       var record = record(connection.stream(), partition, truth.traffic().generate(number, event));
+      truth.recent().keep(event);
       if (due > Time.now()) {
         Time.sleepUntil(due + OVERSLEEP_NANOS);
       }

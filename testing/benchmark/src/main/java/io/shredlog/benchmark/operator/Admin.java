@@ -24,6 +24,7 @@ public final class Admin {
   private final Shredlog shredlog;
   private final String stream;
   private final AtomicInteger files = new AtomicInteger();
+  private String release = "";
 
   public Admin(Site site, String stream) {
     this.site = site;
@@ -77,7 +78,7 @@ public final class Admin {
     var request = new HashMap<String, Object>(Map.of("stream", stream, "name", consumer));
     request.put("reads", sealed ? "sealed" : "open");
     request.put("types", types);
-    if (!types.isEmpty()) {
+    if (!types.isEmpty() && takesStarts()) {
       request.put("start", start);
     }
     if (maxStall != null) {
@@ -88,6 +89,14 @@ public final class Admin {
 
   public void forget(String consumer) {
     http.post("consumer/remove", Map.of("stream", stream, "name", consumer));
+  }
+
+  /** Release 0.3.0, against which later ones are timed, refuses them. */
+  private synchronized boolean takesStarts() {
+    if (release.isEmpty()) {
+      release = http.post("cluster/status", Map.of()).path("version").asString("");
+    }
+    return !release.equals("0.3.0");
   }
 
   /** How many server processes the cluster has. */

@@ -20,11 +20,10 @@ public final class Event {
   private static final long[] POWERS_OF_TEN =
       LongStream.iterate(1, n -> 10 * n).limit(19).toArray();
 
-  private static final int PACKED_HEAD_BYTES = 15;
-  private static final int PACKED_SPAN_BYTES = 5;
+  /** More than all that is packed beside the value. */
+  private static final int MOST_PACKED_BYTES = 1024;
 
   final Dice dice = new Dice();
-  final ByteBuffer packed = RecentEvents.scratch();
   long number;
   long timestamp;
   EntityType type = EntityType.ORDER;
@@ -122,49 +121,60 @@ public final class Event {
     cuts = 0;
   }
 
-  /** Writes a finished event to {@link #packed}, unless it is too large or has a device. */
-  boolean pack() {
-    int rest = key.length + source.length + Integer.BYTES * seats + PACKED_SPAN_BYTES * spans;
-    if (device != null || PACKED_HEAD_BYTES + rest + length > packed.capacity()) {
-      return false;
-    }
-    packed.clear().putLong(timestamp).put((byte) type.ordinal());
-    packed.put((byte) key.length).put(key).put((byte) source.length).put(source);
-    packed.put((byte) seats).put((byte) spans).putShort((short) length);
+  /** Writes the rest of a finished event after its value, and gives the size of both. */
+  int pack() {
+    reserve(MOST_PACKED_BYTES);
+    ByteBuffer rest = ByteBuffer.wrap(buffer).position(length);
+    rest.putLong(timestamp).put((byte) type.ordinal()).put((byte) seats).put((byte) spans);
+    rest.put((byte) key.length).put(key).put((byte) source.length).put(source);
     for (int seat = 0; seat < seats; seat++) {
-      packed.putInt(people[seat]);
+      rest.putInt(people[seat]);
     }
     for (int span = 0; span < spans; span++) {
-      packed.putShort((short) spanStart[span]).putShort((short) spanEnd[span]);
-      packed.put((byte) spanSeat[span]);
+      rest.putInt(spanStart[span]).putInt(spanEnd[span]).put((byte) spanSeat[span]);
     }
-    packed.put(buffer, 0, length);
-    return true;
+    if (device != null) {
+      rest.put((byte) device.length).put(device);
+    }
+    return rest.putInt(length).position();
   }
 
-  /** Becomes the event in {@link #packed}. */
-  Event unpack(long packedNumber) {
+  void copyPacked(byte[] to, int at, int size) {
+    System.arraycopy(buffer, 0, to, at, size);
+  }
+
+  void takePacked(byte[] from, int at, int size) {
+    clear();
+    reserve(size);
+    System.arraycopy(from, at, buffer, 0, size);
+  }
+
+  /** Becomes the event whose bytes it has taken. */
+  void unpack(long packedNumber, int size) {
+    ByteBuffer rest = ByteBuffer.wrap(buffer, 0, size);
     number = packedNumber;
-    device = null;
-    timestamp = packed.getLong();
-    type = EntityType.numbered(packed.get());
-    key = new byte[packed.get()];
-    packed.get(key);
-    source = new byte[packed.get()];
-    packed.get(source);
-    seats = packed.get();
-    spans = packed.get();
-    length = packed.getShort();
+    length = rest.getInt(size - Integer.BYTES);
+    timestamp = rest.position(length).getLong();
+    type = EntityType.numbered(rest.get());
+    seats = rest.get();
+    spans = rest.get();
+    key = sized(rest);
+    source = sized(rest);
     for (int seat = 0; seat < seats; seat++) {
-      people[seat] = packed.getInt();
+      people[seat] = rest.getInt();
     }
     for (int span = 0; span < spans; span++) {
-      spanStart[span] = packed.getShort();
-      spanEnd[span] = packed.getShort();
-      spanSeat[span] = packed.get();
+      spanStart[span] = rest.getInt();
+      spanEnd[span] = rest.getInt();
+      spanSeat[span] = rest.get();
     }
-    packed.get(buffer, 0, length);
-    return this;
+    device = rest.remaining() > Integer.BYTES ? sized(rest) : null;
+  }
+
+  private static byte[] sized(ByteBuffer from) {
+    byte[] bytes = new byte[from.get()];
+    from.get(bytes);
+    return bytes;
   }
 
   void beginPersonal(int person) {
