@@ -24,7 +24,7 @@ public final class Admin {
   private final Shredlog shredlog;
   private final String stream;
   private final AtomicInteger files = new AtomicInteger();
-  private String release = "";
+  private volatile String release = "";
 
   public Admin(Site site, String stream) {
     this.site = site;
@@ -92,7 +92,7 @@ public final class Admin {
   }
 
   /** Release 0.3.0, against which later ones are timed, refuses them. */
-  private synchronized boolean takesStarts() {
+  private boolean takesStarts() {
     if (release.isEmpty()) {
       release = http.post("cluster/status", Map.of()).path("version").asString("");
     }
