@@ -1,5 +1,6 @@
 package io.shredlog.imports;
 
+import io.shredlog.imports.Shares.Share;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
@@ -42,29 +43,40 @@ final class Copier implements ImportTask {
   private static final int IN_FLIGHT_LOADS = 256;
   private static final long FAR_BEHIND = 10_000;
 
-  private record Flight(Appender.Load load, int bytes, CompletableFuture<Appender.Result> result) {}
+  private record Flight(Import row, Appender.Load load, int bytes, CompletableFuture<Appender.Result> result) {}
 
-  private final SourceTopic source;
-  private final Import row;
-  private final LedPartitions led;
+  /** What has been learnt of one import's loads, which outlasts its setbacks. */
+  private static final class Loading {
+    long barriersMet;
+    int batchBytes = BATCH_BYTES;
+    int loadsAtThisSize;
+
+    void resize(int bytes) {
+      batchBytes = bytes;
+      loadsAtThisSize = 0;
+    }
+  }
+
+  private final Source source;
+  private final Shares shares;
   private final Metadata metadata;
   private final Appender appender;
   private final BatchWriter writer = new BatchWriter(Compression.NONE);
   private final ArrayDeque<Flight> flights = new ArrayDeque<>();
-  private final Set<Integer> emptyLogs = new HashSet<>();
-  private long barriersMet;
+  private final Map<String, Loading> loadings = new HashMap<>();
+
+  /** For each log that was empty, whether its first load has been sent. */
+  private final Map<PartitionId, Boolean> emptyLogs = new HashMap<>();
+
   private long flightBytes;
-  private int batchBytes = BATCH_BYTES;
-  private int loadsAtThisSize;
   private @Nullable SourceReader reader;
   private volatile boolean catchingUp;
 
-  Copier(SourceTopic source, LedPartitions led, Metadata metadata) {
+  Copier(Source source, Shares shares, Metadata metadata) {
     this.metadata = metadata;
     this.source = source;
-    this.row = led.row();
-    this.led = led;
-    this.appender = led.partitions().appender();
+    this.shares = shares;
+    this.appender = shares.led().partitions().appender();
   }
 
   /** Whether it is working through history. Any thread may ask. */
@@ -73,89 +85,108 @@ final class Copier implements ImportTask {
   }
 
   @Override
-  public void step() throws InterruptedException {
-    Map<Integer, Partition> now = led.now();
-    if (reader == null || !reader.partitions().equals(now.keySet())) {
-      land(0);
+  public void step(Setbacks setbacks) throws InterruptedException {
+    Shares.Changes changes = shares.update(setbacks);
+    if (!changes.ended().isEmpty()) {
+      land(0, setbacks);
+    }
+    if (shares.isEmpty()) {
       reset();
-      if (now.isEmpty()) {
-        Thread.sleep(100);
-        return;
-      }
-      try (var history = new HistoryCheck(source, row)) {
-        history.require(
-            now.keySet().stream()
-                .map(index -> CheckProgress.of(metadata.image(), row, index))
-                .toList());
-      }
-      reader = new SourceReader(source, row, resumePoints(now));
+      Thread.sleep(100);
+      return;
     }
-    try {
-      reader.poll().forEach(this::copy);
-      catchingUp = reader.lag() > FAR_BEHIND;
-    } catch (OffsetOutOfRangeException e) {
-      source.requireUnchanged(row);
-      var lost = e.offsetOutOfRangePartitions().entrySet().iterator().next();
-      requireStillNeeded(now.get(lost.getKey().partition()), lost.getValue());
-      if (!(e instanceof LogTruncationException)) {
-        source.requireLacking(lost.getKey().partition(), lost.getValue());
-      }
-      throw new ImportStopped(
-          "The source's partition %d was trimmed or truncated, and no longer has offset %d. Import it into a new stream."
-              .formatted(lost.getKey().partition(), lost.getValue()));
+    reader = reader == null ? new SourceReader(source, this::judge) : reader;
+    reader.drop(changes.ended().stream().map(share -> share.row().topic()).toList());
+    reader.add(begin(changes.begun(), setbacks));
+    List<Run> runs = reader.poll(setbacks);
+    for (Run run : runs) {
+      Import row = shares.of(run.topic()).row();
+      setbacks.attempt(row, () -> copy(row, run, setbacks));
     }
-    land(IN_FLIGHT_BYTES);
+    catchingUp = reader.lag(runs) > FAR_BEHIND;
+    land(IN_FLIGHT_BYTES, setbacks);
+    // The loads behind one that failed will fail too, and must not count against the next try.
+    if (flights.removeIf(flight -> setbacks.has(flight.row))) {
+      flightBytes = flights.stream().mapToLong(Flight::bytes).sum();
+    }
+  }
+
+  private Map<Import, Map<Integer, Long>> begin(List<Share> begun, Setbacks setbacks) {
+    Map<Import, List<CheckProgress>> compared = new HashMap<>();
+    for (Share share : begun) {
+      compared.put(share.row(),
+          share.partitions().keySet().stream().map(index -> CheckProgress.of(metadata.image(), share.row(), index)).toList());
+    }
+    try (var history = new HistoryCheck(source)) {
+      history.require(compared, setbacks);
+    }
+    Map<Import, Map<Integer, Long>> points = new HashMap<>();
+    begun.forEach(share -> setbacks.attempt(share.row(), () -> points.put(share.row(), resumePoints(share, setbacks))));
+    return points;
+  }
+
+  private ImportStopped judge(SourceReader.Loss loss) {
+    Share share = shares.of(loss.topic());
+    SourceTopic topic = source.topic(loss.topic());
+    share.row().requireOf(topic.describe());
+    requireStillNeeded(share.partition(loss.partition()), loss.offset());
+    if (!loss.truncated()) {
+      topic.requireLacking(loss.partition(), loss.offset());
+    }
+    return new ImportStopped(
+        "The source's partition %d was trimmed or truncated, and no longer has offset %d. Import it into a new stream."
+            .formatted(loss.partition(), loss.offset()));
   }
 
   /** A leader that was paused may ask for what its successor has long since copied. */
-  private void requireStillNeeded(@Nullable Partition partition, long offset) {
-    source.await(Objects.requireNonNull(partition).replica().confirmLeadership());
+  private void requireStillNeeded(Partition partition, long offset) {
+    source.await(partition.replica().confirmLeadership());
     if (partition.state().appendedEnd() > offset) {
       throw Refusal.unavailable("The log has gone on without this reader, which starts again.");
     }
   }
 
-  private Map<Integer, Long> resumePoints(Map<Integer, Partition> partitions) {
+  private Map<Integer, Long> resumePoints(Share share, Setbacks setbacks) {
     Map<Integer, Long> points = new HashMap<>();
-    partitions.forEach(
+    share.partitions().forEach(
         (index, partition) -> {
           long end = partition.state().appendedEnd();
-          long start = row.startOffsets().get(index);
+          long start = share.row().startOffsets().get(index);
           points.put(index, Math.max(end, start));
           if (end == 0) {
-            emptyLogs.add(index);
+            emptyLogs.put(partition.id(), false);
           }
           // Sets the log's start, though the source may never have another event.
           if (end < start) {
-            load(index, start, List.of(), start);
+            load(share.row(), index, start, List.of(), start, setbacks);
           }
         });
     return points;
   }
 
-  private void copy(Run run) {
-    requireTimestamps(run);
+  private void copy(Import row, Run run, Setbacks setbacks) {
+    requireTimestamps(row, run);
     EventBatch events = run.events();
     long from = run.from();
     int next = run.first();
     do {
       writer.clear();
-      while (next < run.end() && fits(events, next, from)) {
+      while (next < run.end() && fits(events, next, from, loadingOf(row).batchBytes)) {
         writer.add(events, next++);
       }
       long to = next < run.end() ? events.offset(next) : run.to();
       byte[] batch = writer.toArray();
       load(
-          run.partition(),
+          row, run.partition(),
           from,
           batch.length == 0 ? List.of() : List.of(ByteBuffer.wrap(batch)),
-          to);
+          to, setbacks);
       from = to;
-    } while (next < run.end());
+    } while (next < run.end() && !setbacks.has(row));
   }
 
   /** A stream that keeps events for a time refuses one that has none, where Kafka may not. */
-  private void requireTimestamps(Run run) {
+  private void requireTimestamps(Import row, Run run) {
     if (StreamInfo.require(metadata.image(), row.stream()).retentionMillis() == 0) {
       return;
     }
@@ -168,63 +199,64 @@ final class Copier implements ImportTask {
     }
   }
 
-  private boolean fits(EventBatch events, int event, long from) {
+  private boolean fits(EventBatch events, int event, long from, int batchBytes) {
     return writer.openBytes() == 0
         || (writer.openBytes() + events.bodyLength(event) <= batchBytes
             && events.offset(event) - from < Integer.MAX_VALUE);
   }
 
-  private void load(int partition, long from, List<ByteBuffer> batches, long to) {
-    var load =
-        new Appender.Load(
-            Objects.requireNonNull(row.streamId()),
-            new PartitionId(row.stream(), partition),
-            from,
-            batches,
-            to,
-            false);
+  private Loading loadingOf(Import row) {
+    return loadings.computeIfAbsent(row.stream(), _ -> new Loading());
+  }
+
+  private void load(Import row, int index, long from, List<ByteBuffer> batches, long to, Setbacks setbacks) {
+    var partition = new PartitionId(row.stream(), index);
+    // An empty log starts wherever its first load does, so that one must not fail unnoticed.
+    land(emptyLogs.remove(partition, true) ? 0 : IN_FLIGHT_BYTES, setbacks);
+    if (setbacks.has(row)) {
+      return;
+    }
+    emptyLogs.replace(partition, true);
+    var load = new Appender.Load(Objects.requireNonNull(row.streamId()), partition, from, batches, to, false);
     int bytes = 1 + batches.stream().mapToInt(ByteBuffer::remaining).sum();
     var result = appender.load(load, () -> LoadBarrier.admits(metadata.image(), row));
-    flights.add(new Flight(load, bytes, result));
+    flights.add(new Flight(row, load, bytes, result));
     flightBytes += bytes;
-    // An empty log starts wherever its first load does, so that one must not fail unnoticed.
-    land(emptyLogs.remove(partition) ? 0 : IN_FLIGHT_BYTES);
   }
 
   /** Checks the loads that have finished, and waits until no more than this is in flight. */
-  private void land(int mostBytes) {
+  private void land(int mostBytes, Setbacks setbacks) {
     while (!flights.isEmpty()
         && (flightBytes > mostBytes
             || flights.size() > IN_FLIGHT_LOADS
             || flights.getFirst().result().isDone())) {
       Flight flight = flights.removeFirst();
       flightBytes -= flight.bytes();
-      Appender.Result result = source.await(flight.result());
-      if (result.outcome() == Outcome.TOO_LARGE && hasSeveralEvents(flight.load())) {
-        resize(Math.max(1, flight.bytes() / 4));
-        throw Refusal.unavailable(
-            "Sealed, a batch was too large. It is copied again in smaller ones.");
-      }
-      if (result.outcome() == Outcome.INVALID_RECORD || result.outcome() == Outcome.TOO_LARGE) {
-        throw refused(flight.load(), result);
-      }
-      long barriers = LoadBarrier.changesIn(metadata.image());
-      if (result.outcome() == Outcome.TRY_AGAIN && barriers != barriersMet) {
-        barriersMet = barriers;
-        throw new LoadBarrier.Met();
-      }
-      if (result.outcome() != Outcome.OK) {
-        throw Refusal.unavailable("The log takes no events for now: " + result.message());
-      }
-      if (++loadsAtThisSize == LOADS_BEFORE_GROWING) {
-        resize(Math.min(BATCH_BYTES, 2 * batchBytes));
-      }
+      setbacks.attempt(flight.row, () -> requireLoaded(flight, source.await(flight.result())));
     }
   }
 
-  private void resize(int bytes) {
-    batchBytes = bytes;
-    loadsAtThisSize = 0;
+  private void requireLoaded(Flight flight, Appender.Result result) {
+    Loading loading = loadingOf(flight.row);
+    if (result.outcome() == Outcome.TOO_LARGE && hasSeveralEvents(flight.load())) {
+      loading.resize(Math.max(1, flight.bytes() / 4));
+      throw Refusal.unavailable(
+          "Sealed, a batch was too large. It is copied again in smaller ones.");
+    }
+    if (result.outcome() == Outcome.INVALID_RECORD || result.outcome() == Outcome.TOO_LARGE) {
+      throw refused(flight.load(), result);
+    }
+    long barriers = LoadBarrier.changesIn(metadata.image());
+    if (result.outcome() == Outcome.TRY_AGAIN && barriers != loading.barriersMet) {
+      loading.barriersMet = barriers;
+      throw new Setbacks.StartAgain();
+    }
+    if (result.outcome() != Outcome.OK) {
+      throw Refusal.unavailable("The log takes no events for now: " + result.message());
+    }
+    if (++loading.loadsAtThisSize == LOADS_BEFORE_GROWING) {
+      loading.resize(Math.min(BATCH_BYTES, 2 * loading.batchBytes));
+    }
   }
 
   private static boolean hasSeveralEvents(Appender.Load load) {
@@ -258,6 +290,7 @@ final class Copier implements ImportTask {
     flights.clear();
     flightBytes = 0;
     emptyLogs.clear();
+    shares.forget();
     SourceReader old = reader;
     reader = null;
     if (old != null) {

@@ -56,8 +56,8 @@ public final class Credentials {
   }
 
   /** A client of a stored address. Blocks on the keepers. */
-  SourceTopic connect(Import.Address address) {
-    return new SourceTopic(address, open(address.credentials(), address.servers()));
+  Source connect(Import.Link link) {
+    return new Source(link.servers(), open(link.credentials(), link.servers()));
   }
 
   /** The settings that were sealed for these servers, if any were. Blocks on the keepers. */

@@ -1,5 +1,11 @@
 package io.shredlog.imports;
 
+import java.util.function.Function;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import java.util.Optional;
+import java.util.function.Supplier;
+import io.shredlog.kafka.groups.CommittedOffsets.Standing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shredlog.cluster.NodeContext;
@@ -81,74 +87,66 @@ final class GroupFollower implements ImportTask {
     }
   }
 
+  private record Reading(String stream, String group) {}
+
   private final NodeContext node;
-  private final SourceTopic source;
-  private final Import row;
+  private final Source source;
+  private final Supplier<List<Import>> imports;
   private final CommittedOffsets book;
-  private final MovedGroups moved;
-  private final MovedGroups keeping;
   private final Semaphore demand = new Semaphore(0);
   private long allWrittenAtNanos = System.nanoTime();
 
   // Guarded by this. The source doesn't list every group, so the wanted ones are asked for by name.
-  private final Map<String, Long> wantedAtNanos = new HashMap<>();
-  private CompletableFuture<Pass> nextPass = new CompletableFuture<>();
-  private @Nullable Pass failing;
+  private final Map<Reading, Long> wantedAtNanos = new HashMap<>();
+  private CompletableFuture<Map<String, Pass>> nextPasses = new CompletableFuture<>();
+  private Map<Import, Pass> failing = Map.of();
 
-  GroupFollower(NodeContext node, SourceTopic source, Import row, CommittedOffsets book) {
+  GroupFollower(NodeContext node, Source source, Supplier<List<Import>> imports, CommittedOffsets book) {
     this.node = node;
-    this.moved = MovedGroups.committed(node.metadata(), row);
-    this.keeping = MovedGroups.keeping(node.metadata(), row);
     this.source = source;
-    this.row = row;
+    this.imports = imports;
     this.book = book;
   }
 
   /**
    * Gives a pass that starts after this call and covers these groups, or one that has just failed.
    */
-  synchronized CompletableFuture<Pass> refresh(Collection<String> groups) {
-    groups.forEach(group -> wantedAtNanos.put(group, System.nanoTime()));
+  synchronized CompletableFuture<Pass> refresh(Import row, Collection<String> groups) {
+    groups.forEach(group -> wantedAtNanos.put(new Reading(row.stream(), group), System.nanoTime()));
     demand.release();
-    return failing == null ? nextPass.copy() : CompletableFuture.completedFuture(failing);
+    Pass failed = failing.get(row);
+    return failed != null
+        ? CompletableFuture.completedFuture(failed)
+        : nextPasses.thenApply(passes -> Optional.ofNullable(passes.get(row.stream())).orElseThrow(GroupFollower::changed));
+  }
+
+  private static Refusal changed() {
+    return Refusal.unavailable("The import has just changed. Try again.");
   }
 
   @Override
-  public void step() throws InterruptedException {
-    CompletableFuture<Pass> promised;
-    Map<String, Long> wanted;
+  public void step(Setbacks setbacks) throws InterruptedException {
+    CompletableFuture<Map<String, Pass>> promised;
+    Map<Reading, Long> wanted;
     synchronized (this) {
       demand.drainPermits();
-      promised = nextPass;
-      nextPass = new CompletableFuture<>();
+      promised = nextPasses;
+      nextPasses = new CompletableFuture<>();
       wantedAtNanos.values().removeIf(nanos -> System.nanoTime() - nanos > ASKING_NANOS);
       wanted = Map.copyOf(wantedAtNanos);
     }
+    List<Import> rows = imports.get();
+    Map<String, Pass> passes = new HashMap<>();
     try {
-      Pass pass = follow(wanted.keySet());
-      synchronized (this) {
-        failing = null;
-        wanted.forEach(
-            (group, nanos) -> {
-              if (!pass.doubts().containsKey(group)) {
-                wantedAtNanos.remove(group, nanos);
-              }
-            });
-      }
-      promised.complete(pass);
+      follow(rows, wanted.keySet(), passes, setbacks);
     } catch (RuntimeException e) {
-      if (Thread.currentThread().isInterrupted()) {
-        promised.completeExceptionally(e);
-        throw e;
+      if (!Thread.currentThread().isInterrupted()) {
+        rows.forEach(row -> passes.put(row.stream(), failure(row, e)));
       }
-      Pass failed =
-          Pass.failed(
-              e instanceof ImportStopped stop ? stop.getMessage() : source.explain(e).getMessage());
-      synchronized (this) {
-        failing = failed;
-      }
-      promised.complete(failed);
       throw e;
+    } finally {
+      remember(rows, wanted, passes);
+      promised.complete(passes);
     }
     if (demand.tryAcquire(1, SECONDS)) {
       // Lets a crowd of arriving consumers share one pass.
@@ -156,47 +154,164 @@ final class GroupFollower implements ImportTask {
     }
   }
 
-  private Pass follow(Set<String> wanted) {
-    // If this fails, the next pass names the same groups.
-    moved.note(source.await(book.movedHere(row.stream())));
-    Set<Committed> copies = Set.copyOf(source.await(book.copiedHere(row.stream())));
-    Set<String> copied = copies.stream().map(Committed::group).collect(Collectors.toSet());
-    Set<String> assigned = Set.copyOf(source.await(book.assignedHere(row.stream())));
-    keeping.note(assigned);
-    // After promotion the topic may go, and its positions with it, so none is missed.
-    Set<String> expected = row.finalOffsets() == null ? copied : Set.of();
-    Set<String> groups = new HashSet<>(wanted);
-    groups.addAll(expected);
-    Set<String> withMembers = new HashSet<>();
-    for (GroupListing listed : source.groups()) {
-      if (book.holds(listed.groupId())) {
-        groups.add(listed.groupId());
-      }
-      if (listed.groupState().orElse(null) != GroupState.EMPTY) {
-        withMembers.add(listed.groupId());
+  private Pass failure(Import row, RuntimeException cause) {
+    return Pass.failed(source.explain(row.topic(), cause).getMessage());
+  }
+
+  private synchronized void remember(List<Import> rows, Map<Reading, Long> wanted, Map<String, Pass> passes) {
+    failing = new HashMap<>();
+    for (Import row : rows) {
+      Pass pass = passes.get(row.stream());
+      if (pass != null && pass.failure != null) {
+        failing.put(row, pass);
       }
     }
-    groups.removeIf(moved::has);
-    Map<String, String> doubts = new TreeMap<>();
-    List<Committed> found = groups.isEmpty() ? List.of() : read(groups, doubts);
-    source.requireUnchanged(row);
-    List<Committed> offsets = found.stream().filter(at -> at.offset() != Committed.NONE).toList();
-    Set<String> placed = offsets.stream().map(Committed::group).collect(Collectors.toSet());
-    var _ = Recipients.noteSourceReaders(node.metadata(), String.valueOf(row.streamId()), placed);
-    // One that commits at the source again has gone back there.
-    keeping.drop(groupsOf(offsets, at -> !copies.contains(at) && !assigned.contains(at.group())));
-    Set<String> gone = goneAmong(found, copies);
-    gone.removeIf(
-        group -> !expected.contains(group) || assigned.contains(group) || keeping.has(group));
-    gone.forEach(group -> doubts.put(group, GONE));
-    Set<String> due = new HashSet<>(wanted);
-    due.addAll(dueUnasked(offsets, withMembers, copied));
-    for (String group : source.await(book.follow(offsets, due))) {
-      doubts.put(group, "Its position could not be stored here yet.");
+    wanted.forEach((reading, nanos) -> {
+      Pass pass = passes.get(reading.stream);
+      if (pass != null && pass.failure == null && !pass.doubts.containsKey(reading.group)) {
+        wantedAtNanos.remove(reading, nanos);
+      }
+    });
+  }
+
+  /** Asks which topics each group has read, and then for its settled positions in those. */
+  private void follow(List<Import> rows, Set<Reading> wanted, Map<String, Pass> passes, Setbacks setbacks) {
+    Map<String, Standing> here = source.await(book.standingsHere());
+    Map<String, Following> byStream = new HashMap<>();
+    rows.forEach(row -> byStream.put(row.stream(), new Following(row, here.getOrDefault(row.stream(), Standing.none()))));
+    wanted.forEach(one -> Optional.ofNullable(byStream.get(one.stream)).ifPresent(of -> of.want(one.group)));
+
+    Collection<GroupListing> listed = source.groups().list();
+    Map<String, String> unanswered = new HashMap<>();
+    var placed = source.groups().placedByTopic(listed.stream().map(GroupListing::groupId).filter(book::holds).toList(), unanswered);
+    Map<String, List<TopicPartition>> asked = new HashMap<>();
+    byStream.values().forEach(of -> of.ask(placed.getOrDefault(of.row.topic(), Set.of()), asked));
+    asked.keySet().removeAll(unanswered.keySet());
+    var positions = source.groups().positions(asked, unanswered);
+    source.requireUnchanged(rows, new Setbacks((row, cause) -> {
+      byStream.remove(row.stream());
+      passes.put(row.stream(), failure(row, cause));
+      setbacks.add(row, cause);
+    }));
+
+    Set<String> withMembers = SourceGroups.withMembers(listed);
+    boolean allDue = System.nanoTime() - allWrittenAtNanos > WRITE_ALL_NANOS;
+    allWrittenAtNanos = allDue ? System.nanoTime() : allWrittenAtNanos;
+    byStream.values().forEach(of -> of.take(positions, unanswered, allDue ? Set.of() : withMembers));
+    write(byStream);
+    byStream.forEach((stream, of) -> passes.put(stream, of.pass(withMembers)));
+  }
+
+  private void write(Map<String, Following> byStream) {
+    Function<Committed, Following> owner = at -> Objects.requireNonNull(byStream.get(at.stream()));
+    List<Committed> offsets = byStream.values().stream().flatMap(of -> of.offsets.stream()).toList();
+    for (Committed missed : source.await(book.follow(offsets, at -> owner.apply(at).due.contains(at.group())))) {
+      owner.apply(missed).doubts.put(missed.group(), "Its position could not be stored here yet.");
     }
-    doubts.keySet().removeAll(source.await(book.movedAmong(doubts.keySet(), row.stream())));
-    return new Pass(
-        null, doubts, placed.stream().filter(withMembers::contains).toList(), offsets, gone);
+    if (byStream.values().stream().anyMatch(of -> !of.doubts.isEmpty())) {
+      Map<String, Standing> now = source.await(book.standingsHere());
+      byStream.forEach((stream, of) -> of.doubts.keySet().removeAll(now.getOrDefault(stream, Standing.none()).moved()));
+    }
+  }
+
+  /** One import's part of a pass. */
+  private final class Following {
+    final Import row;
+    final Standing here;
+    final MovedGroups moved;
+    final MovedGroups keeping;
+    final Set<String> copied;
+
+    /** The groups whose positions are read. */
+    final Set<String> groups = new HashSet<>();
+
+    /** The groups to write even if they have members here. */
+    final Set<String> due = new HashSet<>();
+
+    final Map<String, String> doubts = new TreeMap<>();
+    List<Committed> offsets = List.of();
+    Set<String> gone = Set.of();
+
+    Following(Import row, Standing here) {
+      this.row = row;
+      this.here = here;
+      moved = MovedGroups.committed(node.metadata(), row);
+      keeping = MovedGroups.keeping(node.metadata(), row);
+      copied = groupsOf(here.copies(), _ -> true);
+      // If these fail, the next pass names the same groups.
+      moved.note(here.moved());
+      keeping.note(here.assigned());
+    }
+
+    void want(String group) {
+      groups.add(group);
+      due.add(group);
+    }
+
+    /** After promotion the topic may go, and its positions with it, so none is missed. */
+    Set<String> expected() {
+      return row.finalOffsets() == null ? copied : Set.of();
+    }
+
+    List<TopicPartition> partitions() {
+      return Source.partitionsOf(row.topic(), Import.topicsOf(List.of(row))).toList();
+    }
+
+    void ask(Set<String> placed, Map<String, List<TopicPartition>> asked) {
+      groups.addAll(placed);
+      groups.addAll(expected());
+      groups.removeIf(moved::has);
+      groups.forEach(group -> asked.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(partitions()));
+    }
+
+    void take(Map<String, Map<TopicPartition, OffsetAndMetadata>> positions, Map<String, String> unanswered, Set<String> active) {
+      doubts.putAll(unanswered);
+      doubts.keySet().removeIf(moved::has);
+      List<Committed> found = new ArrayList<>();
+      groups.stream().filter(positions::containsKey).forEach(group -> read(group, positions.getOrDefault(group, Map.of()), found));
+      offsets = found.stream().filter(at -> at.offset() != Committed.NONE).toList();
+      var _ = Recipients.noteSourceReaders(node.metadata(), String.valueOf(row.streamId()), groupsOf(offsets, _ -> true));
+      // One that commits at the source again has gone back there.
+      keeping.drop(groupsOf(offsets, at -> !here.copies().contains(at) && !here.assigned().contains(at.group())));
+      gone = goneAmong(found, here.copies());
+      gone.removeIf(group -> !expected().contains(group) || here.assigned().contains(group) || keeping.has(group));
+      gone.forEach(group -> doubts.put(group, GONE));
+      due.addAll(dueUnasked(active));
+    }
+
+    /** Adds a group's offsets under the stream's name, with {@link Committed#NONE} where it has none. */
+    void read(String group, Map<TopicPartition, OffsetAndMetadata> positions, List<Committed> found) {
+      for (TopicPartition partition : partitions()) {
+        int index = partition.partition();
+        OffsetAndMetadata at = positions.get(partition);
+        if (at != null) {
+          found.add(new Committed(group, row.stream(), index, row.positionHere(index, at.offset()), at.metadata()));
+        } else if (positions.containsKey(partition)) {
+          found.add(new Committed(group, row.stream(), index, Committed.NONE, ""));
+        } else {
+          doubts.put(group, "A transaction at the source is committing its position.");
+        }
+      }
+    }
+
+    /**
+     * The groups to write even if they have members here, for other streams. Such a write keeps a
+     * dead member alive, so one that is still reading at the source is written only now and then,
+     * once it has a position here.
+     */
+    Set<String> dueUnasked(Set<String> active) {
+      List<Long> ends = row.finalOffsets();
+      Set<String> unasked = groupsOf(offsets, _ -> true);
+      offsets.stream()
+          .filter(at -> active.contains(at.group()) && copied.contains(at.group()))
+          .filter(at -> ends == null || at.offset() < ends.get(at.partition()))
+          .forEach(at -> unasked.remove(at.group()));
+      return unasked;
+    }
+
+    Pass pass(Set<String> withMembers) {
+      return new Pass(null, doubts, List.copyOf(groupsOf(offsets, at -> withMembers.contains(at.group()))), offsets, gone);
+    }
   }
 
   /**
@@ -208,79 +323,18 @@ final class GroupFollower implements ImportTask {
     return groupsOf(found, lacking::contains);
   }
 
-  private static Set<String> groupsOf(List<Committed> offsets, Predicate<Committed> which) {
+  private static Set<String> groupsOf(Collection<Committed> offsets, Predicate<Committed> which) {
     return offsets.stream()
         .filter(which)
         .map(Committed::group)
         .collect(Collectors.toCollection(HashSet::new));
   }
 
-  /**
-   * The groups to write even if they have members here, for other streams. Such a write keeps a
-   * dead member alive, so one that is still reading at the source is written only now and then,
-   * once it has a position here.
-   */
-  private Set<String> dueUnasked(
-      List<Committed> offsets, Set<String> withMembers, Set<String> copied) {
-    List<Long> ends = row.finalOffsets();
-    Set<String> due = offsets.stream().map(Committed::group).collect(Collectors.toSet());
-    if (System.nanoTime() - allWrittenAtNanos > WRITE_ALL_NANOS) {
-      allWrittenAtNanos = System.nanoTime();
-      return due;
-    }
-    offsets.stream()
-        .filter(at -> withMembers.contains(at.group()) && copied.contains(at.group()))
-        .filter(at -> ends == null || at.offset() < ends.get(at.partition()))
-        .forEach(at -> due.remove(at.group()));
-    return due;
-  }
-
-  /**
-   * The groups' offsets under the stream's name, with {@link Committed#NONE} where they have none.
-   * One group's refusal doesn't hold up the rest.
-   */
-  private List<Committed> read(Set<String> groups, Map<String, String> doubts) {
-    int partitions = row.startOffsets().size();
-    var answers = source.groupOffsets(partitions, groups);
-    List<Committed> offsets = new ArrayList<>();
-    for (String group : groups) {
-      var answer = answers.partitionsToOffsetAndMetadata(group);
-      if (source.isDenied(answer)) {
-        doubts.put(group, "The source denies the import Describe on it.");
-        continue;
-      }
-      try {
-        var positions = source.await(answer);
-        if (positions.size() < partitions) {
-          doubts.put(group, "A transaction at the source is committing its position.");
-        }
-        positions.forEach(
-            (partition, at) -> {
-              if (at != null) {
-                long offset = row.positionHere(partition.partition(), at.offset());
-                offsets.add(
-                    new Committed(
-                        group, row.stream(), partition.partition(), offset, at.metadata()));
-              } else {
-                offsets.add(
-                    new Committed(group, row.stream(), partition.partition(), Committed.NONE, ""));
-              }
-            });
-      } catch (Refusal unanswered) {
-        doubts.put(group, unanswered.getMessage());
-      }
-    }
-    return offsets;
-  }
-
   @Override
   public synchronized void reset() {
-    if (failing == null) {
-      nextPass.completeExceptionally(
-          Refusal.unavailable("The import has just changed. Try again."));
-    } else {
-      nextPass.complete(failing);
-    }
-    nextPass = new CompletableFuture<>();
+    Map<String, Pass> failed = new HashMap<>();
+    failing.forEach((row, pass) -> failed.put(row.stream(), pass));
+    nextPasses.complete(failed);
+    nextPasses = new CompletableFuture<>();
   }
 }

@@ -1,5 +1,9 @@
 package io.shredlog.imports;
 
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.jspecify.annotations.Nullable;
 import io.shredlog.env.Refusal;
 import io.shredlog.imports.CheckProgress.Mark;
 import java.nio.ByteBuffer;
@@ -29,89 +33,128 @@ final class HistoryCheck implements AutoCloseable {
   private static final Duration POLL = Duration.ofMillis(100);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  private final SourceTopic source;
-  private final Import row;
-  private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
+  private static final int MOST_PAUSED = 16;
 
-  HistoryCheck(SourceTopic source, Import row) {
+  private record Probe(Import row, long through, Mark mark) {}
+
+  private final Source source;
+  private @Nullable KafkaConsumer<ByteBuffer, ByteBuffer> opened;
+
+  HistoryCheck(Source source) {
     this.source = source;
-    this.row = row;
-    this.consumer = source.consumer();
   }
 
-  /** Throws {@link ImportStopped} if any of these partitions has lost what was compared. */
-  void require(Collection<CheckProgress> checks) {
-    Map<TopicPartition, Mark> marks = new HashMap<>();
-    for (CheckProgress checked : checks) {
-      if (checked.last() != null) {
-        marks.put(source.partition(checked.partition()), checked.last());
-      }
-    }
-    if (marks.isEmpty()) {
-      return;
-    }
-    source.requireUnchanged(row);
-    consumer.assign(marks.keySet());
-    Map<TopicPartition, Long> starts = consumer.beginningOffsets(marks.keySet());
-    Map<TopicPartition, Long> ends = consumer.endOffsets(marks.keySet());
-    for (CheckProgress checked : checks) {
-      if (ends.getOrDefault(source.partition(checked.partition()), Long.MAX_VALUE)
-          < checked.through()) {
-        source.requireLacking(checked.partition(), checked.through());
-        throw truncated(checked.partition());
-      }
-    }
-    // The source forgets the epochs of what it has trimmed, so it can say nothing about those.
-    marks.entrySet().removeIf(m -> m.getValue().offset() < starts.getOrDefault(m.getKey(), 0L));
-    requireEpochs(readBack(marks));
-  }
-
-  /** Compares each marked event with its mark, and gives the marks of those that are gone. */
-  private Map<TopicPartition, Mark> readBack(Map<TopicPartition, Mark> marks) {
-    Map<TopicPartition, Mark> gone = new HashMap<>(marks);
-    consumer.assign(marks.keySet());
-    marks.forEach((partition, mark) -> consumer.seek(partition, mark.offset()));
-    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-    while (!consumer.assignment().isEmpty()) {
-      for (ConsumerRecord<?, ?> event : consumer.poll(POLL)) {
-        TopicPartition partition = source.partition(event.partition());
-        Mark mark = Objects.requireNonNull(marks.get(partition));
-        if (event.offset() == mark.offset() && !Mark.of(event).equals(gone.remove(partition))) {
-          throw truncated(event.partition());
+  /** Stops each import of which one of these partitions has lost what was compared. */
+  void require(Map<Import, List<CheckProgress>> checks, Setbacks setbacks) {
+    Map<TopicPartition, Probe> probes = new HashMap<>();
+    checks.forEach((row, partitions) -> {
+      for (CheckProgress checked : partitions) {
+        if (checked.last() != null) {
+          probes.put(new TopicPartition(row.topic(), checked.partition()), new Probe(row, checked.through(), checked.last()));
         }
       }
-      List<TopicPartition> unread =
-          consumer.assignment().stream()
-              .filter(p -> consumer.position(p) <= Objects.requireNonNull(marks.get(p)).offset())
-              .toList();
-      if (unread.size() < consumer.assignment().size()) {
-        consumer.assign(unread);
-        deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
-      } else if (System.nanoTime() - deadlineNanos > 0) {
-        throw Refusal.conflict("Can't read " + row.source() + ". Check that it is up.");
+    });
+    List<Import> rows = probes.values().stream().map(Probe::row).distinct().toList();
+    var topics = source.describe(Import.topicsOf(rows).keySet());
+    probes.forEach((of, probe) -> setbacks.attempt(probe.row, () -> requireReadable(probe.row, topics.apply(of.topic()), of.partition())));
+    probes.values().removeIf(probe -> setbacks.has(probe.row));
+    try {
+      if (!probes.isEmpty()) {
+        requireExtents(probes, setbacks);
+        requireEpochs(readBack(probes, setbacks), setbacks);
+      }
+    } catch (TopicAuthorizationException e) {
+      List<Import> denied = rows.stream().filter(row -> !setbacks.has(row) && e.unauthorizedTopics().contains(row.topic())).toList();
+      (denied.isEmpty() ? rows : denied).forEach(row -> setbacks.add(row, e));
+      close();
+      require(checks, setbacks);
+    } catch (KafkaException e) {
+      rows.forEach(row -> setbacks.add(row, e));
+      close();
+    }
+  }
+
+  /** The client would wait for such a partition, and fail all the others with it. */
+  private static void requireReadable(Import row, TopicDescription topic, int partition) {
+    row.requireOf(topic);
+    var leader = topic.partitions().get(partition).leader();
+    if (leader == null || leader.isEmpty()) {
+      throw Refusal.unavailable("Partition %d of %s has no leader. Start its brokers.".formatted(partition, row.source()));
+    }
+  }
+
+  private KafkaConsumer<ByteBuffer, ByteBuffer> assigned(Collection<TopicPartition> partitions) {
+    opened = opened == null ? source.consumer() : opened;
+    opened.assign(partitions);
+    return opened;
+  }
+
+  /** Leaves only the probes whose marks the source can still speak of. */
+  private void requireExtents(Map<TopicPartition, Probe> probes, Setbacks setbacks) {
+    var consumer = assigned(probes.keySet());
+    Map<TopicPartition, Long> starts = consumer.beginningOffsets(probes.keySet());
+    Map<TopicPartition, Long> ends = consumer.endOffsets(probes.keySet());
+    probes.forEach((of, probe) -> {
+      if (ends.getOrDefault(of, Long.MAX_VALUE) < probe.through) {
+        setbacks.attempt(probe.row, () -> source.topic(of.topic()).requireLacking(of.partition(), probe.through));
+        setbacks.add(probe.row, truncated(of.partition()));
+      }
+    });
+    probes.values().removeIf(probe -> setbacks.has(probe.row));
+    // The source forgets the epochs of what it has trimmed, so it can say nothing about those.
+    probes.entrySet().removeIf(p -> p.getValue().mark.offset() < starts.getOrDefault(p.getKey(), 0L));
+  }
+
+  /** Compares each marked event with its mark, and gives the probes of those that are gone. */
+  private Map<TopicPartition, Probe> readBack(Map<TopicPartition, Probe> probes, Setbacks setbacks) {
+    Map<TopicPartition, Probe> gone = new HashMap<>(probes);
+    Map<TopicPartition, Probe> unread = new HashMap<>(probes);
+    var consumer = assigned(probes.keySet());
+    consumer.resume(probes.keySet());
+    probes.forEach((partition, probe) -> consumer.seek(partition, probe.mark.offset()));
+    long deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+    while (!unread.isEmpty() && System.nanoTime() - deadlineNanos < 0) {
+      var events = consumer.poll(POLL);
+      for (var next : events.nextOffsets().entrySet()) {
+        TopicPartition partition = next.getKey();
+        Probe probe = Objects.requireNonNull(probes.get(partition));
+        for (ConsumerRecord<?, ?> event : events.records(partition)) {
+          if (event.offset() == probe.mark.offset() && gone.remove(partition) != null && !Mark.of(event).equals(probe.mark)) {
+            setbacks.add(probe.row, truncated(event.partition()));
+          }
+        }
+        if (next.getValue().offset() > probe.mark.offset()) {
+          unread.remove(partition);
+          consumer.pause(List.of(partition));
+          deadlineNanos = System.nanoTime() + PATIENCE.toNanos();
+        }
+      }
+      // The client keeps what it has fetched of a paused partition.
+      if (consumer.paused().size() >= MOST_PAUSED) {
+        consumer.assign(unread.keySet());
       }
     }
+    unread.values().forEach(probe ->
+        setbacks.add(probe.row, Refusal.conflict("Can't read " + probe.row.source() + ". Check that it is up.")));
     return gone;
   }
 
   /** Has the client ask each leader where the mark's epoch ended, which compaction leaves alone. */
-  private void requireEpochs(Map<TopicPartition, Mark> marks) {
-    consumer.assign(marks.keySet());
-    marks.forEach(
-        (partition, mark) ->
+  private void requireEpochs(Map<TopicPartition, Probe> probes, Setbacks setbacks) {
+    probes.values().removeIf(probe -> setbacks.has(probe.row));
+    var consumer = assigned(probes.keySet());
+    probes.forEach(
+        (partition, probe) ->
             consumer.seek(
                 partition,
                 new OffsetAndMetadata(
-                    mark.offset() + 1, Optional.ofNullable(mark.leaderEpoch()), "")));
+                    probe.mark.offset() + 1, Optional.ofNullable(probe.mark.leaderEpoch()), "")));
     try {
-      marks.keySet().forEach(consumer::position);
+      probes.keySet().forEach(consumer::position);
     } catch (LogTruncationException e) {
-      throw truncated(e);
+      e.partitions().forEach(of -> setbacks.add(Objects.requireNonNull(probes.get(of)).row, truncated(of.partition())));
+      requireEpochs(probes, setbacks);
     }
-  }
-
-  static ImportStopped truncated(LogTruncationException found) {
-    return truncated(found.partitions().iterator().next().partition());
   }
 
   static ImportStopped truncated(int partition) {
@@ -122,6 +165,10 @@ final class HistoryCheck implements AutoCloseable {
 
   @Override
   public void close() {
-    consumer.close(CloseOptions.timeout(Duration.ZERO));
+    var consumer = opened;
+    opened = null;
+    if (consumer != null) {
+      consumer.close(CloseOptions.timeout(Duration.ZERO));
+    }
   }
 }

@@ -1,5 +1,10 @@
 package io.shredlog.imports;
 
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.stream.Collectors;
+import java.util.Map;
+import io.shredlog.env.Refusal;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
@@ -91,6 +96,20 @@ public record Import(
         : null;
   }
 
+  /** Every import whose stream has been made, and is still there. */
+  static List<Import> started(Rows rows) {
+    return rows.all(TABLE).stream().filter(row -> row.streamId != null && of(rows, row.stream) != null).toList();
+  }
+
+  /** The import that feeds the stream now called by this name, or a refusal. */
+  static Import require(Rows rows, String name) {
+    Import row = of(rows, name);
+    if (row == null) {
+      throw Refusal.notFound("No import feeds a stream '" + name + "'. See `shredlog stream list`.");
+    }
+    return row;
+  }
+
   /** Whether the stream is an import that has not been promoted. */
   public static boolean refusesAppends(Rows rows, String stream) {
     Import row = of(rows, stream);
@@ -121,6 +140,39 @@ public record Import(
   /** Whether that may be the topic that the import began with. */
   boolean isOf(TopicDescription topic) {
     return topicId.isEmpty() || topic.topicId().toString().equals(topicId);
+  }
+
+  /** Stops the import unless that is the topic that it began with. */
+  void requireOf(TopicDescription topic) {
+    if (!isOf(topic)) {
+      throw new ImportStopped(
+          "The source's topic was deleted and made again. Import it into a new stream.");
+    }
+    if (topic.partitions().size() > startOffsets.size()) {
+      throw new ImportStopped(
+          "The source's topic has more partitions now. Import it into a new stream.");
+    }
+  }
+
+  /** What the imports have in common that one client of the source can serve. */
+  record Link(String servers, @Nullable SealedSettings credentials, String renamedTo) {}
+
+  /** A client reads a topic only once, and only a renamed stream can share its topic with another. */
+  Link link() {
+    return new Link(source.servers, source.credentials, stream.equals(topic()) ? "" : stream);
+  }
+
+  String topic() {
+    return source.topic;
+  }
+
+  /** The topics of imports that share a {@link #link}, with how many partitions each has here. */
+  static Map<String, Integer> topicsOf(Collection<Import> rows) {
+    return rows.stream().collect(Collectors.toMap(Import::topic, row -> row.startOffsets.size()));
+  }
+
+  static Map<Link, List<Import>> byLink(Collection<Import> rows) {
+    return rows.stream().collect(Collectors.groupingBy(Import::link, LinkedHashMap::new, Collectors.toList()));
   }
 
   Import following(String id, Address address, String presentTopicId) {

@@ -1,5 +1,6 @@
 package io.shredlog.imports;
 
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
@@ -28,10 +29,11 @@ public final class ImportService implements KafkaService.Imports {
   private final CommittedOffsets book;
   private final Credentials credentials;
   private final Loop loop;
-  private final Map<String, ImportWork> running = new ConcurrentHashMap<>();
+  private final Map<Import.Link, ImportWork> running = new ConcurrentHashMap<>();
   private final Positions positions;
   private final Timer watch;
   private final Timer stranded;
+  private List<Long> reconciledAt = List.of();
   private boolean closed;
 
   /** Starts serving {@link ImportRoutes}, and resumes the imports that are under way. */
@@ -54,28 +56,29 @@ public final class ImportService implements KafkaService.Imports {
     return positions;
   }
 
-  private @Nullable ImportWork workOn(String stream) {
+  private @Nullable ImportWork workOn(Import row) {
     // The watch may not have run yet for an import that has just begun.
     reconcile();
-    return running.get(stream);
+    return row.streamId() == null || row.stoppedForGood() ? null : running.get(row.link());
   }
 
   private synchronized void reconcile() {
     Image image = node.metadata().image();
-    for (ImportWork work : List.copyOf(running.values())) {
-      if (!work.row().equals(Import.of(image, work.row().stream()))) {
-        running.remove(work.row().stream());
+    List<Long> versions = List.of(image.versionOf(Import.TABLE), image.versionOf(StreamInfo.TABLE));
+    if (closed || versions.equals(reconciledAt)) {
+      return;
+    }
+    reconciledAt = versions;
+    Map<Import.Link, List<Import>> wanted =
+        Import.byLink(Import.started(image).stream().filter(row -> !row.stoppedForGood()).toList());
+    Map.copyOf(running).forEach((link, work) -> {
+      if (!wanted.containsKey(link)) {
+        running.remove(link);
         work.end();
       }
-    }
-    for (Import row : image.all(Import.TABLE)) {
-      if (!closed
-          && row.streamId() != null
-          && !row.stoppedForGood()
-          && Import.of(image, row.stream()) != null) {
-        running.computeIfAbsent(row.stream(), _ -> new ImportWork(node, partitions, book, row));
-      }
-    }
+    });
+    wanted.forEach(
+        (link, rows) -> running.computeIfAbsent(link, _ -> new ImportWork(node, partitions, book, rows)).follow(rows));
   }
 
   /** Keeps stopped imports' alarms up, and forgets the rows of finished ones. */

@@ -1,10 +1,13 @@
 package io.shredlog.imports;
 
-/** One of an import's jobs on a node. It runs in short steps, on a thread of its own. */
+/** One of a node's jobs for all the imports of a link. It runs in short steps, on a thread of its own. */
 interface ImportTask {
-  /** Does a little. It may block, and throws {@link ImportStopped} to stop the whole import. */
-  void step() throws InterruptedException;
+  /**
+   * Does a little, and may block. What it throws is a failure for every import. An {@link
+   * ImportStopped} among the setbacks stops that one.
+   */
+  void step(Setbacks setbacks) throws InterruptedException;
 
   /** Drops whatever is in progress, so that the next step starts from what is committed. */
-  void reset();
+  default void reset() {}
 }

@@ -1,5 +1,8 @@
 package io.shredlog.imports;
 
+import java.util.function.BiConsumer;
+import java.util.HashMap;
+import java.util.Map;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
@@ -23,7 +26,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's threads for one version of an import's row. A task that fails starts again a second
+ * This node's threads for the imports that share a link, however many they are. A task that fails starts again a second
  * later, and raises an alarm if it keeps failing.
  */
 final class ImportWork {
@@ -39,33 +42,36 @@ final class ImportWork {
   private static final int CORES_PER_COPIER = 5;
 
   private final NodeContext node;
-  private final Import row;
+  private final Import.Link link;
+  private volatile List<Import> rows;
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("import-", 1).factory());
   private final CompletableFuture<Void> triedToConnect = new CompletableFuture<>();
   private volatile @Nullable GroupFollower groups;
   private volatile boolean ended;
 
-  ImportWork(NodeContext node, Partitions partitions, CommittedOffsets book, Import row) {
+  ImportWork(NodeContext node, Partitions partitions, CommittedOffsets book, List<Import> rows) {
     this.node = node;
-    this.row = row;
+    this.link = rows.getFirst().link();
+    this.rows = rows;
     threads.execute(
-        () -> repeat(() -> runTasks(partitions, book), () -> triedToConnect.complete(null)));
+        () -> repeat(null, _ -> runTasks(partitions, book), () -> triedToConnect.complete(null)));
   }
 
-  Import row() {
-    return row;
+  /** Each task's next step is for these imports. */
+  void follow(List<Import> now) {
+    rows = now;
   }
 
   /** As {@link GroupFollower#refresh}. */
-  CompletableFuture<Pass> refreshGroups(Collection<String> wanted) {
+  CompletableFuture<Pass> refreshGroups(Import row, Collection<String> wanted) {
     return triedToConnect.thenCompose(
         _ -> {
           GroupFollower follower = groups;
           if (follower == null) {
             throw Refusal.unavailable("The source's settings can't be opened yet. Try again.");
           }
-          return follower.refresh(wanted);
+          return follower.refresh(row, wanted);
         });
   }
 
@@ -76,45 +82,30 @@ final class ImportWork {
   }
 
   private void runTasks(Partitions partitions, CommittedOffsets book) throws InterruptedException {
-    try (var source = new Credentials(node).connect(row.source())) {
-      var follower = new GroupFollower(node, source, row, book);
+    try (var source = new Credentials(node).connect(link)) {
+      var led = new LedPartitions(partitions, () -> rows);
+      var follower = new GroupFollower(node, source, led.imports(), book);
       groups = follower;
       triedToConnect.complete(null);
       List<ImportTask> tasks = new ArrayList<>(List.of(follower));
-      var all = new LedPartitions(partitions, row, 0, 1);
-      tasks.add(new SourceStartWatch(source, all, node.metadata()));
-      tasks.add(new SourceMembersWatch(node, source, all));
-      if (row.finalOffsets() == null && row.stopped() == null) {
-        int cores = node.env().threads().cores();
-        List<Copier> copiers =
-            lanes(partitions, cores / CORES_PER_COPIER)
-                .map(led -> new Copier(source, led, node.metadata()))
-                .toList();
-        tasks.addAll(copiers);
-        BooleanSupplier copying = () -> copiers.stream().anyMatch(Copier::isCatchingUp);
-        lanes(partitions, cores)
-            .forEach(led -> tasks.add(new SourceChecker(source, led, node.metadata(), copying)));
-      } else if (row.finalOffsets() != null) {
-        tasks.add(new LateWriteWatch(source, all, row.finalOffsets(), node.alarms()));
-      }
-      tasks.forEach(task -> threads.execute(() -> repeat(() -> step(source, task), task::reset)));
+      tasks.add(new SourceStartWatch(source, led, node.metadata()));
+      tasks.add(new SourceMembersWatch(node, source, led));
+      tasks.add(new LateWriteWatch(source, led, node.alarms()));
+      int cores = node.env().threads().cores();
+      List<Copier> copiers =
+          lanes(led, cores / CORES_PER_COPIER).map(shares -> new Copier(source, shares, node.metadata())).toList();
+      tasks.addAll(copiers);
+      BooleanSupplier copying = () -> copiers.stream().anyMatch(Copier::isCatchingUp);
+      lanes(led, cores).forEach(shares -> tasks.add(new SourceChecker(source, shares, node.metadata(), copying)));
+      tasks.forEach(task -> threads.execute(() -> repeat(source, task, task::reset)));
       Thread.sleep(Long.MAX_VALUE);
     }
   }
 
   /** This node's partitions in about so many shares, each for a thread. */
-  private Stream<LedPartitions> lanes(Partitions partitions, int wanted) {
+  private Stream<Shares> lanes(LedPartitions led, int wanted) {
     int lanes = Math.clamp(Math.min(wanted, node.memoryBytes() / MEMORY_PER_LANE), 1, MAX_LANES);
-    return IntStream.range(0, lanes)
-        .mapToObj(lane -> new LedPartitions(partitions, row, lane, lanes));
-  }
-
-  private static void step(SourceTopic source, ImportTask task) throws InterruptedException {
-    try {
-      task.step();
-    } catch (KafkaException e) {
-      throw source.explain(e);
-    }
+    return IntStream.range(0, lanes).mapToObj(lane -> new Shares(led, lane, lanes));
   }
 
   /** Failures that keep coming. Steps may succeed between them, since loads fail a step later. */
@@ -134,29 +125,32 @@ final class ImportWork {
     }
   }
 
-  private interface Step {
-    void run() throws InterruptedException;
-  }
-
-  private void repeat(Step step, Runnable reset) {
-    var streak = new Streak();
+  private void repeat(@Nullable Source source, ImportTask task, Runnable reset) {
+    Map<String, Streak> streaks = new HashMap<>();
+    BiConsumer<Import, RuntimeException> failed =
+        (row, failure) -> {
+          if (!ended && !(failure instanceof Setbacks.StartAgain)) {
+            report(
+                row,
+                source != null && failure instanceof KafkaException ? source.explain(row.topic(), failure) : failure,
+                streaks.computeIfAbsent(row.stream(), _ -> new Streak()).lastsAfterAnother());
+          }
+        };
     try {
       while (!ended) {
+        var setbacks = new Setbacks(failed);
         try {
-          step.run();
-
+          task.step(setbacks);
         } catch (RuntimeException e) {
           if (!ended) {
-            if (!(e instanceof LoadBarrier.Met)) {
-              report(e, streak.lastsAfterAnother());
-            }
+            rows.stream().filter(row -> !setbacks.has(row)).forEach(row -> failed.accept(row, e));
             reset.run();
             Thread.sleep(RETRY);
           }
         }
       }
     } catch (InterruptedException | InterruptException e) {
-      LOG.debug("An import task of {} has ended", row.stream());
+      LOG.debug("An import task of {} has ended", link.servers());
     } finally {
       // Kafka's client can't be closed on an interrupted thread.
       Thread.interrupted();
@@ -164,7 +158,7 @@ final class ImportWork {
     }
   }
 
-  private void report(RuntimeException failure, boolean lasting) {
+  private void report(Import row, RuntimeException failure, boolean lasting) {
     // After promotion, the source is expected to go away.
     if (row.finalOffsets() != null) {
       return;

@@ -1,5 +1,9 @@
 package io.shredlog.imports;
 
+import io.shredlog.env.Futures;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.function.UnaryOperator;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
@@ -12,21 +16,22 @@ import io.shredlog.partitions.FinalOffsets;
 import java.util.Objects;
 
 /**
- * Keeps an import's copiers out of its logs from before promotion's last look at them, so that each
+ * Keeps imports' copiers out of their logs from before promotion's last look at them, so that each
  * log ends just where it is promoted. Its calls block.
  */
 final class LoadBarrier implements AutoCloseable {
-  /** A copier has been turned away by one that it had not met before, which is no failure. */
-  static final class Met extends RuntimeException {}
-
   private final NodeContext node;
-  private final Import row;
-  private final Closing mark;
+  private final List<Import> rows;
+  private final String token;
 
-  LoadBarrier(NodeContext node, Import row) {
+  LoadBarrier(NodeContext node, List<Import> rows) {
     this.node = node;
-    this.row = row;
-    mark = new Closing(Objects.requireNonNull(row.streamId()), node.env().entropy().hex(16));
+    this.rows = rows;
+    token = node.env().entropy().hex(16);
+  }
+
+  private Closing markOf(Import row) {
+    return new Closing(Objects.requireNonNull(row.streamId()), token);
   }
 
   /** Differs once any has been raised or lifted. */
@@ -40,22 +45,25 @@ final class LoadBarrier implements AutoCloseable {
         && Import.refusesAppends(rows, row.stream());
   }
 
-  /** Refuses unless every partition answers, and so has committed its last load. */
-  void raise() {
+  /** It is a setback unless every partition answers, and so has committed its last load. */
+  void raise(Setbacks setbacks) {
     node.metadata()
         .update(
             tx -> {
-              if (!row.equals(Import.of(tx, row.stream()))) {
-                throw changed();
+              for (Import row : rows) {
+                if (!row.equals(Import.of(tx, row.stream()))) {
+                  throw changed();
+                }
+                tx.put(Closing.TABLE, markOf(row).streamId(), markOf(row));
               }
-              tx.put(Closing.TABLE, mark.streamId(), mark);
+              tx.hurry();
             })
         .thenCompose(_ -> node.metadata().awaitEnforced().exceptionally(LoadBarrier::notBegun))
         .join();
-    Rows rows = node.metadata().image();
-    if (!FinalOffsets.settle(node, StreamInfo.require(rows, row.stream())).join()) {
-      throw leaderless();
-    }
+    Rows image = node.metadata().image();
+    List<Boolean> settled =
+        Futures.all(rows.stream().map(row -> FinalOffsets.settle(node, StreamInfo.require(image, row.stream()))).toList()).join();
+    IntStream.range(0, rows.size()).filter(n -> !settled.get(n)).forEach(n -> setbacks.add(rows.get(n), leaderless()));
   }
 
   static Refusal leaderless() {
@@ -69,14 +77,17 @@ final class LoadBarrier implements AutoCloseable {
         "The stream is not promoted: a log node may still be copying, and too few keepers answer. Try again.");
   }
 
-  /** Puts the promoted row in the barrier's place, if both still stand as they were. */
-  void replaceWith(MetadataEdit tx, Import promoted) {
-    Import now = Import.of(tx, row.stream());
-    if (!promoted.equals(now) && !(row.equals(now) && mark.stands(tx))) {
-      throw changed();
+  /** Puts the promoted rows in the barrier's place, if it and the rows still stand as they were. */
+  void replaceWith(MetadataEdit tx, UnaryOperator<Import> promotion) {
+    for (Import row : rows) {
+      Import now = Import.of(tx, row.stream());
+      Import promoted = promotion.apply(row);
+      if (!promoted.equals(now) && !(row.equals(now) && markOf(row).stands(tx))) {
+        throw changed();
+      }
+      tx.put(Import.TABLE, row.stream(), promoted);
+      markOf(row).lift(tx);
     }
-    tx.put(Import.TABLE, row.stream(), promoted);
-    mark.lift(tx);
   }
 
   private static Refusal changed() {
@@ -86,8 +97,8 @@ final class LoadBarrier implements AutoCloseable {
   /** If this fails, the controller lifts the mark a little later. */
   @Override
   public void close() {
-    if (mark.stands(node.metadata().image())) {
-      RequestScope.regardless(() -> node.metadata().update(mark::lift))
+    if (rows.stream().anyMatch(row -> markOf(row).stands(node.metadata().image()))) {
+      RequestScope.regardless(() -> node.metadata().update(tx -> rows.forEach(row -> markOf(row).lift(tx))))
           .exceptionally(_ -> null)
           .join();
     }

@@ -45,13 +45,13 @@ final class Positions implements GroupGate.Voucher {
   private final NodeContext node;
   private final CommittedOffsets book;
   private final Loop loop;
-  private final Function<String, @Nullable ImportWork> workOn;
+  private final Function<Import, @Nullable ImportWork> workOn;
 
   Positions(
       NodeContext node,
       CommittedOffsets book,
       Loop loop,
-      Function<String, @Nullable ImportWork> workOn) {
+      Function<Import, @Nullable ImportWork> workOn) {
     this.node = node;
     this.book = book;
     this.loop = loop;
@@ -100,9 +100,9 @@ final class Positions implements GroupGate.Voucher {
     return false;
   }
 
-  /** Copies every group's position once more, and refuses if one is in doubt. It blocks. */
-  Import.Groups settle(Import row, List<Long> ends) {
-    List<Pass> passes =
+  /** Copies every group's position once more, and refuses if one is in doubt. */
+  CompletableFuture<Import.Groups> settle(Import row, List<Long> ends) {
+    return
         Futures.all(
                 IntStream.range(0, node.settings().groupShards())
                     .mapToObj(
@@ -115,7 +115,10 @@ final class Positions implements GroupGate.Voucher {
                                     PASS_WAIT,
                                     PASS_WAIT))
                     .toList())
-            .join();
+            .thenApply(passes -> settled(row, passes));
+  }
+
+  private static Import.Groups settled(Import row, List<Pass> passes) {
     Map<String, String> doubts = new TreeMap<>();
     Set<String> reading = new TreeSet<>();
     for (Pass pass : passes) {
@@ -159,14 +162,14 @@ final class Positions implements GroupGate.Voucher {
   }
 
   private CompletableFuture<Pass> pass(String stream, Collection<String> groups) {
-    ImportWork work = workOn.apply(stream);
-    if (work == null) {
-      Import row = Import.of(node.metadata().image(), stream);
+    Import row = Import.of(node.metadata().image(), stream);
+    ImportWork work = row == null ? null : workOn.apply(row);
+    if (row == null || work == null) {
       String why = row == null ? null : row.stopped();
       return completedFuture(
           Pass.failed(Objects.requireNonNullElse(why, "The import has not begun.")));
     }
     return loop.within(
-        PASS_WAIT, work.refreshGroups(groups), "The source is slow to answer. Try again.");
+        PASS_WAIT, work.refreshGroups(row, groups), "The source is slow to answer. Try again.");
   }
 }

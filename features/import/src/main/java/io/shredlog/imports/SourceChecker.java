@@ -1,5 +1,9 @@
 package io.shredlog.imports;
 
+import io.shredlog.cluster.Rows;
+import io.shredlog.partitions.Partitions;
+import org.apache.kafka.common.TopicPartition;
+import io.shredlog.imports.Shares.Share;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -39,60 +43,74 @@ final class SourceChecker implements ImportTask {
   /** In less time than this, a source can't be stopped, put back to an image and started. */
   private static final long SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
-  private final SourceTopic source;
-  private final Import row;
-  private final LedPartitions led;
+  /** How long a step waits for the copier, before it leaves a partition for later. */
+  private static final long COPY_WAIT_NANOS = Duration.ofMillis(500).toNanos();
+
+  /** The comparison of one share. */
+  private static final class Checking {
+    final Share share;
+    final Map<Integer, CheckProgress> progress = new HashMap<>();
+
+    /** Where each log ended before the source was first read. */
+    final Map<Integer, Long> copiedFirst = new HashMap<>();
+
+    /** The partitions whose next events may not follow on from those that were compared. */
+    final Set<Integer> doubted;
+
+    /** The partitions that wait for the copier, with where their logs ended then. */
+    final Map<Integer, Long> waiting = new HashMap<>();
+
+    long heardAtNanos = System.nanoTime();
+
+    Checking(Share share) {
+      this.share = share;
+      this.doubted = new HashSet<>(share.partitions().keySet());
+    }
+  }
+
+  private final Source source;
+  private final Shares shares;
+  private final Partitions partitions;
   private final Metadata metadata;
   private final BooleanSupplier copierIsBusy;
   private final EventPage ours = new EventPage();
-  private final Map<Integer, CheckProgress> progress = new HashMap<>();
-  private Map<Integer, Partition> partitions = Map.of();
-
-  /** Where each log ended when the reader was opened. */
-  private final Map<Integer, Long> copiedFirst = new HashMap<>();
-
-  /** The partitions whose next events may not follow on from those that were compared. */
-  private final Set<Integer> doubted = new HashSet<>();
-
-  private long heardAtNanos = System.nanoTime();
-  private @Nullable HistoryCheck history;
+  private final Map<String, Checking> byTopic = new HashMap<>();
+  private final HistoryCheck history;
   private @Nullable SourceReader reader;
   private CompletableFuture<Void> saving = Futures.done();
   private long savedAtNanos = System.nanoTime();
 
-  SourceChecker(
-      SourceTopic source, LedPartitions led, Metadata metadata, BooleanSupplier copierIsBusy) {
+  SourceChecker(Source source, Shares shares, Metadata metadata, BooleanSupplier copierIsBusy) {
     this.copierIsBusy = copierIsBusy;
     this.source = source;
-    this.row = led.row();
-    this.led = led;
+    this.shares = shares;
+    this.partitions = shares.led().partitions();
     this.metadata = metadata;
+    this.history = new HistoryCheck(source);
   }
 
   @Override
-  public void step() throws InterruptedException {
-    Map<Integer, Partition> now = led.now();
-    if (reader == null || !now.equals(partitions)) {
+  public void step(Setbacks setbacks) throws InterruptedException {
+    Shares.Changes changes = shares.update(setbacks);
+    if (shares.isEmpty()) {
       reset();
-      partitions = now;
-      if (now.isEmpty()) {
-        Thread.sleep(100);
-        return;
-      }
-      reader = new SourceReader(source, row, resumePoints());
-      doubted.addAll(now.keySet());
+      Thread.sleep(100);
+      return;
     }
+    SourceReader open = reader == null ? new SourceReader(source, this::judge) : reader;
+    reader = open;
+    List<String> ended = changes.ended().stream().map(share -> share.row().topic()).toList();
+    ended.forEach(byTopic::remove);
+    open.drop(ended);
+    open.add(begin(changes.rowsBegun(), setbacks));
+    byTopic.values().forEach(checking -> resumeIfCopied(checking, open));
     long beganNanos = System.nanoTime();
-    try {
-      List<Run> runs = reader.poll();
-      requireSameHistory(runs);
-      runs.forEach(this::check);
-    } catch (LogTruncationException e) {
-      source.requireUnchanged(row);
-      throw HistoryCheck.truncated(e);
-    } catch (OffsetOutOfRangeException trimmed) {
-      reset();
-      Thread.sleep(1000);
+    List<Run> runs = open.poll(setbacks);
+    requireSameHistory(runs, setbacks);
+    long deadlineNanos = System.nanoTime() + COPY_WAIT_NANOS;
+    for (Run run : runs) {
+      Checking checking = checkingOf(run);
+      setbacks.attempt(checking.share.row(), () -> checkOnceCopied(checking, run, open, deadlineNanos));
     }
     if (saving.isDone() && System.nanoTime() - savedAtNanos > SAVE_PERIOD_NANOS) {
       save();
@@ -100,30 +118,62 @@ final class SourceChecker implements ImportTask {
     }
     rest(
         Math.min(
-            (long) REST_PER_WORK * led.lanes() * (System.nanoTime() - beganNanos),
+            (long) REST_PER_WORK * shares.lanes() * (System.nanoTime() - beganNanos),
             LONGEST_REST_NANOS));
   }
 
+  private Checking checkingOf(Run run) {
+    return Objects.requireNonNull(byTopic.get(run.topic()));
+  }
+
+  /** What was trimmed is skipped when the share begins again. */
+  private RuntimeException judge(SourceReader.Loss loss) {
+    if (!loss.truncated()) {
+      return new Setbacks.StartAgain();
+    }
+    shares.of(loss.topic()).row().requireOf(source.topic(loss.topic()).describe());
+    return HistoryCheck.truncated(loss.partition());
+  }
+
   /** Comes after the reading, so that the source can't change unseen between the two. */
-  private void requireSameHistory(List<Run> runs) {
-    if (runs.isEmpty()) {
-      return;
-    }
-    if (System.nanoTime() - heardAtNanos > SILENCE_NANOS) {
-      doubted.addAll(partitions.keySet());
-    }
-    List<CheckProgress> due = new ArrayList<>();
+  private void requireSameHistory(List<Run> runs, Setbacks setbacks) {
+    List<Checking> heard = runs.stream().map(this::checkingOf).distinct().toList();
+    heard.stream()
+        .filter(checking -> System.nanoTime() - checking.heardAtNanos > SILENCE_NANOS)
+        .forEach(checking -> checking.doubted.addAll(checking.progress.keySet()));
+    Map<Import, List<CheckProgress>> due = new HashMap<>();
     for (Run run : runs) {
-      if (doubted.contains(run.partition())) {
-        due.add(progress.get(run.partition()));
+      Checking checking = checkingOf(run);
+      if (checking.doubted.remove(run.partition())) {
+        due.computeIfAbsent(checking.share.row(), _ -> new ArrayList<>()).add(checking.progress.get(run.partition()));
       }
     }
-    if (!due.isEmpty()) {
-      history = history == null ? new HistoryCheck(source, row) : history;
-      history.require(due);
-      due.forEach(checked -> doubted.remove(checked.partition()));
+    history.require(due, setbacks);
+    heard.forEach(checking -> checking.heardAtNanos = System.nanoTime());
+  }
+
+  /** A copier that is stuck in one partition must not keep the others from being compared. */
+  private void checkOnceCopied(Checking checking, Run run, SourceReader from, long deadlineNanos) {
+    if (checking.waiting.containsKey(run.partition())) {
+      return;
     }
-    heardAtNanos = System.nanoTime();
+    long copied = awaitCopied(checking.share.partition(run.partition()), run.to(), deadlineNanos);
+    if (copied >= run.to()) {
+      check(checking, run);
+    } else {
+      checking.waiting.put(run.partition(), copied);
+      checking.doubted.add(run.partition());
+      from.putBack(run);
+    }
+  }
+
+  private static void resumeIfCopied(Checking checking, SourceReader from) {
+    Map.copyOf(checking.waiting).forEach((index, end) -> {
+      if (checking.share.partition(index).state().appendedEnd() != end) {
+        checking.waiting.remove(index);
+        from.resume(new TopicPartition(checking.share.row().topic(), index));
+      }
+    });
   }
 
   private void rest(long nanos) throws InterruptedException {
@@ -133,26 +183,37 @@ final class SourceChecker implements ImportTask {
     }
   }
 
-  private Map<Integer, Long> resumePoints() {
-    List<Long> earliest = source.offsets(row.startOffsets().size(), OffsetSpec.earliest());
+  private Map<Import, Map<Integer, Long>> begin(List<Import> rows, Setbacks setbacks) {
+    var earliest = source.offsets(Import.topicsOf(rows), OffsetSpec.earliest());
+    Map<Import, Map<Integer, Long>> points = new HashMap<>();
+    setbacks.attemptEach(rows, row -> {
+      var checking = new Checking(shares.of(row.topic()));
+      points.put(row, resumePoints(checking, earliest.apply(row.topic())));
+      byTopic.put(row.topic(), checking);
+    });
+    return points;
+  }
+
+  private Map<Integer, Long> resumePoints(Checking checking, List<Long> earliest) {
+    Import row = checking.share.row();
     Map<Integer, Long> points = new HashMap<>();
-    partitions.forEach(
+    checking.share.partitions().forEach(
         (index, partition) -> {
-          copiedFirst.put(index, partition.state().appendedEnd());
-          forgetIfLost(partition);
+          checking.copiedFirst.put(index, partition.state().appendedEnd());
+          forgetIfLost(row, partition);
           // Only what was copied may be skipped: the copier must be left to notice a loss.
           long trimmed = Math.min(earliest.get(index), partition.state().appendedEnd());
           CheckProgress checked =
               CheckProgress.of(metadata.image(), row, index)
                   .skippedTo(Math.max(trimmed, partition.state().movedOffset()));
-          progress.put(index, checked);
+          checking.progress.put(index, checked);
           points.put(index, checked.through());
         });
     return points;
   }
 
   /** A log that was recovered or restored is copied again, so its comparison starts afresh. */
-  private void forgetIfLost(Partition partition) {
+  private void forgetIfLost(Import row, Partition partition) {
     int index = partition.id().index();
     CheckProgress checked = CheckProgress.of(metadata.image(), row, index);
     if (checked.through()
@@ -162,16 +223,15 @@ final class SourceChecker implements ImportTask {
     }
   }
 
-  private void check(Run run) {
-    Partition partition = Objects.requireNonNull(partitions.get(run.partition()));
-    awaitCopied(partition, run.to());
+  private void check(Checking checking, Run run) {
+    Partition partition = checking.share.partition(run.partition());
     var view = new View(partition.state().oldestGeneration(), true, true);
     var comparison =
         new RunComparison(
             run,
-            copiedFirst.getOrDefault(run.partition(), 0L),
-            led.partitions().servedEvents(partition),
-            () -> source.await(led.partitions().learnOfErasures()));
+            checking.copiedFirst.getOrDefault(run.partition(), 0L),
+            partitions.servedEvents(partition),
+            () -> source.await(partitions.learnOfErasures()));
     for (long offset = run.from(); offset < run.to(); ) {
       source.await(partition.readInto(ours, view, offset, run.to(), PAGE_BYTES));
       if (partition.state().movedOffset() > offset) {
@@ -182,28 +242,37 @@ final class SourceChecker implements ImportTask {
     }
     Map<String, Long> equal = comparison.finish();
     // Only compaction takes events from the middle of a log.
-    if (comparison.unmatched() > 0 && !TopicSettings.of(source).mayCompact()) {
+    if (comparison.unmatched() > 0 && !source.topic(run.topic()).settings().mayCompact()) {
       throw HistoryCheck.truncated(run.partition());
     }
-    progress.computeIfPresent(
+    checking.progress.computeIfPresent(
         run.partition(),
         (_, checked) -> checked.advanced(run.to(), equal, comparison.unmatched(), run.last()));
   }
 
-  private static void awaitCopied(Partition partition, long offset) {
-    while (partition.state().appendedEnd() < offset) {
+  /** Gives where the log ends, once that is at the offset or the time is up. */
+  private static long awaitCopied(Partition partition, long offset, long deadlineNanos) {
+    while (partition.state().appendedEnd() < offset && System.nanoTime() - deadlineNanos < 0) {
       if (!partition.replica().status().leading() || Thread.currentThread().isInterrupted()) {
         throw Refusal.notLeader(null);
       }
       LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
     }
+    return partition.state().appendedEnd();
+  }
+
+  private record News(Import row, CheckProgress checked) {
+    boolean isAheadOf(Rows rows) {
+      return checked.through() > CheckProgress.of(rows, row, checked.partition()).through();
+    }
   }
 
   private void save() {
-    List<CheckProgress> news =
-        progress.values().stream()
-            .filter(
-                c -> c.through() > CheckProgress.of(metadata.image(), row, c.partition()).through())
+    Rows image = metadata.image();
+    List<News> news =
+        byTopic.values().stream()
+            .flatMap(of -> of.progress.values().stream().map(checked -> new News(of.share.row(), checked)))
+            .filter(one -> one.isAheadOf(image))
             .toList();
     if (news.isEmpty()) {
       return;
@@ -212,9 +281,9 @@ final class SourceChecker implements ImportTask {
     saving =
         metadata.update(
             tx -> {
-              for (CheckProgress checked : news) {
-                if (checked.through() > CheckProgress.of(tx, row, checked.partition()).through()) {
-                  tx.put(CheckProgress.TABLE, checked.key(), checked);
+              for (News one : news) {
+                if (one.isAheadOf(tx)) {
+                  tx.put(CheckProgress.TABLE, one.checked.key(), one.checked);
                 }
               }
             });
@@ -222,11 +291,11 @@ final class SourceChecker implements ImportTask {
 
   @Override
   public void reset() {
-    progress.clear();
+    byTopic.clear();
+    shares.forget();
     try (var _ = reader;
         var _ = history) {
       reader = null;
-      history = null;
     }
   }
 }

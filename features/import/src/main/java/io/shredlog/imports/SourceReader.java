@@ -1,5 +1,11 @@
 package io.shredlog.imports;
 
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import java.util.function.Function;
+import java.util.Collection;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.records.HeaderNames;
@@ -19,7 +25,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
-/** Reads some of a source's partitions, as unbroken runs of offsets. One thread uses it. */
+/** Reads some partitions of some of a source's topics, as unbroken runs of offsets. One thread uses it. */
 final class SourceReader implements AutoCloseable {
   /**
    * All the committed events from one offset up to another: those of the batch from {@code first}
@@ -29,90 +35,136 @@ final class SourceReader implements AutoCloseable {
    * @param last the last of them
    */
   record Run(
+      String topic,
       int partition,
       long from,
       long to,
       EventBatch events,
       int first,
       int end,
-      CheckProgress.@Nullable Mark last) {}
+      CheckProgress.@Nullable Mark last) {
+    TopicPartition place() {
+      return new TopicPartition(topic, partition);
+    }
+  }
+
+  /** A broker's word that a partition lacks the offset which was to be read next. */
+  record Loss(String topic, int partition, long offset, boolean truncated) {}
 
   private static final Duration POLL = Duration.ofMillis(100);
 
   // Each gathering costs a round trip to the source, to see that its topic is still the same.
   private static final int GATHER_BYTES = 6 << 20;
 
-  private final SourceTopic source;
-  private final Import row;
+  private final Source source;
   private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
-  private final Map<Integer, Long> positions;
+  private final Function<Loss, RuntimeException> judge;
+  private final Map<String, Import> rowsByTopic = new HashMap<>();
+  private final Map<TopicPartition, Long> positions = new HashMap<>();
   private final EventBatch gathered = new EventBatch();
 
-  SourceReader(SourceTopic source, Import row, Map<Integer, Long> starts) {
+  /** {@code judge} says what setback a loss is. */
+  SourceReader(Source source, Function<Loss, RuntimeException> judge) {
     this.source = source;
-    this.row = row;
-    this.positions = new HashMap<>(starts);
+    this.judge = judge;
     this.consumer = source.consumer();
-    consumer.assign(starts.keySet().stream().map(source::partition).toList());
-    starts.forEach((partition, offset) -> consumer.seek(source.partition(partition), offset));
   }
 
-  Set<Integer> partitions() {
-    return positions.keySet();
+  /** Reads these imports too, each partition from its offset. */
+  void add(Map<Import, Map<Integer, Long>> starts) {
+    Map<TopicPartition, Long> added = new HashMap<>();
+    starts.forEach((row, offsets) -> {
+      rowsByTopic.put(row.topic(), row);
+      offsets.forEach((index, offset) -> added.put(new TopicPartition(row.topic(), index), offset));
+    });
+    if (!added.isEmpty()) {
+      positions.putAll(added);
+      consumer.assign(positions.keySet());
+      added.forEach(consumer::seek);
+    }
   }
 
-  /** Waits briefly, and gives whatever has come. */
-  List<Run> poll() {
+  void drop(Collection<String> topics) {
+    topics.forEach(rowsByTopic::remove);
+    if (!topics.isEmpty() && positions.keySet().removeIf(of -> !rowsByTopic.containsKey(of.topic()))) {
+      consumer.assign(positions.keySet());
+    }
+  }
+
+  /** Has a run read again, with all after it in its partition, once that is {@link #resume}d. */
+  void putBack(Run run) {
+    positions.put(run.place(), run.from);
+    consumer.seek(run.place(), run.from);
+    consumer.pause(List.of(run.place()));
+  }
+
+  void resume(TopicPartition partition) {
+    consumer.resume(List.of(partition));
+  }
+
+  /** Waits briefly, and gives whatever has come for the imports that have had no setback. */
+  List<Run> poll(Setbacks setbacks) {
     gathered.clear();
     List<Run> runs = new ArrayList<>();
-    boolean more = gather(POLL, runs);
-    while (more && gathered.sizeBytes() < GATHER_BYTES) {
-      more = gather(Duration.ZERO, runs);
+    try {
+      boolean more = !positions.isEmpty() && gather(POLL, runs);
+      while (more && gathered.sizeBytes() < GATHER_BYTES) {
+        more = gather(Duration.ZERO, runs);
+      }
+    } catch (OffsetOutOfRangeException e) {
+      e.offsetOutOfRangePartitions().forEach((of, offset) -> {
+        var loss = new Loss(of.topic(), of.partition(), offset, e instanceof LogTruncationException);
+        setbacks.attemptEach(rowsOf(Stream.of(of.topic())), row -> setbacks.add(row, judge.apply(loss)));
+      });
+    } catch (TopicAuthorizationException e) {
+      rowsOf(e.unauthorizedTopics().stream()).forEach(row -> setbacks.add(row, e));
     }
-    if (!runs.isEmpty()) {
-      // The client reads on in a recreated topic. An id never returns, so if the topic still has
-      // ours after the events came, they came from ours.
-      source.requireUnchanged(row);
-    }
+    // The client reads on in a recreated topic. An id never returns, so if the topic still has
+    // ours after the events came, they came from ours.
+    source.requireUnchanged(rowsOf(runs.stream().map(Run::topic)), setbacks);
+    runs.removeIf(run -> setbacks.has(Objects.requireNonNull(rowsByTopic.get(run.topic))));
     return runs;
   }
 
-  /** How many offsets the source is known to have past what has been read. */
-  long lag() {
-    return consumer.assignment().stream().mapToLong(p -> consumer.currentLag(p).orElse(0)).sum();
+  private List<Import> rowsOf(Stream<String> topics) {
+    return topics.distinct().flatMap(topic -> Stream.ofNullable(rowsByTopic.get(topic))).toList();
   }
 
-  /** Adds what one poll brings, and says whether that was any events. */
+  /** The size of what the last poll gave. */
+  int gatheredBytes() {
+    return gathered.sizeBytes();
+  }
+
+  /** How many offsets the source is known to have past what has been read of these partitions. */
+  long lag(List<Run> runs) {
+    return runs.stream().map(Run::place).distinct().mapToLong(of -> consumer.currentLag(of).orElse(0)).sum();
+  }
+
+  /** Adds what one poll brings, and says whether any partition moved on, if only past markers. */
   private boolean gather(Duration wait, List<Run> runs) {
     ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(wait);
-    // A partition also moves on past markers, with no events. Looking at all is for now and then.
-    Set<TopicPartition> moved =
-        records.isEmpty() || runs.isEmpty() ? consumer.assignment() : records.partitions();
-    for (TopicPartition partition : moved) {
-      long to = consumer.position(partition);
-      long from = Objects.requireNonNull(positions.put(partition.partition(), to));
-      if (to > from) {
+    records.nextOffsets().forEach((of, next) -> {
+      long from = Objects.requireNonNull(positions.put(of, next.offset()));
+      if (next.offset() > from) {
         int first = gathered.count();
-        var events = records.records(partition);
+        var events = records.records(of);
         encode(events);
         var last = events.isEmpty() ? null : CheckProgress.Mark.of(events.getLast());
-        add(
-            new Run(partition.partition(), from, to, gathered, first, gathered.count(), last),
-            runs);
+        add(new Run(of.topic(), of.partition(), from, next.offset(), gathered, first, gathered.count(), last), runs);
       }
-    }
-    return !records.isEmpty();
+    });
+    return !records.nextOffsets().isEmpty();
   }
 
   /** Polls are small, so a run takes in those that follow on from it. */
   private static void add(Run run, List<Run> runs) {
-    if (runs.isEmpty() || runs.getLast().partition != run.partition) {
+    if (runs.isEmpty() || !runs.getLast().place().equals(run.place())) {
       runs.add(run);
       return;
     }
     Run before = runs.removeLast();
     var last = run.last == null ? before.last : run.last;
-    runs.add(new Run(run.partition, before.from, run.to, run.events, before.first, run.end, last));
+    runs.add(new Run(run.topic, run.partition, before.from, run.to, run.events, before.first, run.end, last));
   }
 
   private void encode(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {

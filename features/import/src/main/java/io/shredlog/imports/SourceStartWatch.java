@@ -1,5 +1,7 @@
 package io.shredlog.imports;
 
+import java.util.HashMap;
+import java.util.Map;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
@@ -11,42 +13,41 @@ import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 
 /** Lets retention here go as far as the source's has. */
-record SourceStartWatch(SourceTopic source, LedPartitions led, Metadata metadata)
+record SourceStartWatch(Source source, LedPartitions led, Metadata metadata)
     implements ImportTask {
   @Override
-  public void step() throws InterruptedException {
-    Import row = led.row();
-    String streamId = Objects.requireNonNull(row.streamId());
+  public void step(Setbacks setbacks) throws InterruptedException {
     Image image = metadata.image();
-    // A takeover marks a stream too, but leaves it a row.
-    boolean sourceLost =
-        LostOffsets.marked(image, streamId) && image.get(SourceStarts.TABLE, streamId) == null;
-    if (led.now().containsKey(0) && !sourceLost) {
-      List<Long> earliest = source.offsets(row.startOffsets().size(), OffsetSpec.earliest());
-      source.requireUnchanged(row);
-      List<Long> ends = row.finalOffsets();
-      var starts =
-          new SourceStarts(
-              IntStream.range(0, earliest.size())
-                  .mapToObj(
-                      n ->
-                          ends != null && earliest.get(n) >= ends.get(n)
-                              ? SourceStarts.NONE
-                              : earliest.get(n).longValue())
-                  .toList());
-      if (!starts.equals(metadata.image().get(SourceStarts.TABLE, streamId))) {
-        source.await(
-            metadata.update(
-                tx -> {
-                  if (row.equals(tx.get(Import.TABLE, row.stream()))) {
-                    tx.put(SourceStarts.TABLE, streamId, starts);
-                  }
-                }));
-      }
+    List<Import> rows = led.firstOf().stream().filter(row -> !hasLostItsSource(image, row)).toList();
+    var earliest = source.offsets(Import.topicsOf(rows), OffsetSpec.earliest());
+    Map<Import, SourceStarts> news = new HashMap<>();
+    setbacks.attemptEach(rows, row -> news.put(row, startsOf(row, earliest.apply(row.topic()))));
+    source.requireUnchanged(rows, setbacks);
+    news.entrySet().removeIf(e -> setbacks.has(e.getKey()) || e.getValue().equals(image.get(SourceStarts.TABLE, idOf(e.getKey()))));
+    if (!news.isEmpty()) {
+      source.await(metadata.update(tx -> news.forEach((row, starts) -> {
+        if (row.equals(tx.get(Import.TABLE, row.stream()))) {
+          tx.put(SourceStarts.TABLE, idOf(row), starts);
+        }
+      })));
     }
     Thread.sleep(Duration.ofSeconds(5));
   }
 
-  @Override
-  public void reset() {}
+  /** A takeover marks a stream too, but leaves it a row. */
+  private static boolean hasLostItsSource(Image image, Import row) {
+    return LostOffsets.marked(image, idOf(row)) && image.get(SourceStarts.TABLE, idOf(row)) == null;
+  }
+
+  private static SourceStarts startsOf(Import row, List<Long> earliest) {
+    List<Long> ends = row.finalOffsets();
+    return new SourceStarts(
+        IntStream.range(0, earliest.size())
+            .mapToObj(n -> ends != null && earliest.get(n) >= ends.get(n) ? SourceStarts.NONE : earliest.get(n).longValue())
+            .toList());
+  }
+
+  private static String idOf(Import row) {
+    return Objects.requireNonNull(row.streamId());
+  }
 }

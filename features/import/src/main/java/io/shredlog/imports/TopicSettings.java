@@ -1,5 +1,7 @@
 package io.shredlog.imports;
 
+import io.shredlog.cluster.Streams.NewStream;
+import io.shredlog.cluster.StreamInfo.Contents;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_DELETE;
@@ -32,8 +34,10 @@ record TopicSettings(@Nullable Config config) {
           RETENTION_BYTES_CONFIG,
           RETENTION_MS_CONFIG);
 
-  static TopicSettings of(SourceTopic source) {
-    return new TopicSettings(source.settings());
+  /** The stream for a topic with these settings. {@code keepAll} leaves out its retention. */
+  NewStream newStream(String name, int partitions, Contents contents, @Nullable String policy, boolean keepAll) {
+    return new NewStream(
+        name, partitions, contents, policy, keepAll ? 0 : retentionMillis(), keepAll ? 0 : retentionBytes(), appendTime(), null);
   }
 
   long retentionMillis() {

@@ -45,7 +45,7 @@ class SourceTopicTest {
 
   private final List<MockBroker> brokers;
   private final Import row;
-  private SourceTopic source;
+  private Source source;
   private volatile int offsetsLeader = 0;
   private volatile int clusterRights = 1 << AclOperation.DESCRIBE.code();
 
@@ -71,7 +71,7 @@ class SourceTopicTest {
   void start() {
     lead(0, 1000);
     lead(1, 1500);
-    source = new SourceTopic(row.source(), Map.of());
+    source = new Source(row.source().servers(), Map.of());
   }
 
   @AfterEach
@@ -85,39 +85,39 @@ class SourceTopicTest {
   @Test
   void theEndIsNotTakenFromADeposedLeader() {
     for (int look = 0; look < 8; look++) {
-      try (var afresh = new SourceTopic(row.source(), Map.of())) {
-        assertThat(afresh.ends(1)).containsExactly(1500L);
+      try (var afresh = new Source(row.source().servers(), Map.of())) {
+        assertThat(afresh.topic("orders").ends(1)).containsExactly(1500L);
       }
     }
   }
 
   @Test
   void aDeposedLeaderDoesNotStopTheImportButALossDoes() {
-    try (var history = new HistoryCheck(source, row)) {
-      assertThatThrownBy(() -> history.require(comparedThrough(1500)))
+    try (var history = new HistoryCheck(source)) {
+      assertThatThrownBy(() -> history.require(Map.of(row, comparedThrough(1500)), throwing()))
           .isNotInstanceOf(ImportStopped.class);
-      assertThatThrownBy(() -> source.requireLacking(0, 1500))
+      assertThatThrownBy(() -> source.topic("orders").requireLacking(0, 1500))
           .isInstanceOf(Refusal.class)
           .hasMessageContaining("disagree");
-      assertThatThrownBy(() -> history.require(comparedThrough(1501)))
+      assertThatThrownBy(() -> history.require(Map.of(row, comparedThrough(1501)), throwing()))
           .isInstanceOf(ImportStopped.class);
     }
   }
 
   @Test
   void groupsOfKafkaStreamsAreListedAndShareGroupsAreNot() {
-    assertThat(source.groups())
+    assertThat(source.groups().list())
         .extracting(GroupListing::groupId)
         .containsExactlyInAnyOrder("classic", "consumer", "streams");
   }
 
   @Test
   void theListOfGroupsIsDoubtedWithoutEveryCoordinatorOrTheRightToSeeAll() {
-    assertThat(source.doubtAboutGroups()).isEmpty();
+    assertThat(source.groups().doubt()).isEmpty();
     offsetsLeader = -1;
-    assertThat(source.doubtAboutGroups().orElseThrow()).contains("has no leader");
+    assertThat(source.groups().doubt().orElseThrow()).contains("has no leader");
     clusterRights = 0;
-    assertThat(source.doubtAboutGroups().orElseThrow()).contains("Describe on the cluster");
+    assertThat(source.groups().doubt().orElseThrow()).contains("Describe on the cluster");
   }
 
   @Test
@@ -125,7 +125,7 @@ class SourceTopicTest {
     brokers.forEach(broker -> broker.newest.put(ApiKeys.METADATA, 12));
     clusterRights = Integer.MIN_VALUE;
 
-    assertThat(source.doubtAboutGroups().orElseThrow()).contains("doesn't say");
+    assertThat(source.groups().doubt().orElseThrow()).contains("doesn't say");
   }
 
   @Test
@@ -165,13 +165,20 @@ class SourceTopicTest {
         broker ->
             broker.answers.put(
                 ApiKeys.FETCH, _ -> new FetchResponseData().setResponses(List.of(topic))));
-    try (var reader = new SourceReader(source, row, Map.of(0, 0L))) {
+    try (var reader = new SourceReader(source, _ -> new IllegalStateException())) {
+ reader.add(Map.of(row, Map.of(0, 0L)));
       List<SourceReader.Run> runs = List.of();
       for (int poll = 0; poll < 300 && runs.isEmpty(); poll++) {
-        runs = reader.poll();
+        runs = reader.poll(throwing());
       }
       return runs.getFirst();
     }
+  }
+
+  private static Setbacks throwing() {
+    return new Setbacks((_, failure) -> {
+      throw failure;
+    });
   }
 
   private static List<CheckProgress> comparedThrough(long end) {

@@ -1,5 +1,7 @@
 package io.shredlog.kafka.groups;
 
+import java.util.function.Predicate;
+import java.util.concurrent.ConcurrentHashMap;
 import static io.shredlog.env.Nothing.NOTHING;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
@@ -133,16 +135,16 @@ public final class CommittedOffsets {
   }
 
   /**
-   * Copies a source's offsets on one stream into groups that this node {@link #holds}. A group that
-   * has ever committed on the stream here is left alone.
+   * Copies a source's offsets into groups that this node {@link #holds}. A group that
+   * has ever committed on a stream here is left alone there.
    *
-   * @param evenWithMembers the groups to write though they have members here. That counts as a
+   * @param evenWithMembers the offsets to write though their groups have members here. That counts as a
    *     member's heartbeat, so it isn't done unasked.
-   * @return the other groups that don't have the source's offsets now
+   * @return the other offsets that their groups don't have now
    */
-  public CompletableFuture<List<String>> follow(
-      List<Committed> source, Set<String> evenWithMembers) {
-    List<CompletableFuture<List<String>>> missed = new ArrayList<>();
+  public CompletableFuture<List<Committed>> follow(
+      List<Committed> source, Predicate<Committed> evenWithMembers) {
+    List<CompletableFuture<List<Committed>>> missed = new ArrayList<>();
     source.stream()
         .collect(Collectors.groupingBy(offset -> coordinator.shardOf(offset.group())))
         .forEach(
@@ -151,7 +153,7 @@ public final class CommittedOffsets {
                     coordinator
                         .readShard(shard, rows -> followIn(rows, offsets, evenWithMembers))
                         .thenCompose(writes -> writes)
-                        .exceptionally(_ -> offsets.stream().map(Committed::group).toList())));
+                        .exceptionally(_ -> offsets)));
     return flattened(missed);
   }
 
@@ -170,30 +172,36 @@ public final class CommittedOffsets {
             .toList());
   }
 
-  /** All the groups that this node holds, and that have committed on the stream here. */
-  public CompletableFuture<List<String>> movedHere(String stream) {
-    return fromShardsHere(offsets -> moved(offsets, stream));
+  /**
+   * How the groups that this node holds stand on one stream.
+   *
+   * @param moved those that have committed on it here
+   * @param copies their copies of a source's offsets
+   * @param assigned those that have a member which is assigned it
+   */
+  public record Standing(Set<String> moved, Set<Committed> copies, Set<String> assigned) {
+    public static Standing none() {
+      return new Standing(ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet());
+    }
   }
 
-  /** The copies of a source's offsets on the stream, in all the groups that this node holds. */
-  public CompletableFuture<List<Committed>> copiedHere(String stream) {
-    return fromShardsHere(
-        offsets ->
-            offsets.stream()
-                .filter(Stored::copied)
-                .map(Stored::committed)
-                .filter(copy -> copy.stream().equals(stream) && copy.offset() != Committed.NONE)
-                .collect(Collectors.toSet()));
-  }
-
-  /** All the groups that this node holds, and that have a member which is assigned the stream. */
-  public CompletableFuture<List<String>> assignedHere(String stream) {
-    return fromRowsHere(
-        rows ->
-            Assignment.allIn(rows, node.metadata().image()).stream()
-                .filter(assigned -> assigned.stream().equals(stream))
-                .map(Assignment::group)
-                .toList());
+  /** By stream. */
+  public CompletableFuture<Map<String, Standing>> standingsHere() {
+    Map<String, Standing> standings = new ConcurrentHashMap<>();
+    Function<String, Standing> on = stream -> standings.computeIfAbsent(stream, _ -> Standing.none());
+    return fromRowsHere(rows -> {
+          for (Stored stored : decode(rows)) {
+            Committed at = stored.committed();
+            if (stored.own()) {
+              on.apply(at.stream()).moved().add(at.group());
+            } else if (stored.copied() && at.offset() != Committed.NONE) {
+              on.apply(at.stream()).copies().add(at);
+            }
+          }
+          Assignment.allIn(rows, node.metadata().image()).forEach(given -> on.apply(given.stream()).assigned().add(given.group()));
+          return List.of();
+        })
+        .thenApply(_ -> standings);
   }
 
   /** This node's copies, less those of groups with a commit or a member on the same stream. */
@@ -209,10 +217,6 @@ public final class CommittedOffsets {
               .filter(copy -> copy.offset() != Committed.NONE)
               .toList();
         });
-  }
-
-  private <T> CompletableFuture<List<T>> fromShardsHere(Function<List<Stored>, Set<T>> choose) {
-    return fromRowsHere(rows -> List.copyOf(choose.apply(decode(rows))));
   }
 
   private <T> CompletableFuture<List<T>> fromRowsHere(Function<Collection<Row>, List<T>> choose) {
@@ -247,25 +251,25 @@ public final class CommittedOffsets {
   }
 
   /** Runs on the shard's loop, so an own commit is either among the rows or still counted. */
-  private synchronized CompletableFuture<List<String>> followIn(
-      Collection<Row> rows, List<Committed> source, Set<String> evenWithMembers) {
+  private synchronized CompletableFuture<List<Committed>> followIn(
+      Collection<Row> rows, List<Committed> source, Predicate<Committed> evenWithMembers) {
     List<Stored> stored = decode(rows);
     Set<Committed> present =
         stored.stream().filter(Stored::copied).map(Stored::committed).collect(Collectors.toSet());
-    Set<String> moved = moved(stored, source.getFirst().stream());
-    List<CompletableFuture<List<String>>> missed = new ArrayList<>();
+    Set<Assignment> moved = stored.stream().filter(Stored::own).map(Stored::reading).collect(Collectors.toSet());
+    List<CompletableFuture<List<Committed>>> missed = new ArrayList<>();
     source.stream()
-        .filter(offset -> !moved.contains(offset.group()) && !present.contains(offset))
+        .filter(offset -> !moved.contains(new Assignment(offset.group(), offset.stream()))).filter(offset -> !present.contains(offset))
         .collect(Collectors.groupingBy(Committed::group))
         .forEach(
             (group, offsets) -> {
               Committer as =
-                  evenWithMembers.contains(group) ? Committer.anyIn(group, rows) : Committer.ADMIN;
+                  offsets.stream().anyMatch(evenWithMembers) ? Committer.anyIn(group, rows) : Committer.ADMIN;
               missed.add(
                   committing.containsKey(group)
-                      ? CompletableFuture.completedFuture(List.of(group))
+                      ? CompletableFuture.completedFuture(offsets)
                       : write(offsets, COPIED, as)
-                          .handle((error, _) -> error == Errors.NONE ? List.of() : List.of(group)));
+                          .handle((error, _) -> error == Errors.NONE ? List.of() : offsets));
             });
     return flattened(missed);
   }

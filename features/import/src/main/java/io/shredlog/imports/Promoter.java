@@ -1,0 +1,250 @@
+package io.shredlog.imports;
+
+import java.util.function.BiConsumer;
+import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.function.Supplier;
+import java.util.Set;
+import java.util.function.Consumer;
+import io.shredlog.cluster.Objections;
+import java.util.concurrent.CompletableFuture;
+import java.util.LinkedHashSet;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams.NewStream;
+import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Workers;
+import io.shredlog.imports.ImportRoutes.Acceptance;
+import io.shredlog.imports.ImportRoutes.Promotion;
+import io.shredlog.imports.ImportRoutes.Start;
+import io.shredlog.imports.ImportRoutes.State;
+import io.shredlog.imports.ImportRoutes.Status;
+import io.shredlog.partitions.SourceStarts;
+import io.shredlog.partitions.watch.LogRoutes;
+import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
+import io.shredlog.sealing.Policy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+
+/**
+ * Promotes some imports, all or none. Each check is made for all of them side by side, since writes
+ * have stopped meanwhile. Its calls block.
+ */
+final class Promoter implements AutoCloseable {
+  private static final Duration DRAIN_WAIT = Duration.ofSeconds(5);
+
+  private final NodeContext node;
+  private final Positions positions;
+  private final List<Import> rows;
+  private final LoadBarrier barrier;
+  private final Map<Source, List<Import>> sources = new LinkedHashMap<>();
+  private final Map<String, Refusal> refusals = new TreeMap<>();
+  private final Setbacks setbacks = new Setbacks(this::note);
+
+  /** By stream: where it is to be promoted, and what is known of its groups then. */
+  private final Map<String, List<Long>> ends = new HashMap<>();
+
+  private final Map<String, Import.Groups> groups = new HashMap<>();
+
+  /** None of the imports is promoted yet. */
+  Promoter(NodeContext node, Positions positions, List<Import> rows) {
+    this.node = node;
+    this.positions = positions;
+    this.rows = rows;
+    this.barrier = new LoadBarrier(node, rows);
+  }
+
+  /**
+   * Promotes once the sources' events are copied and compared, their groups' positions are here, and
+   * they have stopped growing.
+   */
+  List<Status> drain() throws InterruptedException {
+    rows.stream().filter(row -> row.stopped() != null)
+        .forEach(row -> setbacks.add(row, Refusal.conflict("The import has stopped. " + row.stopped())));
+    requireNoRefusal();
+    Import.byLink(rows).forEach((link, some) -> sources.put(new Credentials(node).connect(link), some));
+    ends.putAll(sourceEnds());
+    awaitCaughtUp();
+    atEachSource(this::settleGroups);
+    atEachSource(this::requireSameHistory);
+    barrier.raise(setbacks);
+    requireNoRefusal();
+    requireNoGrowth();
+    Reach.ask(node, rows).forEach(reach -> setbacks.attempt(reach.row(), () -> requireSameEnds(reach)));
+    requireNoRefusal();
+    commit(_ -> {});
+    return sources.entrySet().stream()
+        .flatMap(at -> new Statuses(node).of(at.getValue().stream().map(this::promoted).toList(), at.getKey(), _ -> true).stream())
+        .toList();
+  }
+
+  /** Promotes with no word from the sources, and abandons what wasn't copied. */
+  List<Status> abandonSources() {
+    barrier.raise(setbacks);
+    requireNoRefusal();
+    for (Reach reach : Reach.ask(node, rows)) {
+      Import row = reach.row();
+      if (reach.logEnds().size() < row.startOffsets().size()) {
+        setbacks.add(row, LoadBarrier.leaderless());
+      }
+      ends.put(row.stream(), reach.copied());
+      groups.put(row.stream(), row.groups().accepting(true, List.of()));
+    }
+    requireNoRefusal();
+    commit(tx -> {
+      for (Import row : rows) {
+        String streamId = Objects.requireNonNull(row.streamId());
+        LostOffsets.mark(tx, streamId);
+        tx.delete(SourceStarts.TABLE, streamId);
+      }
+    });
+    return new Statuses(node).withoutSource(rows.stream().map(this::promoted).toList());
+  }
+
+  private void commit(Consumer<MetadataEdit> more) {
+    node.metadata()
+        .update(more.andThen(tx -> barrier.replaceWith(tx, this::promoted)).andThen(MetadataEdit::hurry))
+        .thenCompose(_ -> node.metadata().awaitSpread())
+        .join();
+  }
+
+  private Import promoted(Import row) {
+    return row.promotedAt(endsOf(row), Objects.requireNonNull(groups.get(row.stream())));
+  }
+
+  private List<Long> endsOf(Import row) {
+    return Objects.requireNonNull(ends.get(row.stream()));
+  }
+
+  private void note(Import row, RuntimeException cause) {
+    refusals.put(
+        row.stream(),
+        sources.entrySet().stream()
+            .filter(at -> at.getValue().getFirst().link().equals(row.link()))
+            .map(at -> at.getKey().explain(row.topic(), cause))
+            .findAny()
+            .orElseGet(() -> Refusal.of(cause)));
+  }
+
+  private void requireNoRefusal() {
+    if (rows.size() == 1 && !refusals.isEmpty()) {
+      throw refusals.values().iterator().next();
+    }
+    var objections = new Objections();
+    refusals.forEach((stream, refusal) -> objections.add(stream, refusal.getMessage()));
+    objections.requireNone("No stream is promoted.");
+  }
+
+  private void atEachSource(BiConsumer<Source, List<Import>> check) {
+    sources.forEach(check);
+    requireNoRefusal();
+  }
+
+  private Map<String, List<Long>> sourceEnds() {
+    Map<String, List<Long>> found = new HashMap<>();
+    sources.forEach((source, some) -> {
+      var byTopic = source.ends(Import.topicsOf(some));
+      some.forEach(row -> found.put(row.stream(), byTopic.apply(row.topic())));
+    });
+    return found;
+  }
+
+  /** The leaders are asked only about the imports that the metadata says are done. */
+  private void awaitCaughtUp() throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + DRAIN_WAIT.toNanos();
+    Set<Import> behind = new LinkedHashSet<>(rows);
+    while (!behind.isEmpty()) {
+      boolean late = System.nanoTime() - deadlineNanos > 0;
+      Image image = node.metadata().image();
+      List<Import> due = behind.stream().filter(row -> late || Reach.recorded(image, row).toCompare(endsOf(row)) == 0).toList();
+      for (Reach reach : Reach.ask(node, due)) {
+        long offsets = reach.toCompare(endsOf(reach.row()));
+        if (offsets == 0) {
+          behind.remove(reach.row());
+        } else if (late) {
+          setbacks.add(reach.row(), Refusal.conflict(
+              "The import is %d offsets behind its source. Let it catch up, and end any open transaction there.".formatted(offsets)));
+        }
+      }
+      requireNoRefusal();
+      Thread.sleep(behind.isEmpty() ? 0 : 20);
+    }
+  }
+
+  private void settleGroups(Source source, List<Import> some) {
+    List<Import> doubtable = some.stream().filter(row -> !row.groups().allAccepted()).toList();
+    Supplier<Optional<String>> doubt = () -> doubtable.isEmpty() ? Optional.empty() : source.groups().doubt();
+    Optional<String> before = doubt.get();
+    Map<Import, CompletableFuture<Import.Groups>> settling = new LinkedHashMap<>();
+    some.forEach(row -> settling.put(row, positions.settle(row, endsOf(row))));
+    settling.forEach((row, settled) -> setbacks.attempt(row, () -> groups.put(row.stream(), settled.join())));
+    requireNoRefusal();
+    before.or(doubt)
+        .map("The source may not be listing all of its groups. %s Remove the cause, or run `shredlog stream accept-positions --all`."::formatted)
+        .ifPresent(message -> doubtable.forEach(row -> setbacks.add(row, Refusal.conflict(message))));
+  }
+
+  private void requireSameHistory(Source source, List<Import> some) {
+    Image image = node.metadata().image();
+    try (var history = new HistoryCheck(source)) {
+      history.require(some.stream().collect(Collectors.toMap(row -> row, row -> Reach.recorded(image, row).checks())), setbacks);
+    }
+    source.requireUnchanged(some, setbacks);
+  }
+
+  private void requireNoGrowth() {
+    Map<String, List<Long>> now = sourceEnds();
+    rows.stream()
+        .filter(row -> !endsOf(row).equals(now.get(row.stream())))
+        .forEach(row -> setbacks.add(row, Refusal.conflict("A producer is still writing to the source. Stop it first.")));
+    requireNoRefusal();
+  }
+
+  /** Only each leader's own word counts: a log may have gone back since it was compared. */
+  private void requireSameEnds(Reach reach) {
+ List<Long> ends = endsOf(reach.row());
+    Map<Integer, Long> here = reach.logEnds();
+    for (int partition = 0; partition < ends.size(); partition++) {
+      Long end = here.get(partition);
+      if (end == null || end < ends.get(partition)) {
+        throw Refusal.conflict(
+            "Partition %d has no leader here, or is behind its source. Let it catch up."
+                .formatted(partition));
+      }
+      if (end > ends.get(partition)) {
+        throw Refusal.conflict(
+            "Partition %d is longer here than at the source, which is being written to or was truncated."
+                .formatted(partition));
+      }
+    }
+  }
+
+
+  @Override
+  public void close() {
+    try (var _ = barrier) {
+      sources.keySet().forEach(Source::close);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package io.shredlog.imports;
+
+import java.util.List;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.TreeMap;
+import java.util.Objects;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import io.shredlog.partitions.Partition;
+/**
+ * One reader's share of each running import: every so many of the partitions that this node leads.
+ * An import that has had a setback sits out for a second. One thread uses this.
+ */
+final class Shares {
+  private static final long REST_NANOS = Duration.ofSeconds(1).toNanos();
+
+  /** Some of an import's partitions, by number. */
+  record Share(Import row, Map<Integer, Partition> partitions) {
+    Partition partition(int index) {
+      return Objects.requireNonNull(partitions.get(index));
+    }
+  }
+
+  /** A share that is different now has both ended and begun. */
+  record Changes(List<Share> ended, List<Share> begun) {
+    List<Import> rowsBegun() {
+      return begun.stream().map(Share::row).toList();
+    }
+  }
+
+  private final LedPartitions led;
+  private final int lane;
+  private final int lanes;
+  private final Map<String, Long> restingSinceNanos = new HashMap<>();
+  private Map<String, Share> byTopic = Map.of();
+  private @Nullable Setbacks last;
+
+  Shares(LedPartitions led, int lane, int lanes) {
+    this.led = led;
+    this.lane = lane;
+    this.lanes = lanes;
+  }
+
+  LedPartitions led() {
+    return led;
+  }
+
+  int lanes() {
+    return lanes;
+  }
+
+  boolean isEmpty() {
+    return byTopic.isEmpty();
+  }
+
+  Share of(String topic) {
+    return Objects.requireNonNull(byTopic.get(topic));
+  }
+
+  /** Begins a step, which will have these setbacks. */
+  Changes update(Setbacks setbacks) {
+    long now = System.nanoTime();
+    restingSinceNanos.values().removeIf(since -> now - since > REST_NANOS);
+    Map<String, Share> before = byTopic;
+    Map<String, Share> after = new HashMap<>();
+    for (Import row : led.imports().get()) {
+      if (last != null && last.has(row)) {
+        restingSinceNanos.put(row.stream(), now);
+      }
+      if (row.finalOffsets() == null && row.stopped() == null && !restingSinceNanos.containsKey(row.stream())) {
+        after.put(row.topic(), shareOf(row));
+      }
+    }
+    after.values().removeIf(share -> share.partitions.isEmpty());
+    byTopic = after;
+    last = setbacks;
+    return new Changes(missing(before, after), missing(after, before));
+  }
+
+  /** Has every share begin afresh at the next step. */
+  void forget() {
+    byTopic = Map.of();
+  }
+
+  private Share shareOf(Import row) {
+    List<Partition> all = led.of(row);
+    Map<Integer, Partition> own = new TreeMap<>();
+    for (int rank = Math.floorMod(lane - (long) row.stream().hashCode(), lanes); rank < all.size(); rank += lanes) {
+      own.put(all.get(rank).id().index(), all.get(rank));
+    }
+    return new Share(row, own);
+  }
+
+  private static List<Share> missing(Map<String, Share> these, Map<String, Share> from) {
+    return these.values().stream().filter(share -> !share.equals(from.get(share.row.topic()))).toList();
+  }
+}

@@ -1,0 +1,164 @@
+package io.shredlog.imports;
+
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.Config;
+import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.admin.GroupListing;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsResult;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.GroupState;
+import org.apache.kafka.common.GroupType;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.TopicPartitionInfo;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.AuthenticationException;
+import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.SslAuthenticationException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.apache.kafka.common.utils.Utils;
+import org.jspecify.annotations.Nullable;
+
+
+/** A source's consumer groups. Calls block. */
+record SourceGroups(Source source, Admin admin) {
+  private static final String OFFSETS_TOPIC = "__consumer_offsets";
+
+  /** The groups that the source lets us see, but for share groups, which commit no offsets. */
+  Collection<GroupListing> list() {
+    return source.await(admin.listGroups().all()).stream()
+        .filter(group -> group.type().orElse(null) != GroupType.SHARE)
+        .toList();
+  }
+
+  static Set<String> withMembers(Collection<GroupListing> groups) {
+    return groups.stream()
+        .filter(group -> group.groupState().orElse(null) != GroupState.EMPTY)
+        .map(GroupListing::groupId)
+        .collect(Collectors.toSet());
+  }
+
+  /**
+   * For each topic, those of the groups that have a member which is assigned it. One that can't be
+   * described as a consumer group is left out.
+   */
+  Map<String, Set<String>> assignedByTopic(Collection<GroupListing> groups) {
+    Map<String, Set<String>> assigned = new HashMap<>();
+    admin.describeConsumerGroups(withMembers(groups)).describedGroups().forEach((group, answer) -> {
+      if (!source.failsWith(answer, ApiException.class)) {
+        source.await(answer).members().stream()
+            .flatMap(member -> member.assignment().topicPartitions().stream())
+            .forEach(of -> assigned.computeIfAbsent(of.topic(), _ -> new TreeSet<>()).add(group));
+      }
+    });
+    return assigned;
+  }
+
+  /** For each topic, those of the groups that have a position in it. */
+  Map<String, Set<String>> placedByTopic(Collection<String> groups, Map<String, String> doubts) {
+    Map<String, ListConsumerGroupOffsetsSpec> everything = new HashMap<>();
+    groups.forEach(group -> everything.put(group, new ListConsumerGroupOffsetsSpec()));
+    Map<String, Set<String>> placed = new HashMap<>();
+    ask(everything, false, doubts).forEach((group, positions) ->
+        positions.forEach((of, at) -> {
+          if (at != null) {
+            placed.computeIfAbsent(of.topic(), _ -> new TreeSet<>()).add(group);
+          }
+        }));
+    return placed;
+  }
+
+  /**
+   * Each group's offsets in these partitions, with null where it has committed nothing. An answer
+   * lacks the partitions that an open transaction is committing.
+   */
+  Map<String, Map<TopicPartition, OffsetAndMetadata>> positions(
+      Map<String, List<TopicPartition>> partitionsByGroup, Map<String, String> doubts) {
+    Map<String, ListConsumerGroupOffsetsSpec> asked = new HashMap<>();
+    partitionsByGroup.forEach(
+        (group, partitions) -> asked.put(group, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions)));
+    return ask(asked, true, doubts);
+  }
+
+  /** A group that gets no answer goes into {@code doubts}, with the cause, and holds up no other. */
+  private Map<String, Map<TopicPartition, OffsetAndMetadata>> ask(
+      Map<String, ListConsumerGroupOffsetsSpec> asked, boolean stable, Map<String, String> doubts) {
+    Map<String, Map<TopicPartition, OffsetAndMetadata>> found = new HashMap<>();
+    if (asked.isEmpty()) {
+      return found;
+    }
+    var answers = admin.listConsumerGroupOffsets(asked, new ListConsumerGroupOffsetsOptions().requireStable(stable));
+    for (String group : asked.keySet()) {
+      var answer = answers.partitionsToOffsetAndMetadata(group);
+      if (source.isDenied(answer)) {
+        doubts.put(group, "The source denies the import Describe on it.");
+        continue;
+      }
+      try {
+        found.put(group, source.await(answer));
+      } catch (Refusal unanswered) {
+        doubts.put(group, unanswered.getMessage());
+      }
+    }
+    return found;
+  }
+
+  /** Why {@link #list} may leave some out, which Kafka does without a word. */
+  Optional<String> doubt() {
+    var options = new DescribeClusterOptions().includeAuthorizedOperations(true);
+    var rights = admin.describeCluster(options).authorizedOperations();
+    if (source.failsWith(rights, UnsupportedVersionException.class)) {
+      return Optional.of("The source doesn't say what the import's user may see.");
+    }
+    Set<AclOperation> allowed = source.await(rights);
+    if (allowed == null || !allowed.contains(AclOperation.DESCRIBE)) {
+      return Optional.of("The import's user lacks Describe on the cluster.");
+    }
+    var topic =
+        Objects.requireNonNull(
+            admin.describeTopics(List.of(OFFSETS_TOPIC)).topicNameValues().get(OFFSETS_TOPIC));
+    if (source.isDenied(topic)) {
+      return Optional.of("The import's user lacks Describe on the topic " + OFFSETS_TOPIC + ".");
+    }
+    boolean leaderless =
+        !source.failsWith(topic, UnknownTopicOrPartitionException.class)
+            && source.await(topic).partitions().stream()
+                .anyMatch(info -> info.leader() == null || info.leader().isEmpty());
+    return leaderless
+        ? Optional.of("A partition of " + OFFSETS_TOPIC + " has no leader.")
+        : Optional.empty();
+  }
+
+}

@@ -1,0 +1,182 @@
+package io.shredlog.imports;
+
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams.NewStream;
+import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Workers;
+import io.shredlog.imports.ImportRoutes.Acceptance;
+import io.shredlog.imports.ImportRoutes.Promotion;
+import io.shredlog.imports.ImportRoutes.Start;
+import io.shredlog.imports.ImportRoutes.State;
+import io.shredlog.imports.ImportRoutes.Status;
+import io.shredlog.partitions.SourceStarts;
+import io.shredlog.partitions.watch.LogRoutes;
+import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
+import io.shredlog.sealing.Policy;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaException;
+import org.jspecify.annotations.Nullable;
+
+
+/** Begins imports, and resumes them. Its calls block. */
+final class Starter {
+  private final NodeContext node;
+  private final Metadata metadata;
+  private final Credentials credentials;
+
+  Starter(NodeContext node) {
+    this.node = node;
+    this.metadata = node.metadata();
+    this.credentials = new Credentials(node);
+  }
+
+  void start(Start start) {
+    if (start.policy() != null) {
+      Releases.require(
+          metadata.image(),
+          Policy.parse(start.policy()).requireSettled().firstRelease(),
+          "This policy");
+    }
+    Map<String, String> settings = Objects.requireNonNullElse(start.sourceConfig(), Map.of());
+    Import begun = Import.of(metadata.latest().join(), start.name());
+    if (begun == null && start.policy() != null) {
+      Policy.given(start.policy()).requireSafeDefaults();
+    }
+    if (begun != null) {
+      requireResumable(begun);
+    }
+    var unsealed =
+        new Import.Address(
+            start.from(), start.topic(), begun == null ? null : begun.source().credentials());
+    try (var client = new Source(start.from(), settings)) {
+ SourceTopic source = client.topic(start.topic());
+      Import.Address address = credentials.seal(unsealed, settings);
+      Import row = begun == null ? create(start, address, source) : begun;
+      try {
+        row.requireOf(source.describe());
+      } catch (ImportStopped other) {
+        throw Refusal.conflict(
+            "Stream '%s' began as a copy of another topic, or this one has changed. Import it into a new stream."
+                .formatted(start.name()));
+      }
+      String topicId =
+          row.topicId().isEmpty() ? source.describe().topicId().toString() : row.topicId();
+      metadata
+          .update(tx -> follow(tx, start, address, topicId))
+          .thenCompose(_ -> metadata.awaitSpread())
+          .join();
+    }
+  }
+
+  /** Claims the name, then makes the stream. Running the command again finishes a half-made one. */
+  private Import create(Start start, Import.Address address, SourceTopic source) {
+    TopicDescription topic = source.describe();
+    int partitions = topic.partitions().size();
+    Contents contents = start.policy() == null ? Contents.PLAINTEXT : Contents.SEALED;
+    String policy = start.policy() == null ? null : Policy.given(start.policy()).text();
+    NewStream stream = source.settings().newStream(start.name(), partitions, contents, policy, start.keepAll());
+    node.streams().check(stream);
+    Image image = metadata.image();
+    if (image.get(StreamInfo.TABLE, start.name()) == null) {
+      // The claim replaces whatever row a deleted stream has left.
+      credentials.destroy(image.get(Import.TABLE, start.name())).join();
+    }
+    var claim =
+        new Import(
+            start.name(),
+            null,
+            node.env().clock().epochMillis(),
+            address,
+            topic.topicId().toString(),
+            source.starts(partitions),
+            null,
+            false,
+            null,
+            Import.Groups.UNTOLD,
+            null);
+    metadata
+        .update(
+            tx -> {
+              if (tx.get(StreamInfo.TABLE, start.name()) != null) {
+                throw Refusal.conflict(
+                    "Stream '" + start.name() + "' exists. Choose another name.");
+              }
+              tx.put(Import.TABLE, start.name(), claim);
+            })
+        .join();
+    node.streams().create(stream).join();
+    return claim;
+  }
+
+  private static void follow(MetadataEdit tx, Start start, Import.Address address, String topicId) {
+    Import row = Import.require(tx, start.name());
+    StreamInfo stream = StreamInfo.require(tx, start.name());
+    if (row.finalOffsets() != null) {
+      throw Refusal.conflict(
+          "Stream '" + stream.name() + "' has been promoted. Choose another name.");
+    }
+    requireResumable(row);
+    if ((start.policy() != null && stream.policy() == null)
+        || (start.keepAll() && (stream.retentionMillis() > 0 || stream.retentionBytes() > 0))
+        || stream.partitions() != row.startOffsets().size()) {
+      throw Refusal.conflict(
+          "Stream '%s' was not made this way. Delete it, or choose another name."
+              .formatted(stream.name()));
+    }
+    if (start.policy() != null && !sealsBy(stream, start.policy())) {
+      throw Refusal.conflict(
+          "Stream '%s' is not sealed by that policy. Change it with `shredlog policy apply` or a migration, or delete the stream. To resume as it is, leave out --policy."
+              .formatted(stream.name()));
+    }
+    Import following = row.following(stream.id(), address, topicId);
+    tx.put(Import.TABLE, stream.name(), following);
+    UsedOffsets.noteImport(tx, stream);
+    if (tx.get(SourceStarts.TABLE, stream.id()) == null) {
+      tx.put(SourceStarts.TABLE, stream.id(), new SourceStarts(row.startOffsets()));
+    }
+    String id = following.copyId();
+    if (tx.get(PlaintextCopy.TABLE, id) == null) {
+      String description = "the source of stream '" + stream.name() + "': " + address;
+      // It names no stream id, since it outlives the stream and no scrub of ours can clean it.
+      tx.put(
+          PlaintextCopy.TABLE,
+          id,
+          PlaintextCopy.of(id, PlaintextCopy.IMPORT_SOURCE, description, stream.name()));
+    }
+  }
+
+  private static boolean sealsBy(StreamInfo stream, String policy) {
+    return stream.contents() == Contents.SEALED
+        && !stream.migrating()
+        && Policy.given(policy, stream.policy()).text().equals(stream.policy());
+  }
+
+  private static void requireResumable(Import row) {
+    if (row.stoppedForGood()) {
+      throw Refusal.conflict(
+          "The import can't be resumed. %s To use this name for a new stream, delete '%s' first."
+              .formatted(row.stopped(), row.stream()));
+    }
+  }
+
+}
