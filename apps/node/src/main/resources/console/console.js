@@ -4,6 +4,7 @@ import { alarmList, forgetAlarms } from "./alarms.js";
 import { Refusal, Silence, abandonCalls, call } from "./api.js";
 import { consumers } from "./consumers.js";
 import { erasures, forgetErasures, pages } from "./erasures.js";
+import { estate, obstacles } from "./estate.js";
 import { findings, migration } from "./migration.js";
 import { forgetNodes, lastDown, nodes, showHealth } from "./nodes.js";
 import { byId, clock, element, patch, prose, stream, streams } from "./view.js";
@@ -40,6 +41,8 @@ const ofStream = (build) => async () => (stream() ? build() : [element("p", "qui
 /** @type {Record<string, {grants: string[], build: () => Promise<Node[]>, about?: () => unknown}>} */
 const PANELS = {
   alarms: { grants: ["admin", "erase"], build: alarmList },
+  estate: { grants: ["admin"], build: estate },
+  obstacles: { grants: ["admin"], build: obstacles },
   migration: { grants: ["admin"], build: ofStream(migration), about: stream },
   findings: { grants: ["admin"], build: ofStream(findings), about: stream },
   consumers: { grants: ["admin"], build: ofStream(consumers), about: stream },

@@ -1,12 +1,18 @@
 import { call } from "./api.js";
 import { pace } from "./pace.js";
-import { count, element, prose, stream, table } from "./view.js";
+import { count, element, prose, stream, streams, table } from "./view.js";
 
 const STEPS = ["readers", "writers", "backfill", "cutover", "retire"];
+/** @type {Record<string, string>} */
+const UNMIGRATED = {
+  plaintext: "This stream holds plaintext. No migration has begun.",
+  sealed: "This stream has been sealed from its first event, and needs no migration.",
+  "no-personal-data": "This stream is declared to hold no personal data, and needs no migration.",
+};
 
 export async function migration() {
   const status = await call("migrate/status", { stream: stream() });
-  if (status.step === "none") return [element("p", "quiet", "No migration has begun.")];
+  if (status.step === "none") return [element("p", "quiet", UNMIGRATED[streams.get(stream())?.contents ?? ""] ?? "No migration has begun.")];
   const current = STEPS.indexOf(status.step);
   const stages = STEPS.map((step, i) => {
     const state = i < current ? "done" : i === current ? status.state : "";

@@ -45,6 +45,7 @@ function effects({ nodes, groups }) {
   const partitions = leaderless("partition") && ["bad", `wait on ${count(leaderless("partition"))} of ${count(of("partition").length)} partitions, which have no leader`];
   const shards = leaderless("key-shard") && ["bad", "may wait, as a key shard has no leader"];
   const unknown = nodes.some((node) => node.state === "unknown") && ["quiet", "are unknown, as no controller answers"];
+  const unmigrated = [...streams].filter(([, stream]) => stream.contents === "plaintext" && !stream.policy).map(([name]) => name);
   const keepersDown = nodes.filter((node) => node.roles.includes("keeper") && down.has(node.name)).length;
   return {
     Appends: partitions || shards || unknown || going(thin("partition", "key-shard", "ledger")),
@@ -57,6 +58,7 @@ function effects({ nodes, groups }) {
       (thin("partition") && ["warn", "go on, but wait at key-destroyed if a node that is down holds plaintext"]) ||
       (alarms.some((alarm) => /^erasure-(blocked|held-by)/.test(alarm.kind)) && ["warn", "go on, but can't finish: see the alarms"]) ||
       (backfills.length > 0 && ["warn", `go on, but wait up to an hour for the backfill of ${some(backfills)}. A pause frees them`]) ||
+      (unmigrated.length > 0 && ["warn", `go on, but can't finish before a migration of ${some(unmigrated)}`]) ||
       going(thin("ledger", "key-shard")),
   };
 }

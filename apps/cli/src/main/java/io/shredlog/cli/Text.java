@@ -57,6 +57,14 @@ public final class Text {
         : String.format(Locale.ROOT, "%.1f GB", (double) count / 1e9);
   }
 
+  /** A rough length of time, such as {@code 12 min}. */
+  public static String seconds(long count) {
+    if (count < 90) {
+      return Math.max(1, count) + " s";
+    }
+    return count < 5400 ? Math.round(count / 60.0) + " min" : String.format(Locale.ROOT, "%.1f h", count / 3600.0);
+  }
+
   /** Without the control characters by which a user's text could drive the terminal. */
   static String printable(String text) {
     return CONTROL.matcher(text).replaceAll("?");

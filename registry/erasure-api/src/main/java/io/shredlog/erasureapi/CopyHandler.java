@@ -29,6 +29,8 @@ public final class CopyHandler {
           Grant.ADMIN,
           Nothing.class,
           Backfills.class);
+  public static final Route<Nothing, Obstacles> OBSTACLES =
+      Route.query("copy/obstacles", "Say what an erasure that was requested now would wait for.", Grant.ADMIN, Nothing.class, Obstacles.class);
   public static final Route<WriteOff, Nothing> WRITE_OFF =
       Route.action(
           "copy/write-off",
@@ -56,6 +58,9 @@ public final class CopyHandler {
 
   public record Backfills(List<String> streams) {}
 
+  /** A line for each kind of place that may hold plaintext, which names its streams. */
+  public record Obstacles(List<String> waitingFor) {}
+
   public record WriteOff(String id, @Nullable String reason) {}
 
   private final Metadata metadata;
@@ -74,6 +79,7 @@ public final class CopyHandler {
             ledger
                 .progress()
                 .thenApply(now -> new Backfills(Copies.awaitedBackfills(metadata.image(), now))));
+    admin.serve(OBSTACLES, (_, _) -> ledger.progress().thenCombine(metadata.latest(), (now, rows) -> new Obstacles(Copies.inTheWayOfTheNext(rows, now))));
     admin.serve(WRITE_OFF, this::writeOff);
   }
 

@@ -41,7 +41,7 @@ final class FindingCommands {
   @Command(
       name = "list",
       description = "List what the backfill could not attribute, without its content.")
-  static final class ListAll extends MigrationCommand {
+  static final class ListAll extends MigrationCommand.OfOne {
     @Override
     protected void run() {
       FindingGroup[] findings = client().call(MigrationRoutes.FINDINGS, of());
@@ -50,7 +50,7 @@ final class FindingCommands {
   }
 
   @Command(name = "apply", description = "Amend a policy, to attribute what it could not.")
-  static final class Amend extends MigrationCommand {
+  static final class Amend extends MigrationCommand.OfOne {
     @Option(
         names = "--policy",
         required = true,

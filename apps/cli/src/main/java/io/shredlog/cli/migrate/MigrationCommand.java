@@ -1,5 +1,8 @@
 package io.shredlog.cli.migrate;
 
+import io.shredlog.cli.StreamChoice;
+import io.shredlog.migration.api.Estate;
+import picocli.CommandLine.Mixin;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.Text;
 import io.shredlog.cli.Waiting;
@@ -19,11 +22,44 @@ import picocli.CommandLine.Parameters;
 abstract class MigrationCommand extends ClusterCommand {
   static final String AGAIN = "Seal every event afresh, even if the stream has this policy.";
 
-  @Parameters(index = "0", paramLabel = "STREAM", description = "The stream.")
-  String stream = "";
+  /** One that is always about one stream. */
+  abstract static class OfOne extends MigrationCommand {
+    @Parameters(index = "0", paramLabel = "STREAM", description = "The stream.")
+    String stream = "";
+
+    @Override
+    final String stream() {
+      return stream;
+    }
+  }
+
+  /** One that may be about many instead. */
+  abstract static class OfOneOrMany extends MigrationCommand {
+    @Mixin StreamChoice choice = new StreamChoice();
+
+    abstract void runForOne();
+
+    abstract void runForMany();
+
+    @Override
+    protected final void run() {
+      choice.name().ifPresentOrElse(_ -> runForOne(), this::runForMany);
+    }
+
+    @Override
+    final String stream() {
+      return choice.name().orElseThrow();
+    }
+
+    final void show(Estate estate) {
+      print(estate, () -> EstateText.of(estate));
+    }
+  }
+
+  abstract String stream();
 
   final MigrationRoutes.Of of() {
-    return new MigrationRoutes.Of(stream);
+    return new MigrationRoutes.Of(stream());
   }
 
   final MigrationStatus status() {
@@ -57,7 +93,7 @@ abstract class MigrationCommand extends ClusterCommand {
           if (status.step().isBefore(step)) {
             throw Refusal.conflict(
                 "The %s step was rolled back. See `shredlog migrate status %s`."
-                    .formatted(step.word(), stream));
+                    .formatted(step.word(), stream()));
           }
           if (status.state() == State.BLOCKED) {
             throw Refusal.conflict(

@@ -9,7 +9,7 @@ import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 
 @Command(name = "report", description = "Print a migration's evidence, for an auditor.")
-final class ReportCommand extends MigrationCommand {
+final class ReportCommand extends MigrationCommand.OfOne {
   @Override
   protected void run() {
     MigrationReport report = client().call(MigrationRoutes.REPORT, of());

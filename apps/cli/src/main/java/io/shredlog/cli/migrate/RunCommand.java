@@ -1,5 +1,13 @@
 package io.shredlog.cli.migrate;
 
+import java.util.List;
+import io.shredlog.cli.policy.PolicyFolder;
+import io.shredlog.migration.api.Estate;
+import java.time.Duration;
+import io.shredlog.cluster.Objections;
+import io.shredlog.migration.api.EstateRoutes;
+import io.shredlog.cli.Waiting;
+import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.env.Refusal;
@@ -13,9 +21,14 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(name = "run", description = "Take all five steps, from wherever the migration stands.")
-final class RunCommand extends MigrationCommand {
-  @Option(names = "--policy", required = true, paramLabel = "FILE", description = "The policy.")
-  Path policy = Path.of("");
+final class RunCommand extends MigrationCommand.OfOneOrMany {
+  private static final long FULL_LOOK_NANOS = Duration.ofSeconds(3).toNanos();
+
+  @Option(names = "--policy", paramLabel = "FILE", description = "The policy of one stream.")
+  @Nullable Path policy;
+
+  @Option(names = "--policies", paramLabel = "DIR", description = "With --match, a folder of files STREAM.yaml.")
+  @Nullable Path policies;
 
   @Option(
       names = "--until",
@@ -35,13 +48,55 @@ final class RunCommand extends MigrationCommand {
   @Mixin Confirmation confirmation = new Confirmation();
 
   @Override
-  protected void run() {
+  void runForMany() {
+    List<String> match = choice.patterns();
+    if (policy != null || again) {
+      throw Refusal.invalid("--policy and --again are for one stream. With --match, give --policies DIR.");
+    }
+    var request = new EstateRoutes.Run(match, PolicyFolder.read(policies, match), until, maxRate);
+    List<String> names = look(true).streams().stream().map(Estate.Member::stream).toList();
+    confirmation.require("This attaches their policies to %s for good%s.".formatted(
+        Objections.some(names), until == Step.RETIRE ? ", and deletes their old streams" : ""));
+    client().callPatiently(EstateRoutes.RUN, request);
+    say("The cluster has the job, and goes on if you interrupt this.");
+    Estate estate = Waiting.poll(this::lookNowAndThen, RunCommand::isAtRest);
+    show(estate);
+    EstateText.blocked(estate).requireNone("The job is blocked, and goes on by itself once the cause is gone.");
+    List<String> dropped = estate.streams().stream()
+        .filter(one -> one.step() != Step.NONE && one.step().isBefore(until)).map(Estate.Member::stream).toList();
+    if (!dropped.isEmpty()) {
+      throw Refusal.conflict("A rollback took %s out of the job. Run this again to go on.".formatted(Objections.some(dropped)));
+    }
+  }
+
+  /** A full look asks every partition, so brief ones watch for the end in between. */
+  private Estate lookNowAndThen() {
+    long began = System.nanoTime();
+    Waiting.poll(() -> look(true), brief -> isAtRest(brief) || System.nanoTime() - began > FULL_LOOK_NANOS);
+    Estate estate = look(false);
+    progress(EstateText.summary(estate));
+    return estate;
+  }
+
+  private Estate look(boolean brief) {
+    return client().callPatiently(EstateRoutes.STATUS, new EstateRoutes.Shown(choice.patterns(), brief));
+  }
+
+  private static boolean isAtRest(Estate estate) {
+    return estate.streams().stream().allMatch(one -> one.until() == null || one.state() == State.BLOCKED);
+  }
+
+  @Override
+  void runForOne() {
+    if (policy == null || policies != null) {
+      throw Refusal.invalid("Give one stream its policy with --policy FILE. --policies is for --match.");
+    }
     if (until == Step.NONE) {
       throw Refusal.invalid("--until takes readers, writers, backfill, cutover or retire.");
     }
     String text = policyIn(policy);
     String last = until == Step.RETIRE ? ", and deletes its old stream" : "";
-    confirmation.require("This attaches the policy to '" + stream + "' for good" + last + ".");
+    confirmation.require("This attaches the policy to '" + stream() + "' for good" + last + ".");
     Step step = Step.NONE;
     do {
       step = step.next();
@@ -62,16 +117,16 @@ final class RunCommand extends MigrationCommand {
           client()
               .callPatiently(
                   MigrationRoutes.READERS,
-                  new MigrationRoutes.Readers(stream, text, Reads.OPEN, again ? true : null));
+                  new MigrationRoutes.Readers(stream(), text, Reads.OPEN, again ? true : null));
       case WRITERS -> client().callPatiently(MigrationRoutes.WRITERS, of());
       case BACKFILL ->
           client()
               .callPatiently(
-                  MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(stream, maxRate, false));
+                  MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(stream(), maxRate, false));
       case CUTOVER ->
           client()
               .callPatiently(
-                  MigrationRoutes.CUTOVER, new MigrationRoutes.Cutover(stream, null, null, true));
+                  MigrationRoutes.CUTOVER, new MigrationRoutes.Cutover(stream(), null, null, true));
       case RETIRE -> client().callPatiently(MigrationRoutes.RETIRE, of());
     };
   }

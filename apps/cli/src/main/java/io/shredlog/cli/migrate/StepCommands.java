@@ -19,7 +19,7 @@ final class StepCommands {
   private StepCommands() {}
 
   /** A command that begins a step, and waits for it. */
-  abstract static class StepCommand extends MigrationCommand {
+  abstract static class StepCommand extends MigrationCommand.OfOne {
     @Option(names = "--no-wait", description = "Return once the step has begun.")
     boolean noWait;
 

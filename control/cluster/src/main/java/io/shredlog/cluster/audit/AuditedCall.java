@@ -46,6 +46,7 @@ public final class AuditedCall {
           "groups",
           "host",
           "keeper",
+          "match",
           "name",
           "node",
           "nodes",

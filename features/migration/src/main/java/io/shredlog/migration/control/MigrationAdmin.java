@@ -1,5 +1,6 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
@@ -52,6 +53,8 @@ public final class MigrationAdmin {
   }
 
   public void start() {
+    new EstateAdmin(node).serve();
+    LogDuty.start(node, loop, new RunDriver(node, loop, this)::start);
     AdminApi admin = node.admin();
     admin.serve(MigrationRoutes.READERS, this::readers);
     admin.serve(MigrationRoutes.WRITERS, this::writers);
@@ -140,20 +143,23 @@ public final class MigrationAdmin {
             by,
             stream,
             recent.of(stream),
-            survey ->
-                steps ->
-                    steps.cutover(
-                        names,
-                        roundOf(survey),
-                        survey.status().quarantined() > 0,
-                        (name, grant) -> node.access().allows(name, grant, stream)),
+survey -> cutoverOf(survey, names),
             rows -> names == null || anyReadsSealed(rows, StreamInfo.require(rows, stream), names),
             record);
     return moved.thenCompose(status -> enforceIfSealed(stream, names).thenApply(_ -> status));
   }
 
+  Consumer<Steps> cutoverOf(MigrationState survey, @Nullable List<String> names) {
+    return steps ->
+        steps.cutover(
+            names,
+            roundOf(survey),
+            survey.status().quarantined() > 0,
+            (name, grant) -> node.access().allows(name, grant, survey.stream().name()));
+  }
+
   /** A leader that is cut off from the controller would go on giving such a consumer plaintext. */
-  private CompletableFuture<Void> enforceIfSealed(String name, @Nullable List<String> names) {
+  CompletableFuture<Void> enforceIfSealed(String name, @Nullable List<String> names) {
     Rows rows = node.metadata().image();
     StreamInfo stream = StreamInfo.require(rows, name);
     boolean anySealed =
@@ -199,7 +205,7 @@ public final class MigrationAdmin {
   }
 
   /** A survey in which every partition's leader says, now, that no mismatch stands. */
-  private CompletableFuture<MigrationState> verified(String name) {
+  CompletableFuture<MigrationState> verified(String name) {
     return whole(name)
         .thenApply(
             survey -> {

@@ -1,5 +1,6 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.migration.model.ScheduledRun;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.KeptInPlace;
@@ -258,6 +259,8 @@ final class Steps {
   /** Moves the named consumers, or all, back to the old stream. */
   void rollBackCutover(@Nullable List<String> names) {
     Migration migration = reversible();
+    // The job would take the step again.
+    tx.delete(ScheduledRun.TABLE, stream.id());
     List<ConsumerInfo> moved = consumers(names).stream().filter(c -> c.moved(stream)).toList();
     moved.forEach(c -> tx.put(ConsumerInfo.TABLE, c.key(), c.movedTo(stream.oldestGeneration())));
     Stage furthest = names == null ? Stage.VERIFIED : Stage.MOVING;

@@ -244,8 +244,8 @@ class ConsoleAnswersTest {
 
   @Test
   @Order(9)
-  @KnownBug("screens-4")
   void aStreamOfPlaintextIsToldFromASealedOne() {
+    browser.awaitText("estate", "old-10");
     browser.choose("born");
     browser.awaitText("consumers", "mailopen");
     Time.within(Duration.ofSeconds(90), () -> !browser.text("migration").contains("Loading"));
@@ -256,6 +256,8 @@ class ConsoleAnswersTest {
     assertThat(browser.text("migration")).containsIgnoringCase("plaintext").isNotEqualTo(sealed);
     assertThat(browser.driver.findElement(By.tagName("body")).getText())
         .contains("25 streams hold plaintext");
+    browser.awaitText("obstacles", "the stream has no policy");
+    assertThat(browser.text("obstacles")).contains("old-10");
   }
 
   private void advanceThePagesClock(Duration by) {

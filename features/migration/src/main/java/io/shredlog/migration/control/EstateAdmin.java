@@ -1,0 +1,142 @@
+package io.shredlog.migration.control;
+
+import java.util.concurrent.ConcurrentSkipListMap;
+import io.shredlog.migration.api.Estate;
+import io.shredlog.cluster.MetadataEdit;
+import java.util.Map;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.access.NamePatterns;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.cluster.Objections;
+import java.util.Objects;
+import io.shredlog.migration.api.EstateRoutes;
+import java.util.List;
+import io.shredlog.env.Futures;
+import java.util.Optional;
+import io.shredlog.sealing.Policy;
+import io.shredlog.partitions.watch.StreamSize;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.migration.model.OrderedPolicy;
+import org.jspecify.annotations.Nullable;
+import io.shredlog.env.Release;
+import io.shredlog.migration.model.ScheduledRun;
+import io.shredlog.env.Refusal;
+import java.util.concurrent.CompletableFuture;
+import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.Stage;
+import java.util.function.Consumer;
+import io.shredlog.migration.api.MigrationStatus.State;
+import io.shredlog.migration.api.Estate.Member;
+
+/** Serves {@link EstateRoutes}. */
+public final class EstateAdmin {
+  private final NodeContext node;
+
+  EstateAdmin(NodeContext node) {
+    this.node = node;
+  }
+
+  void serve() {
+    node.admin().serve(EstateRoutes.RUN, this::run);
+    node.admin().serve(EstateRoutes.PAUSE, (by, of) -> pause(by, of.match(), true));
+    node.admin().serve(EstateRoutes.RESUME, (by, of) -> pause(by, of.match(), false));
+    node.admin().serve(EstateRoutes.STATUS, (_, shown) -> status(shown));
+  }
+
+  /**
+   * The policy by which a job would migrate a stream, or null if it needs no migration. It refuses if
+   * the stream needs one and has none.
+   */
+  public static @Nullable Policy policyFor(Rows rows, StreamInfo stream, @Nullable String given) {
+    OrderedPolicy ordered = OrderedPolicy.find(rows, stream.id());
+    String began = ordered == null ? null : ordered.beganWith();
+    String text = given == null ? stream.policy() : given;
+    if (text == null && !stream.mayHoldPersonalData()) {
+      return null;
+    }
+    if (text == null) {
+      throw (Refusal.invalid(
+          "There is no policy. Add STREAM.yaml to --policies or, if it holds nothing personal, see `shredlog stream classify`."));
+    }
+    Policy policy = Policy.given(text, stream.policy(), began).requireSettled();
+    Migration last = Migration.find(rows, stream.id());
+    boolean attached = policy.text().equals(stream.policy()) || policy.text().equals(began);
+    return attached && (last == null || last.stage() == Stage.RETIRED) ? null : policy;
+  }
+
+  /** Takes the readers step of them all in one commit, so that whatever refuses one changes none. */
+  private CompletableFuture<Estate> run(String by, EstateRoutes.Run request) {
+    if (request.until() == Step.NONE || (request.maxRate() != null && request.maxRate() < 0)) {
+      throw Refusal.invalid("Give one of the five steps to stop after, and a rate of 0 or more.");
+    }
+    var patterns = new NamePatterns(request.match());
+    long now = node.env().clock().epochMillis();
+    Map<String, StreamSize> sizes = new ConcurrentSkipListMap<>();
+    Consumer<MetadataEdit> scheduleAll = tx -> {
+      Releases.require(tx, Release.V0_4, "Migrating by a pattern");
+      var objections = new Objections();
+      sizes.forEach((name, size) -> objections.check(name, () -> schedule(tx, name, size, request, by, now)));
+      objections.requireNone("No migration has been begun.");
+      tx.hurry();
+    };
+    return node.metadata()
+        .latest()
+        .thenCompose(rows -> Futures.all(patterns.streams(rows).stream().map(StreamInfo::name)
+            .map(name -> StreamSize.of(node, name).thenAccept(size -> sizes.put(name, size))).toList()))
+        .thenCompose(_ -> node.metadata().update(scheduleAll))
+        .thenCompose(_ -> node.metadata().awaitSpread())
+        .thenCompose(_ -> node.streams().restoreGuard().notePolicies())
+        .thenCompose(_ -> status(new EstateRoutes.Shown(request.match(), true)));
+  }
+
+  private void schedule(MetadataEdit tx, String name, StreamSize size, EstateRoutes.Run request, String by, long now) {
+    StreamInfo stream = StreamInfo.require(tx, name);
+    Policy policy = policyFor(tx, stream, request.policies().get(name));
+    if (policy == null) {
+      return;
+    }
+    var steps = new Steps(tx, name, by, now);
+    steps.readers(policy, false, ConsumerInfo.Reads.OPEN, false, node.streams().restoreGuard());
+    Migration migration = Steps.after(tx, stream, Stage.ATTACHING);
+    Optional<ScheduledRun> earlier =
+        Optional.ofNullable(tx.get(ScheduledRun.TABLE, stream.id())).filter(run -> run.generation() == migration.generation());
+    if (migration.stage() == Stage.BACKFILLING) {
+      steps.backfill(request.maxRate(), null);
+    }
+    tx.put(ScheduledRun.TABLE, stream.id(), new ScheduledRun(
+        name, stream.id(), migration.generation(), Objects.requireNonNullElse(request.until(), Step.RETIRE),
+        Objects.requireNonNullElse(request.maxRate(), earlier.map(ScheduledRun::maxRate).orElse(migration.orders().maxRate())),
+        by, earlier.map(ScheduledRun::epochMillis).orElse(now), size.events(), size.bytes(),
+        earlier.filter(ScheduledRun::paused).isPresent(), null));
+  }
+
+  private CompletableFuture<Estate> pause(String by, List<String> match, boolean paused) {
+    var patterns = new NamePatterns(match);
+    long now = node.env().clock().epochMillis();
+    return node.metadata()
+        .update(tx -> {
+          for (StreamInfo stream : patterns.streams(tx)) {
+            ScheduledRun run = tx.get(ScheduledRun.TABLE, stream.id());
+            if (run != null) {
+              tx.put(ScheduledRun.TABLE, stream.id(), run.with(paused, run.problem()));
+            }
+            Migration migration = Migration.find(tx, stream.id());
+            if (migration != null && migration.stage().isWithin(Stage.BACKFILLING, Stage.CHECKING)) {
+              new Steps(tx, stream.name(), by, now).pause(paused);
+            }
+          }
+        })
+        .thenCompose(_ -> node.metadata().awaitSpread())
+        .thenCompose(_ -> status(new EstateRoutes.Shown(match, false)));
+  }
+
+  private CompletableFuture<Estate> status(EstateRoutes.Shown shown) {
+    return node.metadata().latest().thenCompose(rows -> new EstateSurvey(node, rows, Boolean.TRUE.equals(shown.brief()))
+        .of(shown.match() == null
+            ? rows.all(StreamInfo.TABLE).stream().filter(stream -> !stream.isOwn()).toList()
+            : new NamePatterns(shown.match()).streams(rows)));
+  }
+}

@@ -1,0 +1,107 @@
+package io.shredlog.migration.control;
+
+import io.shredlog.cluster.Rows;
+import io.shredlog.migration.api.Estate;
+import io.shredlog.migration.api.MigrationStatus;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.migration.model.Migration;
+import java.util.ArrayList;
+import java.util.Objects;
+import io.shredlog.cluster.StreamInfo.Contents;
+import java.util.List;
+import io.shredlog.env.Futures;
+import java.util.Optional;
+import io.shredlog.partitions.watch.StreamSize;
+import io.shredlog.cluster.NodeContext;
+import org.jspecify.annotations.Nullable;
+import io.shredlog.migration.model.ScheduledRun;
+import java.util.concurrent.CompletableFuture;
+import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.Stage;
+import java.util.function.Consumer;
+import io.shredlog.migration.api.MigrationStatus.State;
+import io.shredlog.migration.api.Estate.Member;
+
+/** Finds how some streams stand, by the metadata alone if it is {@code brief}. */
+record EstateSurvey(NodeContext node, Rows rows, boolean brief) {
+  CompletableFuture<Estate> of(List<StreamInfo> streams) {
+    return Futures.all(streams.stream().map(this::memberOf).toList()).thenApply(this::sum);
+  }
+
+  private CompletableFuture<Member> memberOf(StreamInfo stream) {
+    Migration migration = Migration.find(rows, stream.id());
+    boolean migrating = migration != null && migration.stage() != Stage.RETIRED;
+    Contents holds = migrating && stream.newestGeneration() == 1 ? Contents.PLAINTEXT : stream.contents();
+    CompletableFuture<StreamSize> size =
+        brief || holds != Contents.PLAINTEXT ? CompletableFuture.completedFuture(new StreamSize(0, 0, false)) : StreamSize.of(node, stream.name());
+    CompletableFuture<Optional<MigrationStatus>> status =
+        brief || migration == null || !migrating
+            ? CompletableFuture.completedFuture(Optional.empty())
+            : new StateGatherer(node).survey(rows, stream, migration).thenApply(survey -> Optional.of(survey.status()));
+    return size.thenCombine(status, (measured, surveyed) -> member(stream, holds, measured, surveyed));
+  }
+
+  private Member member(StreamInfo stream, Contents holds, StreamSize size, Optional<MigrationStatus> status) {
+    Migration migration = Migration.find(rows, stream.id());
+    Optional<ScheduledRun> run =
+        Optional.ofNullable(rows.get(ScheduledRun.TABLE, stream.id())).filter(one -> one.unfinished(rows).isPresent());
+    var waitingFor = new ArrayList<>(run.map(ScheduledRun::problem).stream().toList());
+    status.ifPresent(known -> waitingFor.addAll(known.waitingFor()));
+    Optional<Long> eventsLeft =
+        migration == null || migration.stage().isBefore(Stage.MARKED)
+            ? Optional.of(size.events()).filter(_ -> size.whole())
+            : status.filter(known -> known.partitionsSilent() == null).map(known -> known.eventsTotal() - known.eventsVerified());
+    return new Member(
+        stream.name(),
+        holds,
+        migration == null ? Step.NONE : migration.stage().step(),
+        migration == null ? State.DONE : stateOf(migration, run, status),
+        run.map(ScheduledRun::until).orElse(null),
+        size.whole() ? size.bytes() : null,
+        eventsLeft.orElse(null),
+        waitingFor.stream().distinct().toList());
+  }
+
+  /** Between two steps, a stream of the job is still running. */
+  private static State stateOf(Migration migration, Optional<ScheduledRun> run, Optional<MigrationStatus> status) {
+    State own = status.map(MigrationStatus::state).orElse(migration.stage().underWay() ? State.RUNNING : State.DONE);
+    if (own == State.BLOCKED || run.map(ScheduledRun::problem).isPresent()) {
+      return State.BLOCKED;
+    }
+    if (migration.orders().paused() || run.filter(ScheduledRun::paused).isPresent()) {
+      return State.PAUSED;
+    }
+    return run.isPresent() ? State.RUNNING : own;
+  }
+
+  private Estate sum(List<Member> members) {
+    List<Member> plaintext = members.stream().filter(member -> member.holds() == Contents.PLAINTEXT).toList();
+    return new Estate(
+        plaintext.size(),
+        plaintext.stream().mapToLong(member -> Objects.requireNonNullElse(member.bytes(), 0L)).sum(),
+        (int) plaintext.stream().filter(member -> member.until() != Step.RETIRE && member.step() != Step.RETIRE).count(),
+        secondsLeft(members),
+        members);
+  }
+
+  private @Nullable Long secondsLeft(List<Member> members) {
+    long now = node.env().clock().epochMillis();
+    long began = now;
+    long done = 0;
+    long left = 0;
+    for (Member member : members) {
+      ScheduledRun run = rows.get(ScheduledRun.TABLE, StreamInfo.require(rows, member.stream()).id());
+      if (run == null || run.until().isBefore(Step.BACKFILL)) {
+        continue;
+      }
+      Long rest = member.until() == null ? Long.valueOf(0) : member.eventsLeft();
+      if (rest == null || member.state() == State.BLOCKED || member.state() == State.PAUSED) {
+        return null;
+      }
+      began = Math.min(began, run.epochMillis());
+      done += Math.max(0, run.events() - rest);
+      left += rest;
+    }
+    return done == 0 ? null : (long) Math.ceil((now - began) / 1000.0 * left / done);
+  }
+}
