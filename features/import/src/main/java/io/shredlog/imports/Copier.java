@@ -59,6 +59,7 @@ final class Copier implements ImportTask {
 
   private final Source source;
   private final Shares shares;
+  private final CopyPace pace;
   private final Metadata metadata;
   private final Appender appender;
   private final BatchWriter writer = new BatchWriter(Compression.NONE);
@@ -72,7 +73,8 @@ final class Copier implements ImportTask {
   private @Nullable SourceReader reader;
   private volatile boolean catchingUp;
 
-  Copier(Source source, Shares shares, Metadata metadata) {
+  Copier(Source source, Shares shares, Metadata metadata, CopyPace pace) {
+ this.pace = pace;
     this.metadata = metadata;
     this.source = source;
     this.shares = shares;
@@ -98,17 +100,27 @@ final class Copier implements ImportTask {
     reader = reader == null ? new SourceReader(source, this::judge) : reader;
     reader.drop(changes.ended().stream().map(share -> share.row().topic()).toList());
     reader.add(begin(changes.begun(), setbacks));
-    List<Run> runs = reader.poll(setbacks);
-    for (Run run : runs) {
-      Import row = shares.of(run.topic()).row();
-      setbacks.attempt(row, () -> copy(row, run, setbacks));
+    if (pace.isAhead()) {
+      catchingUp = false;
+      Thread.sleep(20);
+    } else {
+      copyFrom(reader, setbacks);
     }
-    catchingUp = reader.lag(runs) > FAR_BEHIND;
     land(IN_FLIGHT_BYTES, setbacks);
     // The loads behind one that failed will fail too, and must not count against the next try.
     if (flights.removeIf(flight -> setbacks.has(flight.row))) {
       flightBytes = flights.stream().mapToLong(Flight::bytes).sum();
     }
+  }
+
+  private void copyFrom(SourceReader from, Setbacks setbacks) {
+    List<Run> runs = from.poll(setbacks);
+    pace.count(from.gatheredBytes());
+    for (Run run : runs) {
+      Import row = shares.of(run.topic()).row();
+      setbacks.attempt(row, () -> copy(row, run, setbacks));
+    }
+    catchingUp = from.lag(runs) > FAR_BEHIND;
   }
 
   private Map<Import, Map<Integer, Long>> begin(List<Share> begun, Setbacks setbacks) {

@@ -1,5 +1,11 @@
 package io.shredlog.imports;
 
+import java.util.stream.Stream;
+import java.util.stream.Collectors;
+import java.util.List;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.NodeContext;
@@ -74,9 +80,30 @@ public final class Credentials {
     return CODEC.decode(clear).byName();
   }
 
-  /** Completes once nothing can open the import's settings. */
+  /** Destroys the settings of an import that is over, unless they are also another's or a job's. */
   CompletableFuture<Void> destroy(@Nullable Import row) {
-    return shred(row == null ? null : row.source().credentials());
+    return destroy(Stream.ofNullable(row).toList(), List.of());
+  }
+
+  /** The same for some imports and jobs that are over. */
+  CompletableFuture<Void> destroy(List<Import> rows, List<ImportJob> jobs) {
+    Set<String> secrets = secretsOf(rows.stream(), jobs.stream());
+    if (secrets.isEmpty()) {
+      return Futures.done();
+    }
+    return node.metadata().latest().thenCompose(image -> {
+      secrets.removeAll(secretsOf(
+          image.all(Import.TABLE).stream().filter(Predicate.not(Set.copyOf(rows)::contains)),
+          image.all(ImportJob.TABLE).stream().filter(job -> !jobs.contains(job) || !job.isOver(image))));
+      return Futures.all(secrets.stream().map(ledger::destroySecret).toList()).thenAccept(_ -> {});
+    });
+  }
+
+  private static Set<String> secretsOf(Stream<Import> rows, Stream<ImportJob> jobs) {
+    return Stream.concat(rows.map(Import::link), jobs.map(ImportJob::link))
+        .flatMap(link -> Stream.ofNullable(link.credentials()))
+        .map(SealedSettings::secret)
+        .collect(Collectors.toCollection(HashSet::new));
   }
 
   /** Completes once nothing can open the settings. */

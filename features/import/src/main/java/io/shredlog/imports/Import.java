@@ -96,6 +96,11 @@ public record Import(
         : null;
   }
 
+  /** The row that comes before its stream. */
+  static Import claim(String stream, long nowMillis, Address source, TopicDescription topic, List<Long> startOffsets) {
+    return new Import(stream, null, nowMillis, source, topic.topicId().toString(), startOffsets, null, false, null, Groups.UNTOLD, null);
+  }
+
   /** Every import whose stream has been made, and is still there. */
   static List<Import> started(Rows rows) {
     return rows.all(TABLE).stream().filter(row -> row.streamId != null && of(rows, row.stream) != null).toList();
@@ -179,6 +184,10 @@ public record Import(
     String topic = topicId.isEmpty() ? presentTopicId : topicId;
     return new Import(
         stream, id, claimedAtMillis, address, topic, startOffsets, null, false, null, groups, null);
+  }
+
+  Import at(Address address, List<Long> starts) {
+    return new Import(stream, streamId, claimedAtMillis, address, topicId, starts, stopped, stoppedForGood, finalOffsets, groups, mismatchedType);
   }
 
   Import stoppedBy(ImportStopped cause) {

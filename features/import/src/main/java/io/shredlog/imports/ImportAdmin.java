@@ -52,6 +52,7 @@ final class ImportAdmin {
   static void serve(NodeContext node, Positions positions) {
     var imports = new ImportAdmin(node, positions);
     Workers own = task -> Thread.ofVirtual().name("import-admin").start(task);
+    new ImportJobAdmin(node, positions).serve(own);
     node.admin().serve(ImportRoutes.START, (_, start) -> own.submit(() -> imports.start(start)));
     node.admin().serve(ImportRoutes.STATUS, (_, q) -> own.submit(() -> imports.status(q.name())));
     node.admin().serve(ImportRoutes.PROMOTE, (_, q) -> own.submit(() -> imports.promote(q)));
@@ -69,19 +70,7 @@ final class ImportAdmin {
   }
 
   private Status accept(Acceptance word) {
-    List<String> groups = Objects.requireNonNullElse(word.groups(), List.of());
-    if (groups.isEmpty() != word.all()) {
-      throw Refusal.invalid("Name the groups, or accept all, but not both.");
-    }
-    metadata
-        .update(
-            tx -> {
-              Import row = Import.require(tx, word.name());
-              tx.put(Import.TABLE, word.name(), row.accepting(word.all(), groups));
-              MovedGroups.keeping(metadata, row).noteIn(tx, groups);
-            })
-        .thenCompose(_ -> metadata.awaitSpread())
-        .join();
+    positions.accept(List.of(word.name()), word.groups(), word.all());
     return status(word.name());
   }
 

@@ -1,5 +1,7 @@
 package io.shredlog.imports;
 
+import java.util.stream.Collectors;
+import java.util.function.Consumer;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
@@ -49,6 +51,7 @@ public final class ImportService implements KafkaService.Imports {
     watch = node.metadata().watch(loop, _ -> reconcile());
     stranded = new StrandedGroups(node, book, loop).start();
     LogDuty.start(node, loop, () -> loop.every(Duration.ofSeconds(1), this::oversee));
+    LogDuty.start(node, loop, () -> TopicTaker.start(node));
   }
 
   @Override
@@ -84,17 +87,17 @@ public final class ImportService implements KafkaService.Imports {
   /** Keeps stopped imports' alarms up, and forgets the rows of finished ones. */
   private void oversee() {
     Image image = node.metadata().image();
-    for (Import row : image.all(Import.TABLE)) {
-      if (finished(image, row)) {
-        node.alarms()
-            .watch(
-                "forget the finished import of " + row.stream(),
-                credentials
-                    .destroy(row)
-                    .thenCompose(_ -> node.metadata().update(tx -> forget(tx, row))));
-      } else {
-        row.alarms().forEach(alarm -> node.alarms().raise(alarm, Duration.ofSeconds(5)));
-      }
+    var byEnd = image.all(Import.TABLE).stream().collect(Collectors.partitioningBy(row -> finished(image, row)));
+    byEnd.getOrDefault(false, List.of()).stream().flatMap(row -> row.alarms().stream())
+        .forEach(alarm -> node.alarms().raise(alarm, Duration.ofSeconds(5)));
+    List<Import> rows = byEnd.getOrDefault(true, List.of());
+    List<ImportJob> jobs = image.all(ImportJob.TABLE).stream().filter(job -> job.isOver(image)).toList();
+    if (!rows.isEmpty() || !jobs.isEmpty()) {
+      Consumer<MetadataEdit> forget = tx -> {
+        rows.forEach(row -> forget(tx, row));
+        jobs.stream().filter(job -> job.equals(tx.get(ImportJob.TABLE, job.clusterId())) && job.isOver(tx)).forEach(job -> job.forget(tx));
+      };
+      node.alarms().watch("forget the finished imports", credentials.destroy(rows, jobs).thenCompose(_ -> node.metadata().update(forget)));
     }
   }
 
@@ -103,7 +106,7 @@ public final class ImportService implements KafkaService.Imports {
       tx.delete(Import.TABLE, row.stream());
       tx.delete(SourceStarts.TABLE, String.valueOf(row.streamId()));
       MovedGroups.forget(tx, row);
-      tx.withPrefix(CheckProgress.TABLE, row.streamId() + "/")
+      tx.unchecked().withPrefix(CheckProgress.TABLE, row.streamId() + "/")
           .forEach(checked -> tx.delete(CheckProgress.TABLE, checked.key()));
     }
   }

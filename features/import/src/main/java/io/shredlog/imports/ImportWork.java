@@ -91,9 +91,10 @@ final class ImportWork {
       tasks.add(new SourceStartWatch(source, led, node.metadata()));
       tasks.add(new SourceMembersWatch(node, source, led));
       tasks.add(new LateWriteWatch(source, led, node.alarms()));
+      var pace = new CopyPace(node.metadata(), link);
       int cores = node.env().threads().cores();
       List<Copier> copiers =
-          lanes(led, cores / CORES_PER_COPIER).map(shares -> new Copier(source, shares, node.metadata())).toList();
+          lanes(led, cores / CORES_PER_COPIER).map(shares -> new Copier(source, shares, node.metadata(), pace)).toList();
       tasks.addAll(copiers);
       BooleanSupplier copying = () -> copiers.stream().anyMatch(Copier::isCatchingUp);
       lanes(led, cores).forEach(shares -> tasks.add(new SourceChecker(source, shares, node.metadata(), copying)));

@@ -100,6 +100,24 @@ final class Positions implements GroupGate.Voucher {
     return false;
   }
 
+  /** Records the operator's word that groups, named or all, needn't wait on some streams. It blocks. */
+  void accept(List<String> streams, @Nullable List<String> named, boolean all) {
+    List<String> groups = Objects.requireNonNullElse(named, List.of());
+    if (groups.isEmpty() != all) {
+      throw Refusal.invalid("Name the groups, or accept all, but not both.");
+    }
+    node.metadata()
+        .update(tx -> {
+          for (String stream : streams) {
+            Import row = Import.require(tx, stream);
+            tx.put(Import.TABLE, stream, row.accepting(all, groups));
+            MovedGroups.keeping(node.metadata(), row).noteIn(tx, groups);
+          }
+        })
+        .thenCompose(_ -> node.metadata().awaitSpread())
+        .join();
+  }
+
   /** Copies every group's position once more, and refuses if one is in doubt. */
   CompletableFuture<Import.Groups> settle(Import row, List<Long> ends) {
     return

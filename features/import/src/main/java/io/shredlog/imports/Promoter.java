@@ -1,5 +1,7 @@
 package io.shredlog.imports;
 
+import io.shredlog.kafka.topics.TopicConfigs;
+import io.shredlog.cluster.access.NamePatterns;
 import java.util.function.BiConsumer;
 import java.util.LinkedHashMap;
 import java.util.HashMap;
@@ -52,6 +54,7 @@ import org.jspecify.annotations.Nullable;
  * have stopped meanwhile. Its calls block.
  */
 final class Promoter implements AutoCloseable {
+  private static final String NOT_PROMOTED = "No stream is promoted.";
   private static final Duration DRAIN_WAIT = Duration.ofSeconds(5);
 
   private final NodeContext node;
@@ -75,15 +78,52 @@ final class Promoter implements AutoCloseable {
     this.barrier = new LoadBarrier(node, rows);
   }
 
+  private void connect() {
+    rows.stream().filter(row -> row.stopped() != null)
+        .forEach(row -> setbacks.add(row, Refusal.conflict("The import has stopped. " + row.stopped())));
+    requireNoRefusal();
+    if (sources.isEmpty()) {
+      Import.byLink(rows).forEach((link, some) -> sources.put(new Credentials(node).connect(link), some));
+    }
+  }
+
+  /** Refuses if a job's source has a topic that matches, and would be left behind. */
+  void requireEveryTopic(NamePatterns patterns) {
+    connect();
+    Image image = node.metadata().image();
+    sources.forEach((source, some) -> ImportJob.of(image, some.getFirst().link()).ifPresent(job ->
+        requireStreamsFor(source.catalog().topics().stream().filter(topic -> patterns.matches(topic) && job.awaits(image, topic)).toList())));
+  }
+
+  static void requireStreamsFor(List<String> awaited) {
+    var objections = new Objections();
+    awaited.forEach(topic -> objections.add(topic, "It has no stream yet. Let the import make one, and see `shredlog alarms`."));
+    objections.requireNone(NOT_PROMOTED);
+  }
+
+  /** Refuses if a topic needs a feature that its stream lacks, other than those. */
+  void requireFeatures(List<MissingFeature> without) {
+    connect();
+    atEachSource((source, some) -> {
+      var settings = source.settingsOf(Import.topicsOf(some).keySet());
+      var transactional = source.catalog().transactionalWriters(Import.topicsOf(some));
+      setbacks.attemptEach(some, row -> {
+        var ours = TopicConfigs.of(StreamInfo.require(node.metadata().image(), row.stream()));
+        String missing = MissingFeature.of(settings.apply(row.topic()), transactional.containsKey(row.topic()), ours).stream()
+            .filter(feature -> !without.contains(feature)).map(MissingFeature::objection).collect(Collectors.joining(" "));
+        if (!missing.isEmpty()) {
+          throw Refusal.conflict(missing);
+        }
+      });
+    });
+  }
+
   /**
    * Promotes once the sources' events are copied and compared, their groups' positions are here, and
    * they have stopped growing.
    */
   List<Status> drain() throws InterruptedException {
-    rows.stream().filter(row -> row.stopped() != null)
-        .forEach(row -> setbacks.add(row, Refusal.conflict("The import has stopped. " + row.stopped())));
-    requireNoRefusal();
-    Import.byLink(rows).forEach((link, some) -> sources.put(new Credentials(node).connect(link), some));
+    connect();
     ends.putAll(sourceEnds());
     awaitCaughtUp();
     atEachSource(this::settleGroups);
@@ -153,7 +193,7 @@ final class Promoter implements AutoCloseable {
     }
     var objections = new Objections();
     refusals.forEach((stream, refusal) -> objections.add(stream, refusal.getMessage()));
-    objections.requireNone("No stream is promoted.");
+    objections.requireNone(NOT_PROMOTED);
   }
 
   private void atEachSource(BiConsumer<Source, List<Import>> check) {
@@ -215,10 +255,16 @@ final class Promoter implements AutoCloseable {
 
   private void requireNoGrowth() {
     Map<String, List<Long>> now = sourceEnds();
-    rows.stream()
-        .filter(row -> !endsOf(row).equals(now.get(row.stream())))
-        .forEach(row -> setbacks.add(row, Refusal.conflict("A producer is still writing to the source. Stop it first.")));
-    requireNoRefusal();
+    atEachSource((source, some) -> {
+      List<Import> grown = some.stream().filter(row -> !endsOf(row).equals(now.get(row.stream()))).toList();
+      // Kafka names a producer only by its transactional id.
+      Map<String, Set<String>> writers = grown.isEmpty() ? Map.of() : source.catalog().transactionalWriters(Import.topicsOf(grown));
+      for (Import row : grown) {
+        Set<String> named = writers.get(row.topic());
+        setbacks.add(row, Refusal.conflict("A producer is still writing to the source%s. Stop it first."
+            .formatted(named == null ? "" : ", perhaps " + Objections.some(named))));
+      }
+    });
   }
 
   /** Only each leader's own word counts: a log may have gone back since it was compared. */

@@ -121,6 +121,10 @@ final class Source implements AutoCloseable {
     return new SourceTopic(this, name);
   }
 
+  SourceCatalog catalog() {
+    return new SourceCatalog(this, admin);
+  }
+
   SourceGroups groups() {
     return new SourceGroups(this, admin);
   }
@@ -257,7 +261,7 @@ final class Source implements AutoCloseable {
           Refusal.notFound("There is no " + address + ". Check its name.");
       case InvalidTopicException _ ->
           Refusal.invalid(
-              "'%s' is not a topic's name. Import one topic at a time: there are no lists or patterns."
+              "'%s' is not a topic's name. Name one topic at a time, or give --match PATTERN."
                   .formatted(topic));
       case SslAuthenticationException _ ->
           Refusal.invalid(

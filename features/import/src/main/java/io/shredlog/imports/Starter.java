@@ -82,7 +82,7 @@ final class Starter {
       String topicId =
           row.topicId().isEmpty() ? source.describe().topicId().toString() : row.topicId();
       metadata
-          .update(tx -> follow(tx, start, address, topicId))
+          .update(tx -> resume(tx, start, address, topicId))
           .thenCompose(_ -> metadata.awaitSpread())
           .join();
     }
@@ -102,18 +102,7 @@ final class Starter {
       credentials.destroy(image.get(Import.TABLE, start.name())).join();
     }
     var claim =
-        new Import(
-            start.name(),
-            null,
-            node.env().clock().epochMillis(),
-            address,
-            topic.topicId().toString(),
-            source.starts(partitions),
-            null,
-            false,
-            null,
-            Import.Groups.UNTOLD,
-            null);
+Import.claim(start.name(), node.env().clock().epochMillis(), address, topic, source.starts(partitions));
     metadata
         .update(
             tx -> {
@@ -128,26 +117,37 @@ final class Starter {
     return claim;
   }
 
-  private static void follow(MetadataEdit tx, Start start, Import.Address address, String topicId) {
+  private static void resume(MetadataEdit tx, Start start, Import.Address address, String topicId) {
     Import row = Import.require(tx, start.name());
     StreamInfo stream = StreamInfo.require(tx, start.name());
     if (row.finalOffsets() != null) {
       throw Refusal.conflict(
           "Stream '" + stream.name() + "' has been promoted. Choose another name.");
     }
+    requireMadeSo(row, stream, start.policy(), start.keepAll());
+    follow(tx, row, address, topicId);
+  }
+
+  /** Refuses unless the import can be resumed, and its stream is as these options would make it. */
+  static void requireMadeSo(Import row, StreamInfo stream, @Nullable String policy, boolean keepAll) {
     requireResumable(row);
-    if ((start.policy() != null && stream.policy() == null)
-        || (start.keepAll() && (stream.retentionMillis() > 0 || stream.retentionBytes() > 0))
+    if ((policy != null && stream.policy() == null)
+        || (keepAll && (stream.retentionMillis() > 0 || stream.retentionBytes() > 0))
         || stream.partitions() != row.startOffsets().size()) {
       throw Refusal.conflict(
           "Stream '%s' was not made this way. Delete it, or choose another name."
               .formatted(stream.name()));
     }
-    if (start.policy() != null && !sealsBy(stream, start.policy())) {
+    if (policy != null && !sealsBy(stream, policy)) {
       throw Refusal.conflict(
           "Stream '%s' is not sealed by that policy. Change it with `shredlog policy apply` or a migration, or delete the stream. To resume as it is, leave out --policy."
               .formatted(stream.name()));
     }
+  }
+
+  /** Sets an import going, whose stream has been made. */
+  static void follow(MetadataEdit tx, Import row, Import.Address address, String topicId) {
+    StreamInfo stream = StreamInfo.require(tx, row.stream());
     Import following = row.following(stream.id(), address, topicId);
     tx.put(Import.TABLE, stream.name(), following);
     UsedOffsets.noteImport(tx, stream);

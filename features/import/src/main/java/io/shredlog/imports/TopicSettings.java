@@ -52,6 +52,10 @@ record TopicSettings(@Nullable Config config) {
     return value(MESSAGE_TIMESTAMP_TYPE_CONFIG, "").equals(TimestampType.LOG_APPEND_TIME.name);
   }
 
+  boolean isCompacted() {
+    return config != null && mayCompact();
+  }
+
   boolean mayCompact() {
     return value(CLEANUP_POLICY_CONFIG, CLEANUP_POLICY_COMPACT).contains(CLEANUP_POLICY_COMPACT);
   }

@@ -1,5 +1,18 @@
 package io.shredlog.cli.stream;
 
+import io.shredlog.imports.MissingFeature;
+import io.shredlog.cli.StreamChoice;
+import io.shredlog.env.Refusal;
+import java.util.Map;
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cli.policy.PolicyFolder;
+import io.shredlog.cluster.health.StatusRoutes;
+import io.shredlog.imports.ImportJobRoutes;
+import io.shredlog.env.Nothing;
+import io.shredlog.cluster.Objections;
+import io.shredlog.cli.Waiting;
+import java.time.Duration;
+import io.shredlog.imports.ImportJobRoutes.Imports;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
@@ -18,69 +31,42 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** The commands that bring a topic over from another Kafka cluster. */
+/** The commands that bring topics over from another Kafka cluster. */
 public final class ImportCommands {
   private ImportCommands() {}
 
   public static void addTo(CommandTree tree) {
-    tree.extend("stream", List.of(Start.class, Show.class, AcceptPositions.class, Promote.class));
+    tree.extend("stream", List.of(Start.class, Show.class, AcceptPositions.class, Promote.class, Finish.class));
   }
 
-  /** A command about one import, which ends by showing it. */
-  abstract static class AboutImport extends ClusterCommand {
-    @Parameters(paramLabel = "NAME", description = "The stream.")
-    String name = "";
+  /** A command about one import or many, which ends by showing them. */
+  abstract static class AboutImports extends ClusterCommand {
+    @Mixin StreamChoice choice = new StreamChoice();
 
-    abstract Status act();
+    abstract Status actOn(String name);
+
+    abstract Imports actOnMany();
 
     @Override
     protected final void run() {
-      Status status = act();
-      print(status, () -> describe(status));
-    }
-
-    private static String describe(Status status) {
-      String summary =
-          Text.table(
-              List.of("STREAM", "STATE", "TO COPY", "TO COMPARE", "UNCHECKED", "SOURCE'S COPY ID"),
-              List.of(status),
-              s ->
-                  List.of(
-                      s.name(),
-                      s.state(),
-                      Text.word(s.offsetsToCopy()),
-                      Text.word(s.offsetsBehind()),
-                      s.offsetsUnchecked(),
-                      s.copyId()));
-      String types =
-          Text.table(
-              List.of("ENTITY TYPE", "EQUAL TO THE SOURCE"),
-              status.eventsChecked().entrySet(),
-              type -> List.of(type.getKey(), type.getValue()));
-      return Stream.of(List.of(summary, types), status.notCarried(), groupsAtSource(status))
-              .flatMap(List::stream)
-              .collect(Collectors.joining("\n"))
-          + (status.problem() == null ? "" : "\n" + status.problem());
-    }
-
-    private static List<String> groupsAtSource(Status status) {
-      if (status.groupsAtSource().isEmpty()) {
-        return List.of();
+      if (choice.name().isPresent()) {
+        Status status = actOn(choice.name().get());
+        print(status, () -> ImportText.of(status));
+      } else {
+        Imports imports = actOnMany();
+        print(imports, () -> ImportText.of(imports));
       }
-      String then =
-          status.state() == ImportRoutes.State.PROMOTED
-              ? "They get no new events there. Move them now"
-              : "After promotion they get no new events there. Move them first";
-      return List.of(
-          "These groups are still at the source: %s. %s, or delete those that are no longer used."
-              .formatted(String.join(", ", status.groupsAtSource()), then));
+    }
+
+    final Imports look() {
+      return client().callPatiently(ImportJobRoutes.STATUS, new ImportJobRoutes.Matching(choice.anyPatterns()));
     }
   }
 
   @Command(
       name = "import",
-      description = "Follow a Kafka topic, keeping offsets and groups. Run again, it resumes.")
-  static final class Start extends AboutImport {
+      description = "Follow Kafka topics, keeping offsets and groups. Run again, it resumes.")
+  static final class Start extends AboutImports {
     @Option(
         names = "--from",
         required = true,
@@ -90,10 +76,9 @@ public final class ImportCommands {
 
     @Option(
         names = "--topic",
-        required = true,
         paramLabel = "T",
-        description = "The source's topic.")
-    String topic = "";
+        description = "One stream's topic. By default, that of its name.")
+    @Nullable String topic;
 
     @Option(
         names = "--source-config",
@@ -101,31 +86,77 @@ public final class ImportCommands {
         description = "The Java client's TLS and SASL settings for the source.")
     @Nullable Path sourceConfig;
 
-    @Option(names = "--policy", paramLabel = "FILE", description = "Seal events on their way in.")
+    @Option(names = "--policy", paramLabel = "FILE", description = "Seal one stream's events on their way in.")
     @Nullable Path policy;
+
+    @Option(names = "--policies", paramLabel = "DIR", description = "With --match, seal each topic by the file TOPIC.yaml there.")
+    @Nullable Path policies;
+
+    @Option(names = "--max-rate", paramLabel = "BYTES_PER_S", description = "With --match, a limit on copying from this source; 0 lifts it.")
+    @Nullable Long maxRate;
 
     @Option(names = "--keep-all", description = "Keep every event, whatever the topic's retention.")
     boolean keepAll;
 
     @Override
-    Status act() {
+    Imports actOnMany() {
+      List<String> match = choice.patterns();
+      if (topic != null || policy != null) {
+        throw Refusal.invalid("--topic and --policy are for one stream. With --match, give --policies DIR.");
+      }
+      var start = new ImportJobRoutes.Start(from, match, settings(), policies == null ? null : PolicyFolder.read(policies, match), keepAll, maxRate);
+      Imports imports = client().callPatiently(ImportJobRoutes.START, start);
+      say("The cluster has the job, and goes on if you interrupt this.");
+      while (!imports.due().isEmpty()) {
+        progress("%d streams are yet to be made.".formatted(imports.due().size()));
+        Waiting.pause(Duration.ofMillis(Math.min(3000, 200 + 20L * imports.due().size())));
+        List<String> before = imports.due();
+        imports = look();
+        if (imports.due().equals(before)) {
+          requireNoAlarmAbout(before);
+        }
+      }
+      return imports;
+    }
+
+    private void requireNoAlarmAbout(List<String> topics) {
+      for (Alarm alarm : client().callPatiently(StatusRoutes.ALARMS, Nothing.NOTHING)) {
+        if (alarm.kind().equals(ImportJobRoutes.NOT_IMPORTED) && topics.contains(alarm.subject())) {
+          throw Refusal.conflict(alarm.message() + " The cluster keeps trying.");
+        }
+      }
+    }
+
+    private @Nullable Map<String, String> settings() {
+      return sourceConfig == null ? null : SourceSettings.read(sourceConfig, this::say);
+    }
+
+    @Override
+    Status actOn(String name) {
+      if (policies != null || maxRate != null) {
+        throw Refusal.invalid("--policies and --max-rate need --match, which can be one topic's name.");
+      }
       return client()
           .call(
               ImportRoutes.START,
               new ImportRoutes.Start(
                   name,
                   from,
-                  topic,
-                  sourceConfig == null ? null : SourceSettings.read(sourceConfig, this::say),
+topic == null ? name : topic, settings(),
                   policy == null ? null : Documents.text(policy),
                   keepAll));
     }
   }
 
-  @Command(name = "import-status", description = "Show how far an import has got.")
-  static final class Show extends AboutImport {
+  @Command(name = "import-status", description = "Show how far an import has got. With no stream, show them all.")
+  static final class Show extends AboutImports {
     @Override
-    Status act() {
+    Imports actOnMany() {
+      return look();
+    }
+
+    @Override
+    Status actOn(String name) {
       return client().call(ImportRoutes.STATUS, new ImportRoutes.Named(name));
     }
   }
@@ -133,7 +164,7 @@ public final class ImportCommands {
   @Command(
       name = "accept-positions",
       description = "Let groups go on from their positions here, where the source's aren't known.")
-  static final class AcceptPositions extends AboutImport {
+  static final class AcceptPositions extends AboutImports {
     @Option(names = "--group", paramLabel = "GROUP", description = "A group. It can be repeated.")
     List<String> groups = new ArrayList<>();
 
@@ -143,7 +174,13 @@ public final class ImportCommands {
     @Mixin Confirmation confirmation = new Confirmation();
 
     @Override
-    Status act() {
+    Imports actOnMany() {
+      confirmation.require("A group that has read these topics at the source may repeat or skip events.");
+      return client().call(ImportJobRoutes.ACCEPT_POSITIONS, new ImportJobRoutes.Acceptance(choice.patterns(), groups, all));
+    }
+
+    @Override
+    Status actOn(String name) {
       confirmation.require(
           "A group that has read '" + name + "' at the source may repeat or skip events.");
       return client()
@@ -151,19 +188,41 @@ public final class ImportCommands {
     }
   }
 
-  @Command(name = "promote", description = "End an import that has caught up, and take appends.")
-  static final class Promote extends AboutImport {
+  @Command(name = "promote", description = "End imports that have caught up, all or none, and take appends.")
+  static final class Promote extends AboutImports {
     @Option(
         names = "--source-lost",
         description = "Promote without asking the source, abandoning what wasn't copied.")
     boolean sourceLost;
 
+    @Option(names = "--without", paramLabel = "FEATURE", split = ",", description = "With --match, go ahead though a topic uses this feature, which a refusal names.")
+    @Nullable List<MissingFeature> without;
+
     @Mixin Confirmation confirmation = new Confirmation();
 
     @Override
-    Status act() {
+    Status actOn(String name) {
       confirmation.require("Stream '" + name + "' will stop following its source for good.");
       return client().call(ImportRoutes.PROMOTE, new ImportRoutes.Promotion(name, sourceLost));
+    }
+
+    @Override
+    Imports actOnMany() {
+      List<String> match = choice.patterns();
+      confirmation.require("The streams that match will stop following their sources for good.");
+      return client().call(ImportJobRoutes.PROMOTE, new ImportJobRoutes.Promotion(match, sourceLost, without));
+    }
+  }
+
+  @Command(name = "import-finish", description = "Check that the source has deleted promoted topics, so that erasures can finish.")
+  static final class Finish extends ClusterCommand {
+    @Mixin StreamChoice choice = new StreamChoice();
+
+    @Override
+    protected void run() {
+      var match = new ImportJobRoutes.Matching(choice.name().map(List::of).orElseGet(choice::patterns));
+      ImportJobRoutes.Finished done = client().call(ImportJobRoutes.FINISH, match);
+      print(done, () -> "The source no longer has %s, and holds up no erasure for them.".formatted(Objections.some(done.streams())));
     }
   }
 }

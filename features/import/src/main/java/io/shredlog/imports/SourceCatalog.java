@@ -1,0 +1,83 @@
+package io.shredlog.imports;
+
+import java.util.SortedMap;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.apache.kafka.clients.admin.TopicDescription;
+import java.util.SortedSet;
+import java.util.Set;
+import java.util.TreeSet;
+import io.shredlog.cluster.access.NamePatterns;
+import java.util.TreeMap;
+import org.apache.kafka.common.errors.ApiException;
+import java.util.List;
+import java.util.HashMap;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ProducerState;
+import org.apache.kafka.clients.admin.TransactionListing;
+import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.common.Node;
+/** What a source has: its topics, their sizes and their producers. Calls block. */
+record SourceCatalog(Source source, Admin admin) {
+  String clusterId() {
+    return String.valueOf(source.await(admin.describeCluster().clusterId()));
+  }
+
+  /** Those that the source lets us see, but for its own. */
+  SortedSet<String> topics() {
+    return new TreeSet<>(source.await(admin.listTopics().names()));
+  }
+
+  /** The topics that match, by name. A pattern that matches none is refused. */
+  SortedMap<String, TopicDescription> matching(NamePatterns patterns) {
+    List<String> names = patterns.select(topics(), name -> name, "topic that the source shows this user");
+    var described = source.describe(names);
+    var found = new TreeMap<String, TopicDescription>();
+    names.forEach(name -> found.put(name, described.apply(name)));
+    return found;
+  }
+
+  static Map<String, Integer> partitionsOf(Map<String, TopicDescription> topics) {
+    return topics.values().stream().collect(Collectors.toMap(TopicDescription::name, topic -> topic.partitions().size()));
+  }
+
+  /** The bytes of each topic's largest replicas, as far as the source will say. */
+  Map<String, Long> bytes() {
+    List<Integer> brokers = source.await(admin.describeCluster().nodes()).stream().map(Node::id).toList();
+    Map<TopicPartition, Long> largest = new HashMap<>();
+    admin.describeLogDirs(brokers).descriptions().values().stream()
+        .filter(answer -> !source.failsWith(answer, ApiException.class))
+        .flatMap(answer -> source.await(answer).values().stream())
+        .forEach(folder -> folder.replicaInfos().forEach((of, replica) -> largest.merge(of, replica.size(), Math::max)));
+    Map<String, Long> bytes = new HashMap<>();
+    largest.forEach((of, size) -> bytes.merge(of.topic(), size, Long::sum));
+    return bytes;
+  }
+
+  /**
+   * The topics that transactions have written to while their brokers remember, which is a day by
+   * default. Each has its writers' transactional ids, where the source shows those.
+   */
+  Map<String, Set<String>> transactionalWriters(Map<String, Integer> partitionsByTopic) {
+    List<TopicPartition> all = partitionsByTopic.keySet().stream().flatMap(topic -> Source.partitionsOf(topic, partitionsByTopic)).toList();
+    var producers = admin.describeProducers(all);
+    var listed = admin.listTransactions().all();
+    Map<Long, String> names = new HashMap<>();
+    if (!source.failsWith(listed, ApiException.class)) {
+      source.await(listed).forEach(one -> names.put(one.producerId(), one.transactionalId()));
+    }
+    Map<String, Set<String>> writers = new HashMap<>();
+    for (TopicPartition of : all) {
+      var answer = producers.partitionResult(of);
+      if (!source.failsWith(answer, UnsupportedVersionException.class) && !source.isDenied(answer)) {
+        source.await(answer).activeProducers().stream()
+            .filter(one -> one.coordinatorEpoch().isPresent() || one.currentTransactionStartOffset().isPresent())
+            .map(one -> names.getOrDefault(one.producerId(), "producer " + one.producerId()))
+            .forEach(name -> writers.computeIfAbsent(of.topic(), _ -> new TreeSet<>()).add(name));
+      }
+    }
+    return writers;
+  }
+}

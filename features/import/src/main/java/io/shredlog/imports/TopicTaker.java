@@ -1,0 +1,178 @@
+package io.shredlog.imports;
+
+import io.shredlog.env.Timer;
+import io.shredlog.cluster.Image;
+import java.util.Map;
+import io.shredlog.env.Futures;
+import java.util.Set;
+import io.shredlog.cluster.Streams.NewStream;
+import java.util.stream.Gatherers;
+import java.util.Objects;
+import java.time.Duration;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Refusal;
+import io.shredlog.cluster.Alarm;
+import java.util.List;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import io.shredlog.cluster.StreamInfo;
+import java.util.HashMap;
+import io.shredlog.cluster.MetadataEdit;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import io.shredlog.imports.ImportJob.Topic;
+import io.shredlog.imports.ImportJob.Turn;
+import io.shredlog.imports.ImportJob.Order;
+
+/**
+ * Makes the streams that {@link ImportJob}s await. It goes by the metadata alone, so another node can
+ * take over at any moment, or do the same beside it. It has a thread of its own.
+ */
+final class TopicTaker {
+  private static final Logger LOG = LoggerFactory.getLogger(TopicTaker.class);
+  private static final Duration TICK = Duration.ofMillis(200);
+  private static final int TICKS_BETWEEN_LISTINGS = 10;
+
+  /** Each round is well within the life of its claims, and elects few enough leaders at once. */
+  private static final int AT_ONCE = 16;
+
+  private final NodeContext node;
+  private final Metadata metadata;
+  private final Map<Import.Link, Source> sources = new HashMap<>();
+
+  private TopicTaker(NodeContext node) {
+    this.node = node;
+    this.metadata = node.metadata();
+  }
+
+  static Timer start(NodeContext node) {
+    Thread thread = Thread.ofPlatform().daemon().name("import-topics").start(new TopicTaker(node)::run);
+    return thread::interrupt;
+  }
+
+  private void run() {
+    try {
+      long seen = -1;
+      for (long tick = 0; ; tick++) {
+        long version = metadata.image().versionOf(ImportJob.TABLE);
+        if (version != seen || tick % TICKS_BETWEEN_LISTINGS == 0) {
+          seen = version;
+          look();
+        }
+        Thread.sleep(TICK);
+      }
+    } catch (InterruptedException _) {
+      sources.values().forEach(Source::close);
+    }
+  }
+
+  private void look() {
+    Image image = metadata.image();
+    List<ImportJob> jobs = image.all(ImportJob.TABLE).stream().filter(job -> job.looksForTopics(image)).toList();
+    Map.copyOf(sources).forEach((link, source) -> {
+      if (jobs.stream().map(ImportJob::link).noneMatch(link::equals)) {
+        sources.remove(link);
+        source.close();
+      }
+    });
+    for (ImportJob job : jobs) {
+      try {
+        takeAll(job, sources.computeIfAbsent(job.link(), new Credentials(node)::connect));
+      } catch (RuntimeException e) {
+        LOG.info("New topics can't be looked for yet: {}", Refusal.of(e).getMessage());
+        job.due(metadata.image()).stream().limit(1).forEach(topic -> raise(topic, Refusal.of(e)));
+      }
+    }
+  }
+
+  private void takeAll(ImportJob job, Source source) {
+    Image image = metadata.image();
+    Set<String> present = source.catalog().topics();
+    List<String> gone = job.due(image).stream().filter(topic -> !present.contains(topic)).toList();
+    if (!gone.isEmpty()) {
+      change(job, tx -> gone.forEach(topic -> job.put(tx, new Topic(topic, Turn.EXPECTED, job.topic(tx, topic).policy()))));
+    }
+    present.stream().filter(topic -> job.awaits(image, topic)).gather(Gatherers.windowFixed(AT_ONCE)).forEach(some -> take(job, source, some));
+  }
+
+  /** Claims the names, makes the streams, and then sets their imports going. */
+  private void take(ImportJob job, Source source, List<String> names) {
+    Image image = metadata.image();
+    var topics = source.describe(names);
+    var settings = source.settingsOf(names);
+    Map<String, NewStream> streams = new HashMap<>();
+    Map<String, Integer> admitted = new HashMap<>();
+    for (String name : names) {
+      try {
+        new Admission(node, image)
+            .of(topics.apply(name), settings.apply(name), job.orderFor(name).orElseThrow(), job.topic(image, name).policy())
+            .ifPresent(stream -> streams.put(name, stream));
+        admitted.put(name, topics.apply(name).partitions().size());
+      } catch (Refusal refusal) {
+        raise(name, refusal);
+      }
+    }
+    if (admitted.isEmpty()) {
+      return;
+    }
+    var starts = source.offsets(admitted, OffsetSpec.earliest());
+    List<Import> claims = new ArrayList<>();
+    for (String name : streams.keySet()) {
+      try {
+        // The claim replaces whatever row a deleted stream has left.
+        source.await(new Credentials(node).destroy(image.get(Import.TABLE, name)));
+        claims.add(Import.claim(name, node.env().clock().epochMillis(), job.addressOf(name), topics.apply(name), starts.apply(name)));
+      } catch (Refusal refusal) {
+        raise(name, refusal);
+      }
+    }
+    change(job, tx -> claims.forEach(claim -> claim(tx, job, claim)));
+    Futures.all(claims.stream().map(claim -> create(Objects.requireNonNull(streams.get(claim.stream())))).toList()).join();
+    change(job, tx -> admitted.keySet().forEach(name -> follow(tx, job, name)));
+  }
+
+  private static void claim(MetadataEdit tx, ImportJob job, Import claim) {
+    if (tx.get(StreamInfo.TABLE, claim.stream()) != null || !job.awaits(tx, claim.topic())) {
+      throw Refusal.unavailable("A stream has just been made.");
+    }
+    tx.put(Import.TABLE, claim.stream(), claim);
+  }
+
+  private CompletableFuture<Void> create(NewStream stream) {
+    return node.streams().create(stream).thenAccept(_ -> {}).exceptionallyCompose(error -> {
+      raise(stream.name(), Refusal.of(error));
+      return Futures.done();
+    });
+  }
+
+  private static void follow(MetadataEdit tx, ImportJob job, String name) {
+    Import row = Import.of(tx, name);
+    if (row == null) {
+      return;
+    }
+    if (row.streamId() == null) {
+      Starter.follow(tx, row, job.addressOf(name), row.topicId());
+    }
+    job.put(tx, new Topic(name, Turn.TAKEN, null));
+  }
+
+  private void change(ImportJob job, Consumer<MetadataEdit> changes) {
+    metadata.update(tx -> {
+      if (!job.equals(tx.get(ImportJob.TABLE, job.clusterId()))) {
+        throw Refusal.unavailable("The job has just changed.");
+      }
+      changes.accept(tx);
+    }).join();
+  }
+
+  /** What passes by itself has other alarms, if it lasts. */
+  private void raise(String topic, Refusal cause) {
+    if (!cause.retriable()) {
+      String message = "Topic '%s' gets no stream. %s".formatted(topic, cause.getMessage());
+      node.alarms().raise(Alarm.of(ImportJobRoutes.NOT_IMPORTED, message).about(topic), Duration.ofSeconds(15));
+    }
+  }
+}
