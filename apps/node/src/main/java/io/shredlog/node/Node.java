@@ -1,5 +1,6 @@
 package io.shredlog.node;
 
+import io.shredlog.imports.SourceInspector;
 import io.shredlog.backup.server.BackupService;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.ClusterSettings;
@@ -78,6 +79,7 @@ public record Node(
     Partitions partitions = LogService.start(context, keys, migration.histories(), segmentBytes);
     migration.start(partitions);
     PolicyService.start(context, keys, partitions);
+    SourceInspector.serve(context, keys::hasher);
     new LendingHandler(context, keys, Ledger.connect(context)).serve();
     NoticeService.start(context, partitions);
     BackupService.start(context, keys, partitions, new SavedImports());

@@ -8,6 +8,9 @@ public interface Image extends Rows {
   /** The version at which the table last changed, or 0. */
   long versionOf(Table<?> table);
 
+  /** An edit of it that is never committed, in which to try a change. */
+  MetadataEdit scratch();
+
   /** How many rows the table has. */
   int sizeOf(Table<?> table);
 }

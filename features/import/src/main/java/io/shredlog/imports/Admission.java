@@ -37,7 +37,7 @@ record Admission(NodeContext node, Rows rows) {
       policy.requireSafeDefaults();
       Releases.require(rows, policy.firstRelease(), "This policy");
     } else if (order.sealed()) {
-      throw Refusal.invalid("There is no policy. Add TOPIC.yaml to --policies, or import it without that option.");
+      throw Refusal.invalid("There is no policy. Add TOPIC.yaml to --policies. To have one drafted, import it with no --policies, and run `shredlog policy suggest`.");
     }
     NewStream stream = settings.newStream(
         topic.name(), topic.partitions().size(), policy == null ? Contents.PLAINTEXT : Contents.SEALED,

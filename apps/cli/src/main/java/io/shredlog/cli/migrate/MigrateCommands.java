@@ -1,5 +1,6 @@
 package io.shredlog.cli.migrate;
 
+import io.shredlog.cli.plan.PlanCommand;
 import io.shredlog.cli.CommandTree;
 import java.util.List;
 
@@ -12,7 +13,7 @@ public final class MigrateCommands {
         "migrate",
         "Turn a live plaintext stream into a sealed one.",
         List.of(
-            RunCommand.class,
+            PlanCommand.class, RunCommand.class,
             StepCommands.Readers.class,
             StepCommands.Writers.class,
             StepCommands.Backfill.class,

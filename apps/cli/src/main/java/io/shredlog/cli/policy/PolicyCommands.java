@@ -69,7 +69,7 @@ public final class PolicyCommands {
           : otherStreams.beside(Set.of(stream), client(), this::progress);
     }
 
-    final Survey survey(long most, @Nullable Policy policy, List<FieldPath> type) {
+    final Survey survey(@Nullable String name, long most, @Nullable Policy policy, List<FieldPath> type) {
       if (most < 1) {
         throw Refusal.invalid("--events must be 1 or more.");
       } else if (sample != null) {
@@ -78,10 +78,10 @@ public final class PolicyCommands {
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
-      } else if (stream == null) {
+      } else if (name == null) {
         throw Refusal.invalid("Name a stream, or give --sample FILE.");
       }
-      return new StreamSurvey(client(), stream, policy, type).run(most, this::progress).finish();
+      return new StreamSurvey(client(), name, policy, type).run(most, stream == null ? _ -> {} : this::progress).finish();
     }
   }
 
@@ -96,22 +96,41 @@ public final class PolicyCommands {
             "Where the entity type is, as $.type or header:NAME. Repeat it to try several places. By default, guessed.")
     @Nullable List<String> type;
 
+    @Option(names = "--match", paramLabel = "PATTERN", description = "Draft for every stream that matches and has no policy. It can be repeated.")
+    @Nullable List<String> match;
+
+    @Option(names = "--out", paramLabel = "DIR", description = "With --match, where to write each STREAM.yaml. A file that is there is kept.")
+    @Nullable Path out;
+
     @Override
-    protected void run() {
+    protected void run() throws IOException {
+      if (match == null && out == null) {
+        suggestOne();
+      } else if (match == null || out == null || stream != null || sample != null) {
+        throw Refusal.invalid("--match and --out go together, in place of a stream or a sample.");
+      } else {
+        Drafts drafts = new Drafts(client(), match, new PolicyFolder(out));
+        List<StreamPeople> others = otherStreams.beside(Set.of(), client(), this::progress);
+        List<Drafts.Outcome> outcomes = drafts.write(name -> draft(name, others), this::progress);
+        print(outcomes, () -> Drafts.text(outcomes));
+        Drafts.requireAll(outcomes);
+      }
+    }
+
+    private String draft(@Nullable String name, List<StreamPeople> others) {
       List<FieldPath> typePaths =
           type != null
               ? type.stream().map(FieldPath::parseType).toList()
-              : TypeFinder.find(survey(Math.min(events, EVENTS_TO_FIND_THE_TYPE), null, List.of()));
-      if (typePaths.isEmpty()) {
+              : TypeFinder.find(survey(name, Math.min(events, EVENTS_TO_FIND_THE_TYPE), null, List.of()));
+      if (typePaths.isEmpty() && match == null) {
         say(
             "No field looks like the entity type, so the draft has one entity. If there is one, give --type.");
       }
-      String draft =
-          Drafter.draft(
-              survey(events, null, typePaths),
-              typePaths,
-              tried -> survey(events, tried, List.of()),
-              others());
+      return Drafter.draft(survey(name, events, null, typePaths), typePaths, tried -> survey(name, events, tried, List.of()), others);
+    }
+
+    private void suggestOne() {
+      String draft = draft(stream, others());
       List<String> unsure = Policy.parse(draft).unsure();
       if (!unsure.isEmpty()) {
         say("The draft has guesses. Settle each one under `unsure`, and then remove that list.");
@@ -146,7 +165,7 @@ public final class PolicyCommands {
       String present = presentPolicy();
       Policy policy = Policy.given(text, present);
       CheckReport report =
-          PolicyChecker.check(policy, survey(events, policy, List.of()), others())
+          PolicyChecker.check(policy, survey(stream, events, policy, List.of()), others())
               .accepting(accepted == null ? List.of() : accepted);
       Policy amendment = Policy.amending(text, present);
       if (amendment.version() != policy.version() && !check(amendment).hasFatesOf(report)) {
@@ -161,7 +180,7 @@ public final class PolicyCommands {
     }
 
     private CheckReport check(Policy policy) {
-      return PolicyChecker.check(policy, survey(events, policy, List.of()));
+      return PolicyChecker.check(policy, survey(stream, events, policy, List.of()));
     }
 
     private @Nullable String presentPolicy() {

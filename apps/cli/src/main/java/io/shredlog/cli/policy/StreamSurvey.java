@@ -16,7 +16,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Has a cluster survey a stream's history, several slices at a time, and adds the pages up. */
-final class StreamSurvey {
+public final class StreamSurvey {
   private static final int SLICES_AT_ONCE = 64;
   private static final int LEAST_SLICES = 16;
   private static final long LEAST_SLICE_EVENTS = 500;
@@ -30,7 +30,7 @@ final class StreamSurvey {
   private final @Nullable String policy;
   private final List<String> types;
 
-  StreamSurvey(AdminClient client, String stream, @Nullable Policy policy, List<FieldPath> types) {
+  public StreamSurvey(AdminClient client, String stream, @Nullable Policy policy, List<FieldPath> types) {
     this.client = client;
     this.stream = stream;
     this.policy = policy == null ? null : policy.text();
@@ -38,7 +38,7 @@ final class StreamSurvey {
   }
 
   /** Reads about that many events, or all that there are now. */
-  Survey run(long events, Consumer<String> progress) {
+  public Survey run(long events, Consumer<String> progress) {
     List<Slice> slices = slices(events);
     long total = slices.stream().mapToLong(slice -> slice.to - slice.from).sum();
     Survey all = Survey.empty();

@@ -31,7 +31,7 @@ public final class SourceSettings {
 
   private SourceSettings() {}
 
-  static Map<String, String> read(Path file, Consumer<String> say) {
+  public static Map<String, String> read(Path file, Consumer<String> say) {
     return read(file, "((?:ssl|sasl|security)\\..*|client\\.dns\\.lookup)", say);
   }
 

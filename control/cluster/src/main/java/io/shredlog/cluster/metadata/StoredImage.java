@@ -1,5 +1,6 @@
 package io.shredlog.cluster.metadata;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Codec;
@@ -157,6 +158,11 @@ final class StoredImage implements Image {
   /** How many rows there are in all. */
   int size() {
     return tables.values().stream().mapToInt(table -> table.rows().size()).sum();
+  }
+
+  @Override
+  public MetadataEdit scratch() {
+    return new OpenEdit(this);
   }
 
   @Override

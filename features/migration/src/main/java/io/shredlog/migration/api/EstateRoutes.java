@@ -36,5 +36,21 @@ public final class EstateRoutes {
   public static final Route<Shown, Estate> STATUS =
       Route.query("migrate/estate", "Show which streams still hold plaintext, and for how long.", Grant.ADMIN, Shown.class, Estate.class);
 
+  public static final Route<Run, Trial> TRY =
+      Route.query("migrate/try-matching", "Say what a job would do with the streams that match, and change nothing.", Grant.ADMIN, Run.class, Trial.class);
+
+  /**
+   * What a job would do with one stream.
+   *
+   * @param policy that by which it would be migrated, if it would be
+   * @param bytes in one replica
+   * @param refusal why the job would be refused, if it would be
+   */
+  public record Tried(
+      String stream, int partitions, long offsets, long bytes, boolean compacted, List<String> consumers, @Nullable String policy, @Nullable String refusal) {}
+
+  /** The streams that match, which may be none, and about how many cores the log nodes have in all. */
+  public record Trial(List<Tried> streams, int cores) {}
+
   private EstateRoutes() {}
 }

@@ -1,5 +1,8 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Role;
 import java.util.concurrent.ConcurrentSkipListMap;
 import io.shredlog.migration.api.Estate;
 import io.shredlog.cluster.MetadataEdit;
@@ -32,7 +35,7 @@ import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.migration.api.Estate.Member;
 
 /** Serves {@link EstateRoutes}. */
-public final class EstateAdmin {
+final class EstateAdmin {
   private final NodeContext node;
 
   EstateAdmin(NodeContext node) {
@@ -41,6 +44,7 @@ public final class EstateAdmin {
 
   void serve() {
     node.admin().serve(EstateRoutes.RUN, this::run);
+    node.admin().serve(EstateRoutes.TRY, this::tryOut);
     node.admin().serve(EstateRoutes.PAUSE, (by, of) -> pause(by, of.match(), true));
     node.admin().serve(EstateRoutes.RESUME, (by, of) -> pause(by, of.match(), false));
     node.admin().serve(EstateRoutes.STATUS, (_, shown) -> status(shown));
@@ -50,7 +54,7 @@ public final class EstateAdmin {
    * The policy by which a job would migrate a stream, or null if it needs no migration. It refuses if
    * the stream needs one and has none.
    */
-  public static @Nullable Policy policyFor(Rows rows, StreamInfo stream, @Nullable String given) {
+  private static @Nullable Policy policyFor(Rows rows, StreamInfo stream, @Nullable String given) {
     OrderedPolicy ordered = OrderedPolicy.find(rows, stream.id());
     String began = ordered == null ? null : ordered.beganWith();
     String text = given == null ? stream.policy() : given;
@@ -92,11 +96,39 @@ public final class EstateAdmin {
         .thenCompose(_ -> status(new EstateRoutes.Shown(request.match(), true)));
   }
 
-  private void schedule(MetadataEdit tx, String name, StreamSize size, EstateRoutes.Run request, String by, long now) {
+  private CompletableFuture<EstateRoutes.Trial> tryOut(String by, EstateRoutes.Run request) {
+    var patterns = new NamePatterns(request.match());
+    return node.metadata().latest().thenCompose(image -> {
+      int cores = node.env().threads().cores() * NodeInfo.withRole(image, Role.LOG).size();
+      return Futures.all(image.all(StreamInfo.TABLE).stream()
+              .filter(stream -> !stream.isOwn() && patterns.matches(stream.name()))
+              .map(stream -> StreamSize.of(node, stream.name()).thenApplyAsync(size -> tryOut(image, stream, size, request, by), node.env().threads().bulk()))
+              .toList())
+          .thenApply(tried -> new EstateRoutes.Trial(tried, cores));
+    });
+  }
+
+  private EstateRoutes.Tried tryOut(Image image, StreamInfo stream, StreamSize size, EstateRoutes.Run request, String by) {
+    MetadataEdit scratch = image.scratch();
+    String policy = null;
+    String refusal = null;
+    try {
+      policy = schedule(scratch, stream.name(), size, request, by, 0) ? StreamInfo.require(scratch, stream.name()).policy() : null;
+    } catch (Refusal refused) {
+      refusal = refused.getMessage();
+    }
+    return new EstateRoutes.Tried(
+        stream.name(), stream.partitions(), size.events(), size.bytes(),
+        stream.topicSettings().getOrDefault("cleanup.policy", "").contains("compact"),
+        ConsumerInfo.of(image, stream).stream().map(ConsumerInfo::name).toList(), policy, refusal);
+  }
+
+  /** Says whether the stream needs a migration. */
+  private boolean schedule(MetadataEdit tx, String name, StreamSize size, EstateRoutes.Run request, String by, long now) {
     StreamInfo stream = StreamInfo.require(tx, name);
     Policy policy = policyFor(tx, stream, request.policies().get(name));
     if (policy == null) {
-      return;
+      return false;
     }
     var steps = new Steps(tx, name, by, now);
     steps.readers(policy, false, ConsumerInfo.Reads.OPEN, false, node.streams().restoreGuard());
@@ -111,6 +143,7 @@ public final class EstateAdmin {
         Objects.requireNonNullElse(request.maxRate(), earlier.map(ScheduledRun::maxRate).orElse(migration.orders().maxRate())),
         by, earlier.map(ScheduledRun::epochMillis).orElse(now), size.events(), size.bytes(),
         earlier.filter(ScheduledRun::paused).isPresent(), null));
+ return true;
   }
 
   private CompletableFuture<Estate> pause(String by, List<String> match, boolean paused) {

@@ -98,6 +98,11 @@ public record Survey(
     return types.values().stream().mapToLong(Sample::events).sum();
   }
 
+  /** The size of the events' keys and values, uncompressed. */
+  public long bytes() {
+    return types.values().stream().mapToLong(type -> type.key.count(Trait.BYTES) + type.value.count(Trait.BYTES)).sum();
+  }
+
   /** Adds the other's counts to these. */
   public void merge(Survey other) {
     other.types.forEach((type, theirs) -> sample(type).merge(theirs));

@@ -1,0 +1,2 @@
+/** The command that says beforehand what moving many topics will take. */
+package io.shredlog.cli.plan;

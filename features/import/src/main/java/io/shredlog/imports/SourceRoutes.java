@@ -1,0 +1,54 @@
+package io.shredlog.imports;
+
+import io.shredlog.cluster.Grant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Map;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.policytools.survey.Survey;
+
+/** The admin operations that look at another cluster's topics, and change nothing. */
+public final class SourceRoutes {
+  public static final Route<Look, Topics> TOPICS =
+      Route.query("source/topics", "Describe a source's topics, and what would stop their import.", Grant.ADMIN, Look.class, Topics.class);
+  public static final Route<Look, Samples> SURVEY =
+      Route.query("source/survey", "Describe some events of a few of a source's topics, without their values.", Grant.ADMIN, Look.class, Samples.class);
+
+  /** The most topics that one survey takes. */
+  public static final int MOST_SURVEYED = 20;
+
+  private SourceRoutes() {}
+
+  /**
+   * Some topics of a source.
+   *
+   * @param policies YAML by topic
+   * @param events about how many of each topic a survey reads
+   */
+  public record Look(String from, @Nullable Map<String, String> sourceConfig, List<String> match, @Nullable Map<String, String> policies, @Nullable Long events) {
+    /** Leaves out the settings, which hold passwords. */
+    @Override
+    public String toString() {
+      return match + " at " + from;
+    }
+  }
+
+  /**
+   * One topic.
+   *
+   * @param offsets from its start to its end, gaps included
+   * @param bytes in one replica, if the source says
+   * @param activeGroups those with a member that is assigned it
+   * @param imported whether its stream has been made
+   * @param policy that which a new stream would have, if any
+   */
+  public record Topic(
+      String name, int partitions, long offsets, @Nullable Long bytes, boolean compacted, boolean transactional,
+      List<String> activeGroups, boolean imported, @Nullable String policy, List<String> obstacles) {}
+
+  /** The topics, and what would stop them all. */
+  public record Topics(List<Topic> topics, List<String> obstacles) {}
+
+  /** By topic, what was read or why it wasn't. */
+  public record Samples(Map<String, Survey> surveys, Map<String, String> problems) {}
+}
