@@ -62,7 +62,9 @@ public final class Text {
     if (count < 90) {
       return Math.max(1, count) + " s";
     }
-    return count < 5400 ? Math.round(count / 60.0) + " min" : String.format(Locale.ROOT, "%.1f h", count / 3600.0);
+    return count < 5400
+        ? Math.round(count / 60.0) + " min"
+        : String.format(Locale.ROOT, "%.1f h", count / 3600.0);
   }
 
   /** Without the control characters by which a user's text could drive the terminal. */

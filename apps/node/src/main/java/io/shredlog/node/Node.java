@@ -1,6 +1,5 @@
 package io.shredlog.node;
 
-import io.shredlog.imports.SourceInspector;
 import io.shredlog.backup.server.BackupService;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.ClusterSettings;
@@ -13,6 +12,7 @@ import io.shredlog.erasureapi.ErasureService;
 import io.shredlog.erasuretopic.NoticeService;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.imports.SavedImports;
+import io.shredlog.imports.SourceInspector;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keylending.LendingHandler;

@@ -1,12 +1,13 @@
 package io.shredlog.cluster;
 
-import java.util.List;
 import io.shredlog.env.Futures;
-import java.util.ArrayDeque;
 import io.shredlog.env.Loop;
-import java.util.stream.Stream;
+import java.util.ArrayDeque;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 /**
  * Commits many streams' independent edits together. Sent side by side, edits that read a whole
  * table would each undo the others' reads, and take a round for each. Thread-safe.
@@ -39,35 +40,43 @@ public final class GatheredEdits {
   /** As {@link Metadata#update}, for the node's own work. An edit's refusal fails no other. */
   public CompletableFuture<Void> update(Consumer<MetadataEdit> changes) {
     var edit = new Edit(changes, new CompletableFuture<>());
-    loop.execute(() -> {
-      waiting.add(edit);
-      if (!committing) {
-        committing = true;
-        loop.execute(this::commitNext);
-      }
-    });
+    loop.execute(
+        () -> {
+          waiting.add(edit);
+          if (!committing) {
+            committing = true;
+            loop.execute(this::commitNext);
+          }
+        });
     return edit.done;
   }
 
   private void commitNext() {
     committing = !waiting.isEmpty();
     if (committing) {
-      commit(Stream.generate(waiting::remove).limit(Math.min(MOST_AT_ONCE, waiting.size())).toList());
+      commit(
+          Stream.generate(waiting::remove).limit(Math.min(MOST_AT_ONCE, waiting.size())).toList());
     }
   }
 
   private void commit(List<Edit> edits) {
-    metadata.update(tx -> apply(edits, tx)).whenCompleteAsync((_, error) -> {
-      if (error == null) {
-        edits.forEach(edit -> edit.done.complete(null));
-      } else if (Futures.cause(error) instanceof Spoilt spoilt) {
-        edits.get(spoilt.position).done.completeExceptionally(spoilt.getCause());
-        edits.reversed().stream().filter(edit -> !edit.done.isDone()).forEach(waiting::addFirst);
-      } else {
-        edits.forEach(edit -> edit.done.completeExceptionally(error));
-      }
-      commitNext();
-    }, loop);
+    metadata
+        .update(tx -> apply(edits, tx))
+        .whenCompleteAsync(
+            (_, error) -> {
+              if (error == null) {
+                edits.forEach(edit -> edit.done.complete(null));
+              } else if (Futures.cause(error) instanceof Spoilt spoilt) {
+                edits.get(spoilt.position).done.completeExceptionally(spoilt.getCause());
+                edits.reversed().stream()
+                    .filter(edit -> !edit.done.isDone())
+                    .forEach(waiting::addFirst);
+              } else {
+                edits.forEach(edit -> edit.done.completeExceptionally(error));
+              }
+              commitNext();
+            },
+            loop);
   }
 
   private static void apply(List<Edit> edits, MetadataEdit tx) {

@@ -3,6 +3,7 @@ package io.shredlog.cluster;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and deletes streams. Failures are refusals: a taken name is a {@code CONFLICT}. */
@@ -81,6 +82,12 @@ public interface Streams {
 
   /** Refuses a change that can't be made, going by this node's image. */
   void check(Alteration change);
+
+  /**
+   * Gives a mirror as many partitions as its source now has, in one commit with the import's own
+   * changes.
+   */
+  CompletableFuture<Void> growMirror(String name, int partitions, Consumer<MetadataEdit> alongside);
 
   /** Its plaintext copies stay listed until each disk has deleted them. */
   default CompletableFuture<Void> delete(String name) {

@@ -1,9 +1,9 @@
 package io.shredlog.imports;
 
-import io.shredlog.imports.Shares.Share;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
+import io.shredlog.imports.Shares.Share;
 import io.shredlog.imports.SourceReader.Run;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
@@ -16,15 +16,11 @@ import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +39,8 @@ final class Copier implements ImportTask {
   private static final int IN_FLIGHT_LOADS = 256;
   private static final long FAR_BEHIND = 10_000;
 
-  private record Flight(Import row, Appender.Load load, int bytes, CompletableFuture<Appender.Result> result) {}
+  private record Flight(
+      Import row, Appender.Load load, int bytes, CompletableFuture<Appender.Result> result) {}
 
   /** What has been learnt of one import's loads, which outlasts its setbacks. */
   private static final class Loading {
@@ -74,7 +71,7 @@ final class Copier implements ImportTask {
   private volatile boolean catchingUp;
 
   Copier(Source source, Shares shares, Metadata metadata, CopyPace pace) {
- this.pace = pace;
+    this.pace = pace;
     this.metadata = metadata;
     this.source = source;
     this.shares = shares;
@@ -126,14 +123,20 @@ final class Copier implements ImportTask {
   private Map<Import, Map<Integer, Long>> begin(List<Share> begun, Setbacks setbacks) {
     Map<Import, List<CheckProgress>> compared = new HashMap<>();
     for (Share share : begun) {
-      compared.put(share.row(),
-          share.partitions().keySet().stream().map(index -> CheckProgress.of(metadata.image(), share.row(), index)).toList());
+      compared.put(
+          share.row(),
+          share.partitions().keySet().stream()
+              .map(index -> CheckProgress.of(metadata.image(), share.row(), index))
+              .toList());
     }
     try (var history = new HistoryCheck(source)) {
       history.require(compared, setbacks);
     }
     Map<Import, Map<Integer, Long>> points = new HashMap<>();
-    begun.forEach(share -> setbacks.attempt(share.row(), () -> points.put(share.row(), resumePoints(share, setbacks))));
+    begun.forEach(
+        share ->
+            setbacks.attempt(
+                share.row(), () -> points.put(share.row(), resumePoints(share, setbacks))));
     return points;
   }
 
@@ -160,19 +163,21 @@ final class Copier implements ImportTask {
 
   private Map<Integer, Long> resumePoints(Share share, Setbacks setbacks) {
     Map<Integer, Long> points = new HashMap<>();
-    share.partitions().forEach(
-        (index, partition) -> {
-          long end = partition.state().appendedEnd();
-          long start = share.row().startOffsets().get(index);
-          points.put(index, Math.max(end, start));
-          if (end == 0) {
-            emptyLogs.put(partition.id(), false);
-          }
-          // Sets the log's start, though the source may never have another event.
-          if (end < start) {
-            load(share.row(), index, start, List.of(), start, setbacks);
-          }
-        });
+    share
+        .partitions()
+        .forEach(
+            (index, partition) -> {
+              long end = partition.state().appendedEnd();
+              long start = share.row().startOffsets().get(index);
+              points.put(index, Math.max(end, start));
+              if (end == 0) {
+                emptyLogs.put(partition.id(), false);
+              }
+              // Sets the log's start, though the source may never have another event.
+              if (end < start) {
+                load(share.row(), index, start, List.of(), start, setbacks);
+              }
+            });
     return points;
   }
 
@@ -189,10 +194,12 @@ final class Copier implements ImportTask {
       long to = next < run.end() ? events.offset(next) : run.to();
       byte[] batch = writer.toArray();
       load(
-          row, run.partition(),
+          row,
+          run.partition(),
           from,
           batch.length == 0 ? List.of() : List.of(ByteBuffer.wrap(batch)),
-          to, setbacks);
+          to,
+          setbacks);
       from = to;
     } while (next < run.end() && !setbacks.has(row));
   }
@@ -221,7 +228,8 @@ final class Copier implements ImportTask {
     return loadings.computeIfAbsent(row.stream(), _ -> new Loading());
   }
 
-  private void load(Import row, int index, long from, List<ByteBuffer> batches, long to, Setbacks setbacks) {
+  private void load(
+      Import row, int index, long from, List<ByteBuffer> batches, long to, Setbacks setbacks) {
     var partition = new PartitionId(row.stream(), index);
     // An empty log starts wherever its first load does, so that one must not fail unnoticed.
     land(emptyLogs.remove(partition, true) ? 0 : IN_FLIGHT_BYTES, setbacks);
@@ -229,7 +237,9 @@ final class Copier implements ImportTask {
       return;
     }
     emptyLogs.replace(partition, true);
-    var load = new Appender.Load(Objects.requireNonNull(row.streamId()), partition, from, batches, to, false);
+    var load =
+        new Appender.Load(
+            Objects.requireNonNull(row.streamId()), partition, from, batches, to, false);
     int bytes = 1 + batches.stream().mapToInt(ByteBuffer::remaining).sum();
     var result = appender.load(load, () -> LoadBarrier.admits(metadata.image(), row));
     flights.add(new Flight(row, load, bytes, result));

@@ -1,9 +1,10 @@
 package io.shredlog.imports;
 
-import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
+
 /** Keeps a node's copiers of one link to its equal share of their job's limit. Thread-safe. */
 final class CopyPace {
   private final Metadata metadata;
@@ -25,7 +26,13 @@ final class CopyPace {
     Image image = metadata.image();
     long rate = ImportJob.of(image, link).map(ImportJob::maxRate).orElse(0L);
     long now = System.nanoTime();
-    owedBytes = rate == 0 ? 0 : Math.max(0, owedBytes - (now - paidAtNanos) / 1e9 * rate / NodeInfo.withRole(image, Role.LOG).size());
+    owedBytes =
+        rate == 0
+            ? 0
+            : Math.max(
+                0,
+                owedBytes
+                    - (now - paidAtNanos) / 1e9 * rate / NodeInfo.withRole(image, Role.LOG).size());
     paidAtNanos = now;
     return owedBytes > 0;
   }

@@ -1,11 +1,5 @@
 package io.shredlog.imports;
 
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.List;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.function.Predicate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.NodeContext;
@@ -15,9 +9,15 @@ import io.shredlog.env.Futures;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.keyring.Crypto;
 import java.util.Base64;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -91,12 +91,19 @@ public final class Credentials {
     if (secrets.isEmpty()) {
       return Futures.done();
     }
-    return node.metadata().latest().thenCompose(image -> {
-      secrets.removeAll(secretsOf(
-          image.all(Import.TABLE).stream().filter(Predicate.not(Set.copyOf(rows)::contains)),
-          image.all(ImportJob.TABLE).stream().filter(job -> !jobs.contains(job) || !job.isOver(image))));
-      return Futures.all(secrets.stream().map(ledger::destroySecret).toList()).thenAccept(_ -> {});
-    });
+    return node.metadata()
+        .latest()
+        .thenCompose(
+            image -> {
+              secrets.removeAll(
+                  secretsOf(
+                      image.all(Import.TABLE).stream()
+                          .filter(Predicate.not(Set.copyOf(rows)::contains)),
+                      image.all(ImportJob.TABLE).stream()
+                          .filter(job -> !jobs.contains(job) || !job.isOver(image))));
+              return Futures.all(secrets.stream().map(ledger::destroySecret).toList())
+                  .thenAccept(_ -> {});
+            });
   }
 
   private static Set<String> secretsOf(Stream<Import> rows, Stream<ImportJob> jobs) {

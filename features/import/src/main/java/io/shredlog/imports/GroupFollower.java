@@ -1,11 +1,5 @@
 package io.shredlog.imports;
 
-import java.util.function.Function;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.common.TopicPartition;
-import java.util.Optional;
-import java.util.function.Supplier;
-import io.shredlog.kafka.groups.CommittedOffsets.Standing;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shredlog.cluster.NodeContext;
@@ -13,6 +7,7 @@ import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
 import io.shredlog.env.Refusal;
 import io.shredlog.kafka.groups.CommittedOffsets;
+import io.shredlog.kafka.groups.CommittedOffsets.Standing;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -21,16 +16,20 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.GroupListing;
-import org.apache.kafka.common.GroupState;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +100,8 @@ final class GroupFollower implements ImportTask {
   private CompletableFuture<Map<String, Pass>> nextPasses = new CompletableFuture<>();
   private Map<Import, Pass> failing = Map.of();
 
-  GroupFollower(NodeContext node, Source source, Supplier<List<Import>> imports, CommittedOffsets book) {
+  GroupFollower(
+      NodeContext node, Source source, Supplier<List<Import>> imports, CommittedOffsets book) {
     this.node = node;
     this.source = source;
     this.imports = imports;
@@ -117,7 +117,9 @@ final class GroupFollower implements ImportTask {
     Pass failed = failing.get(row);
     return failed != null
         ? CompletableFuture.completedFuture(failed)
-        : nextPasses.thenApply(passes -> Optional.ofNullable(passes.get(row.stream())).orElseThrow(GroupFollower::changed));
+        : nextPasses.thenApply(
+            passes ->
+                Optional.ofNullable(passes.get(row.stream())).orElseThrow(GroupFollower::changed));
   }
 
   private static Refusal changed() {
@@ -158,7 +160,8 @@ final class GroupFollower implements ImportTask {
     return Pass.failed(source.explain(row.topic(), cause).getMessage());
   }
 
-  private synchronized void remember(List<Import> rows, Map<Reading, Long> wanted, Map<String, Pass> passes) {
+  private synchronized void remember(
+      List<Import> rows, Map<Reading, Long> wanted, Map<String, Pass> passes) {
     failing = new HashMap<>();
     for (Import row : rows) {
       Pass pass = passes.get(row.stream());
@@ -166,51 +169,72 @@ final class GroupFollower implements ImportTask {
         failing.put(row, pass);
       }
     }
-    wanted.forEach((reading, nanos) -> {
-      Pass pass = passes.get(reading.stream);
-      if (pass != null && pass.failure == null && !pass.doubts.containsKey(reading.group)) {
-        wantedAtNanos.remove(reading, nanos);
-      }
-    });
+    wanted.forEach(
+        (reading, nanos) -> {
+          Pass pass = passes.get(reading.stream);
+          if (pass != null && pass.failure == null && !pass.doubts.containsKey(reading.group)) {
+            wantedAtNanos.remove(reading, nanos);
+          }
+        });
   }
 
   /** Asks which topics each group has read, and then for its settled positions in those. */
-  private void follow(List<Import> rows, Set<Reading> wanted, Map<String, Pass> passes, Setbacks setbacks) {
+  private void follow(
+      List<Import> rows, Set<Reading> wanted, Map<String, Pass> passes, Setbacks setbacks) {
     Map<String, Standing> here = source.await(book.standingsHere());
     Map<String, Following> byStream = new HashMap<>();
-    rows.forEach(row -> byStream.put(row.stream(), new Following(row, here.getOrDefault(row.stream(), Standing.none()))));
-    wanted.forEach(one -> Optional.ofNullable(byStream.get(one.stream)).ifPresent(of -> of.want(one.group)));
+    rows.forEach(
+        row ->
+            byStream.put(
+                row.stream(),
+                new Following(row, here.getOrDefault(row.stream(), Standing.none()))));
+    wanted.forEach(
+        one -> Optional.ofNullable(byStream.get(one.stream)).ifPresent(of -> of.want(one.group)));
 
     Collection<GroupListing> listed = source.groups().list();
     Map<String, String> unanswered = new HashMap<>();
-    var placed = source.groups().placedByTopic(listed.stream().map(GroupListing::groupId).filter(book::holds).toList(), unanswered);
+    var placed =
+        source
+            .groups()
+            .placedByTopic(
+                listed.stream().map(GroupListing::groupId).filter(book::holds).toList(),
+                unanswered);
     Map<String, List<TopicPartition>> asked = new HashMap<>();
     byStream.values().forEach(of -> of.ask(placed.getOrDefault(of.row.topic(), Set.of()), asked));
     asked.keySet().removeAll(unanswered.keySet());
     var positions = source.groups().positions(asked, unanswered);
-    source.requireUnchanged(rows, new Setbacks((row, cause) -> {
-      byStream.remove(row.stream());
-      passes.put(row.stream(), failure(row, cause));
-      setbacks.add(row, cause);
-    }));
+    source.requireWhole(
+        rows,
+        new Setbacks(
+            (row, cause) -> {
+              byStream.remove(row.stream());
+              passes.put(row.stream(), failure(row, cause));
+              setbacks.add(row, cause);
+            }));
 
     Set<String> withMembers = SourceGroups.withMembers(listed);
     boolean allDue = System.nanoTime() - allWrittenAtNanos > WRITE_ALL_NANOS;
     allWrittenAtNanos = allDue ? System.nanoTime() : allWrittenAtNanos;
-    byStream.values().forEach(of -> of.take(positions, unanswered, allDue ? Set.of() : withMembers));
+    byStream
+        .values()
+        .forEach(of -> of.take(positions, unanswered, allDue ? Set.of() : withMembers));
     write(byStream);
     byStream.forEach((stream, of) -> passes.put(stream, of.pass(withMembers)));
   }
 
   private void write(Map<String, Following> byStream) {
     Function<Committed, Following> owner = at -> Objects.requireNonNull(byStream.get(at.stream()));
-    List<Committed> offsets = byStream.values().stream().flatMap(of -> of.offsets.stream()).toList();
-    for (Committed missed : source.await(book.follow(offsets, at -> owner.apply(at).due.contains(at.group())))) {
+    List<Committed> offsets =
+        byStream.values().stream().flatMap(of -> of.offsets.stream()).toList();
+    for (Committed missed :
+        source.await(book.follow(offsets, at -> owner.apply(at).due.contains(at.group())))) {
       owner.apply(missed).doubts.put(missed.group(), "Its position could not be stored here yet.");
     }
     if (byStream.values().stream().anyMatch(of -> !of.doubts.isEmpty())) {
       Map<String, Standing> now = source.await(book.standingsHere());
-      byStream.forEach((stream, of) -> of.doubts.keySet().removeAll(now.getOrDefault(stream, Standing.none()).moved()));
+      byStream.forEach(
+          (stream, of) ->
+              of.doubts.keySet().removeAll(now.getOrDefault(stream, Standing.none()).moved()));
     }
   }
 
@@ -261,31 +285,49 @@ final class GroupFollower implements ImportTask {
       groups.addAll(placed);
       groups.addAll(expected());
       groups.removeIf(moved::has);
-      groups.forEach(group -> asked.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(partitions()));
+      groups.forEach(
+          group -> asked.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(partitions()));
     }
 
-    void take(Map<String, Map<TopicPartition, OffsetAndMetadata>> positions, Map<String, String> unanswered, Set<String> active) {
+    void take(
+        Map<String, Map<TopicPartition, OffsetAndMetadata>> positions,
+        Map<String, String> unanswered,
+        Set<String> active) {
       doubts.putAll(unanswered);
       doubts.keySet().removeIf(moved::has);
       List<Committed> found = new ArrayList<>();
-      groups.stream().filter(positions::containsKey).forEach(group -> read(group, positions.getOrDefault(group, Map.of()), found));
+      groups.stream()
+          .filter(positions::containsKey)
+          .forEach(group -> read(group, positions.getOrDefault(group, Map.of()), found));
       offsets = found.stream().filter(at -> at.offset() != Committed.NONE).toList();
-      var _ = Recipients.noteSourceReaders(node.metadata(), String.valueOf(row.streamId()), groupsOf(offsets, _ -> true));
+      var _ =
+          Recipients.noteSourceReaders(
+              node.metadata(), String.valueOf(row.streamId()), groupsOf(offsets, _ -> true));
       // One that commits at the source again has gone back there.
-      keeping.drop(groupsOf(offsets, at -> !here.copies().contains(at) && !here.assigned().contains(at.group())));
+      keeping.drop(
+          groupsOf(
+              offsets, at -> !here.copies().contains(at) && !here.assigned().contains(at.group())));
       gone = goneAmong(found, here.copies());
-      gone.removeIf(group -> !expected().contains(group) || here.assigned().contains(group) || keeping.has(group));
+      gone.removeIf(
+          group ->
+              !expected().contains(group) || here.assigned().contains(group) || keeping.has(group));
       gone.forEach(group -> doubts.put(group, GONE));
       due.addAll(dueUnasked(active));
     }
 
-    /** Adds a group's offsets under the stream's name, with {@link Committed#NONE} where it has none. */
-    void read(String group, Map<TopicPartition, OffsetAndMetadata> positions, List<Committed> found) {
+    /**
+     * Adds a group's offsets under the stream's name, with {@link Committed#NONE} where it has
+     * none.
+     */
+    void read(
+        String group, Map<TopicPartition, OffsetAndMetadata> positions, List<Committed> found) {
       for (TopicPartition partition : partitions()) {
         int index = partition.partition();
         OffsetAndMetadata at = positions.get(partition);
         if (at != null) {
-          found.add(new Committed(group, row.stream(), index, row.positionHere(index, at.offset()), at.metadata()));
+          found.add(
+              new Committed(
+                  group, row.stream(), index, row.positionHere(index, at.offset()), at.metadata()));
         } else if (positions.containsKey(partition)) {
           found.add(new Committed(group, row.stream(), index, Committed.NONE, ""));
         } else {
@@ -310,7 +352,12 @@ final class GroupFollower implements ImportTask {
     }
 
     Pass pass(Set<String> withMembers) {
-      return new Pass(null, doubts, List.copyOf(groupsOf(offsets, at -> withMembers.contains(at.group()))), offsets, gone);
+      return new Pass(
+          null,
+          doubts,
+          List.copyOf(groupsOf(offsets, at -> withMembers.contains(at.group()))),
+          offsets,
+          gone);
     }
   }
 

@@ -1,9 +1,5 @@
 package io.shredlog.imports;
 
-import org.apache.kafka.common.errors.TopicAuthorizationException;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.jspecify.annotations.Nullable;
 import io.shredlog.env.Refusal;
 import io.shredlog.imports.CheckProgress.Mark;
 import java.nio.ByteBuffer;
@@ -14,12 +10,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes sure that the source still has the history that was compared. One that lost its last events
@@ -47,16 +47,23 @@ final class HistoryCheck implements AutoCloseable {
   /** Stops each import of which one of these partitions has lost what was compared. */
   void require(Map<Import, List<CheckProgress>> checks, Setbacks setbacks) {
     Map<TopicPartition, Probe> probes = new HashMap<>();
-    checks.forEach((row, partitions) -> {
-      for (CheckProgress checked : partitions) {
-        if (checked.last() != null) {
-          probes.put(new TopicPartition(row.topic(), checked.partition()), new Probe(row, checked.through(), checked.last()));
-        }
-      }
-    });
+    checks.forEach(
+        (row, partitions) -> {
+          for (CheckProgress checked : partitions) {
+            if (checked.last() != null) {
+              probes.put(
+                  new TopicPartition(row.topic(), checked.partition()),
+                  new Probe(row, checked.through(), checked.last()));
+            }
+          }
+        });
     List<Import> rows = probes.values().stream().map(Probe::row).distinct().toList();
     var topics = source.describe(Import.topicsOf(rows).keySet());
-    probes.forEach((of, probe) -> setbacks.attempt(probe.row, () -> requireReadable(probe.row, topics.apply(of.topic()), of.partition())));
+    probes.forEach(
+        (of, probe) ->
+            setbacks.attempt(
+                probe.row,
+                () -> requireReadable(probe.row, topics.apply(of.topic()), of.partition())));
     probes.values().removeIf(probe -> setbacks.has(probe.row));
     try {
       if (!probes.isEmpty()) {
@@ -64,7 +71,10 @@ final class HistoryCheck implements AutoCloseable {
         requireEpochs(readBack(probes, setbacks), setbacks);
       }
     } catch (TopicAuthorizationException e) {
-      List<Import> denied = rows.stream().filter(row -> !setbacks.has(row) && e.unauthorizedTopics().contains(row.topic())).toList();
+      List<Import> denied =
+          rows.stream()
+              .filter(row -> !setbacks.has(row) && e.unauthorizedTopics().contains(row.topic()))
+              .toList();
       (denied.isEmpty() ? rows : denied).forEach(row -> setbacks.add(row, e));
       close();
       require(checks, setbacks);
@@ -79,7 +89,9 @@ final class HistoryCheck implements AutoCloseable {
     row.requireOf(topic);
     var leader = topic.partitions().get(partition).leader();
     if (leader == null || leader.isEmpty()) {
-      throw Refusal.unavailable("Partition %d of %s has no leader. Start its brokers.".formatted(partition, row.source()));
+      throw Refusal.unavailable(
+          "Partition %d of %s has no leader. Start its brokers."
+              .formatted(partition, row.source()));
     }
   }
 
@@ -94,19 +106,25 @@ final class HistoryCheck implements AutoCloseable {
     var consumer = assigned(probes.keySet());
     Map<TopicPartition, Long> starts = consumer.beginningOffsets(probes.keySet());
     Map<TopicPartition, Long> ends = consumer.endOffsets(probes.keySet());
-    probes.forEach((of, probe) -> {
-      if (ends.getOrDefault(of, Long.MAX_VALUE) < probe.through) {
-        setbacks.attempt(probe.row, () -> source.topic(of.topic()).requireLacking(of.partition(), probe.through));
-        setbacks.add(probe.row, truncated(of.partition()));
-      }
-    });
+    probes.forEach(
+        (of, probe) -> {
+          if (ends.getOrDefault(of, Long.MAX_VALUE) < probe.through) {
+            setbacks.attempt(
+                probe.row,
+                () -> source.topic(of.topic()).requireLacking(of.partition(), probe.through));
+            setbacks.add(probe.row, truncated(of.partition()));
+          }
+        });
     probes.values().removeIf(probe -> setbacks.has(probe.row));
     // The source forgets the epochs of what it has trimmed, so it can say nothing about those.
-    probes.entrySet().removeIf(p -> p.getValue().mark.offset() < starts.getOrDefault(p.getKey(), 0L));
+    probes
+        .entrySet()
+        .removeIf(p -> p.getValue().mark.offset() < starts.getOrDefault(p.getKey(), 0L));
   }
 
   /** Compares each marked event with its mark, and gives the probes of those that are gone. */
-  private Map<TopicPartition, Probe> readBack(Map<TopicPartition, Probe> probes, Setbacks setbacks) {
+  private Map<TopicPartition, Probe> readBack(
+      Map<TopicPartition, Probe> probes, Setbacks setbacks) {
     Map<TopicPartition, Probe> gone = new HashMap<>(probes);
     Map<TopicPartition, Probe> unread = new HashMap<>(probes);
     var consumer = assigned(probes.keySet());
@@ -119,7 +137,9 @@ final class HistoryCheck implements AutoCloseable {
         TopicPartition partition = next.getKey();
         Probe probe = Objects.requireNonNull(probes.get(partition));
         for (ConsumerRecord<?, ?> event : events.records(partition)) {
-          if (event.offset() == probe.mark.offset() && gone.remove(partition) != null && !Mark.of(event).equals(probe.mark)) {
+          if (event.offset() == probe.mark.offset()
+              && gone.remove(partition) != null
+              && !Mark.of(event).equals(probe.mark)) {
             setbacks.add(probe.row, truncated(event.partition()));
           }
         }
@@ -134,8 +154,14 @@ final class HistoryCheck implements AutoCloseable {
         consumer.assign(unread.keySet());
       }
     }
-    unread.values().forEach(probe ->
-        setbacks.add(probe.row, Refusal.conflict("Can't read " + probe.row.source() + ". Check that it is up.")));
+    unread
+        .values()
+        .forEach(
+            probe ->
+                setbacks.add(
+                    probe.row,
+                    Refusal.conflict(
+                        "Can't read " + probe.row.source() + ". Check that it is up.")));
     return gone;
   }
 
@@ -152,7 +178,11 @@ final class HistoryCheck implements AutoCloseable {
     try {
       probes.keySet().forEach(consumer::position);
     } catch (LogTruncationException e) {
-      e.partitions().forEach(of -> setbacks.add(Objects.requireNonNull(probes.get(of)).row, truncated(of.partition())));
+      e.partitions()
+          .forEach(
+              of ->
+                  setbacks.add(
+                      Objects.requireNonNull(probes.get(of)).row, truncated(of.partition())));
       requireEpochs(probes, setbacks);
     }
   }

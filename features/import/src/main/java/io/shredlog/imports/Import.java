@@ -1,18 +1,18 @@
 package io.shredlog.imports;
 
-import java.util.Collection;
-import java.util.LinkedHashMap;
-import java.util.stream.Collectors;
-import java.util.Map;
-import io.shredlog.env.Refusal;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
+import io.shredlog.env.Refusal;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
@@ -97,20 +97,39 @@ public record Import(
   }
 
   /** The row that comes before its stream. */
-  static Import claim(String stream, long nowMillis, Address source, TopicDescription topic, List<Long> startOffsets) {
-    return new Import(stream, null, nowMillis, source, topic.topicId().toString(), startOffsets, null, false, null, Groups.UNTOLD, null);
+  static Import claim(
+      String stream,
+      long nowMillis,
+      Address source,
+      TopicDescription topic,
+      List<Long> startOffsets) {
+    return new Import(
+        stream,
+        null,
+        nowMillis,
+        source,
+        topic.topicId().toString(),
+        startOffsets,
+        null,
+        false,
+        null,
+        Groups.UNTOLD,
+        null);
   }
 
   /** Every import whose stream has been made, and is still there. */
   static List<Import> started(Rows rows) {
-    return rows.all(TABLE).stream().filter(row -> row.streamId != null && of(rows, row.stream) != null).toList();
+    return rows.all(TABLE).stream()
+        .filter(row -> row.streamId != null && of(rows, row.stream) != null)
+        .toList();
   }
 
   /** The import that feeds the stream now called by this name, or a refusal. */
   static Import require(Rows rows, String name) {
     Import row = of(rows, name);
     if (row == null) {
-      throw Refusal.notFound("No import feeds a stream '" + name + "'. See `shredlog stream list`.");
+      throw Refusal.notFound(
+          "No import feeds a stream '" + name + "'. See `shredlog stream list`.");
     }
     return row;
   }
@@ -153,18 +172,29 @@ public record Import(
       throw new ImportStopped(
           "The source's topic was deleted and made again. Import it into a new stream.");
     }
+  }
+
+  /** The same, and refuses for now if the topic has partitions that the stream lacks. */
+  void requireAllOf(TopicDescription topic) {
+    requireOf(topic);
     if (topic.partitions().size() > startOffsets.size()) {
-      throw new ImportStopped(
-          "The source's topic has more partitions now. Import it into a new stream.");
+      throw Refusal.conflict(
+          "The source's topic has new partitions. The stream gets them in a moment or, if it is being migrated, after `shredlog migrate retire`.");
     }
   }
 
   /** What the imports have in common that one client of the source can serve. */
   record Link(String servers, @Nullable SealedSettings credentials, String renamedTo) {}
 
-  /** A client reads a topic only once, and only a renamed stream can share its topic with another. */
+  /**
+   * A client reads a topic only once, and only a renamed stream can share its topic with another.
+   */
   Link link() {
     return new Link(source.servers, source.credentials, stream.equals(topic()) ? "" : stream);
+  }
+
+  boolean isCopying() {
+    return finalOffsets == null && stopped == null;
   }
 
   String topic() {
@@ -177,7 +207,8 @@ public record Import(
   }
 
   static Map<Link, List<Import>> byLink(Collection<Import> rows) {
-    return rows.stream().collect(Collectors.groupingBy(Import::link, LinkedHashMap::new, Collectors.toList()));
+    return rows.stream()
+        .collect(Collectors.groupingBy(Import::link, LinkedHashMap::new, Collectors.toList()));
   }
 
   Import following(String id, Address address, String presentTopicId) {
@@ -187,7 +218,18 @@ public record Import(
   }
 
   Import at(Address address, List<Long> starts) {
-    return new Import(stream, streamId, claimedAtMillis, address, topicId, starts, stopped, stoppedForGood, finalOffsets, groups, mismatchedType);
+    return new Import(
+        stream,
+        streamId,
+        claimedAtMillis,
+        address,
+        topicId,
+        starts,
+        stopped,
+        stoppedForGood,
+        finalOffsets,
+        groups,
+        mismatchedType);
   }
 
   Import stoppedBy(ImportStopped cause) {

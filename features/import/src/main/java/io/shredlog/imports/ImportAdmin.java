@@ -1,41 +1,14 @@
 package io.shredlog.imports;
 
-import io.shredlog.cluster.Image;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
-import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.StreamInfo.Contents;
-import io.shredlog.cluster.Streams.NewStream;
-import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.imports.ImportRoutes.Acceptance;
 import io.shredlog.imports.ImportRoutes.Promotion;
 import io.shredlog.imports.ImportRoutes.Start;
-import io.shredlog.imports.ImportRoutes.State;
 import io.shredlog.imports.ImportRoutes.Status;
-import io.shredlog.partitions.SourceStarts;
-import io.shredlog.partitions.watch.LogRoutes;
-import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
-import io.shredlog.sealing.Policy;
-import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.KafkaException;
-import org.jspecify.annotations.Nullable;
 
 /** Serves {@link ImportRoutes}. Each call blocks on the source, on a thread of its own. */
 final class ImportAdmin {
@@ -91,5 +64,4 @@ final class ImportAdmin {
     }
     return row;
   }
-
 }

@@ -1,15 +1,16 @@
 package io.shredlog.imports;
 
-import java.util.stream.Stream;
-import java.util.Optional;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.MetadataEdit;
-import java.util.Objects;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SealedSettings;
-import io.shredlog.cluster.access.NamePatterns;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.access.NamePatterns;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Has the cluster import each topic of a source that matches, whenever that appears. It looks for
  * new ones until all its imports are promoted, and goes with the last of their rows.
@@ -18,7 +19,12 @@ import io.shredlog.cluster.Table;
  * @param orders one for each command that began or extended it, oldest first
  * @param maxRate bytes a second that all the nodes may copy, or 0 for no limit
  */
-public record ImportJob(String clusterId, String servers, @Nullable SealedSettings credentials, List<Order> orders, long maxRate) {
+public record ImportJob(
+    String clusterId,
+    String servers,
+    @Nullable SealedSettings credentials,
+    List<Order> orders,
+    long maxRate) {
   /** By the source's cluster id. */
   static final Table<ImportJob> TABLE = new Table<>("import-jobs", ImportJob.class);
 
@@ -54,11 +60,14 @@ public record ImportJob(String clusterId, String servers, @Nullable SealedSettin
 
   /** The latest order that covers a topic. */
   Optional<Order> orderFor(String topic) {
-    return orders.reversed().stream().filter(order -> new NamePatterns(order.match).matches(topic)).findFirst();
+    return orders.reversed().stream()
+        .filter(order -> new NamePatterns(order.match).matches(topic))
+        .findFirst();
   }
 
   Topic topic(Rows rows, String name) {
-    return Objects.requireNonNullElse(rows.get(TOPICS, clusterId + "/" + name), new Topic(name, Turn.EXPECTED, null));
+    return Objects.requireNonNullElse(
+        rows.get(TOPICS, clusterId + "/" + name), new Topic(name, Turn.EXPECTED, null));
   }
 
   void put(MetadataEdit tx, Topic topic) {
@@ -72,7 +81,10 @@ public record ImportJob(String clusterId, String servers, @Nullable SealedSettin
 
   /** The topics that a command found, and whose streams are yet to be made. */
   List<String> due(Rows rows) {
-    return rows.withPrefix(TOPICS, clusterId + "/").stream().filter(topic -> topic.turn == Turn.DUE).map(Topic::name).toList();
+    return rows.withPrefix(TOPICS, clusterId + "/").stream()
+        .filter(topic -> topic.turn == Turn.DUE)
+        .map(Topic::name)
+        .toList();
   }
 
   boolean looksForTopics(Rows rows) {
@@ -84,11 +96,14 @@ public record ImportJob(String clusterId, String servers, @Nullable SealedSettin
   }
 
   private Stream<Import> imports(Rows rows) {
-    return Import.started(rows).stream().filter(row -> row.source().servers().equals(servers) && orderFor(row.stream()).isPresent());
+    return Import.started(rows).stream()
+        .filter(
+            row -> row.source().servers().equals(servers) && orderFor(row.stream()).isPresent());
   }
 
   void forget(MetadataEdit tx) {
     tx.delete(TABLE, clusterId);
-    tx.withPrefix(TOPICS, clusterId + "/").forEach(topic -> tx.delete(TOPICS, clusterId + "/" + topic.name));
+    tx.withPrefix(TOPICS, clusterId + "/")
+        .forEach(topic -> tx.delete(TOPICS, clusterId + "/" + topic.name));
   }
 }

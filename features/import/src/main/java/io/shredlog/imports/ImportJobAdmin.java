@@ -1,21 +1,22 @@
 package io.shredlog.imports;
 
-import java.util.stream.Stream;
 import io.shredlog.cluster.Image;
-import java.util.Map;
-import org.apache.kafka.clients.admin.TopicDescription;
-import java.util.Set;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Objections;
-import java.util.Objects;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.access.NamePatterns;
-import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.function.Function;
 import io.shredlog.env.Workers;
 import io.shredlog.imports.ImportJobRoutes.Imports;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.jspecify.annotations.Nullable;
+
 /** Serves {@link ImportJobRoutes}. Each call blocks on the sources, on a thread of its own. */
 record ImportJobAdmin(NodeContext node, Positions positions) {
   void serve(Workers own) {
@@ -32,13 +33,16 @@ record ImportJobAdmin(NodeContext node, Positions positions) {
   private Found find(@Nullable List<String> match) {
     Image image = node.metadata().latest().join();
     List<Import> rows = Import.started(image);
-    List<String> due = image.all(ImportJob.TABLE).stream().flatMap(job -> job.due(image).stream()).toList();
+    List<String> due =
+        image.all(ImportJob.TABLE).stream().flatMap(job -> job.due(image).stream()).toList();
     if (match == null) {
       return new Found(rows, due);
     }
     List<String> all = Stream.concat(rows.stream().map(Import::stream), due.stream()).toList();
     Set<String> names = Set.copyOf(new NamePatterns(match).select(all, name -> name, "import"));
-    return new Found(rows.stream().filter(row -> names.contains(row.stream())).toList(), due.stream().filter(names::contains).toList());
+    return new Found(
+        rows.stream().filter(row -> names.contains(row.stream())).toList(),
+        due.stream().filter(names::contains).toList());
   }
 
   private Imports start(ImportJobRoutes.Start start) {
@@ -52,7 +56,8 @@ record ImportJobAdmin(NodeContext node, Positions positions) {
   }
 
   private Imports accept(ImportJobRoutes.Acceptance word) {
-    positions.accept(find(word.match()).rows.stream().map(Import::stream).toList(), word.groups(), word.all());
+    positions.accept(
+        find(word.match()).rows.stream().map(Import::stream).toList(), word.groups(), word.all());
     return status(word.match());
   }
 
@@ -76,16 +81,28 @@ record ImportJobAdmin(NodeContext node, Positions positions) {
     }
   }
 
-  /** A source that has gone from the list of copies is in no receipt, so only its own word will do. */
+  /**
+   * A source that has gone from the list of copies is in no receipt, so only its own word will do.
+   */
   private ImportJobRoutes.Finished finish(@Nullable List<String> match) {
     List<Import> rows = find(match).rows;
     var objections = new Objections();
-    rows.stream().filter(row -> row.finalOffsets() == null)
-        .forEach(row -> objections.add(row.stream(), "It is not promoted. Run `shredlog stream promote` first."));
-    Import.byLink(rows.stream().filter(row -> row.finalOffsets() != null).toList()).forEach((link, some) -> checkGone(link, some, objections));
+    rows.stream()
+        .filter(row -> row.finalOffsets() == null)
+        .forEach(
+            row ->
+                objections.add(
+                    row.stream(), "It is not promoted. Run `shredlog stream promote` first."));
+    Import.byLink(rows.stream().filter(row -> row.finalOffsets() != null).toList())
+        .forEach((link, some) -> checkGone(link, some, objections));
     objections.requireNone("No import is finished.");
     node.metadata()
-        .update(tx -> rows.stream().map(Import::copyId).filter(id -> PlaintextCopy.isOutstanding(tx, id)).forEach(id -> tx.delete(PlaintextCopy.TABLE, id)))
+        .update(
+            tx ->
+                rows.stream()
+                    .map(Import::copyId)
+                    .filter(id -> PlaintextCopy.isOutstanding(tx, id))
+                    .forEach(id -> tx.delete(PlaintextCopy.TABLE, id)))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .join();
     return new ImportJobRoutes.Finished(rows.stream().map(Import::stream).toList());
@@ -97,15 +114,18 @@ record ImportJobAdmin(NodeContext node, Positions positions) {
       var topics = source.describe(Import.topicsOf(rows).keySet());
       Map<String, Long> onDisks = source.catalog().bytes();
       for (Import row : rows) {
-        objections.check(row.stream(), () -> {
-          if (job == null || !job.servers().equals(link.servers())) {
-            throw Refusal.conflict(
-                "Nothing shows that %s is still the cluster that it came from, which only an import by --match records. See `shredlog copy write-off`.".formatted(link.servers()));
-          }
-          if (exists(topics, row.topic()) || onDisks.containsKey(row.topic())) {
-            throw Refusal.conflict("The source still has its topic. Delete it there.");
-          }
-        });
+        objections.check(
+            row.stream(),
+            () -> {
+              if (job == null || !job.servers().equals(link.servers())) {
+                throw Refusal.conflict(
+                    "Nothing shows that %s is still the cluster that it came from, which only an import by --match records. See `shredlog copy write-off`."
+                        .formatted(link.servers()));
+              }
+              if (exists(topics, row.topic()) || onDisks.containsKey(row.topic())) {
+                throw Refusal.conflict("The source still has its topic. Delete it there.");
+              }
+            });
       }
     }
   }

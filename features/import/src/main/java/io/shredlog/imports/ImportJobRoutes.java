@@ -1,22 +1,44 @@
 package io.shredlog.imports;
 
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
 /** The admin operations on many imports at once. Each {@code match} is a list of patterns. */
 public final class ImportJobRoutes {
   public static final Route<Start, Imports> START =
-      Route.action("stream/import-matching", "Import the topics that match, now and later.", Grant.ADMIN, Start.class, Imports.class);
+      Route.action(
+          "stream/import-matching",
+          "Import the topics that match, now and later.",
+          Grant.ADMIN,
+          Start.class,
+          Imports.class);
   public static final Route<Matching, Imports> STATUS =
-      Route.query("stream/imports", "Show many imports.", Grant.ADMIN, Matching.class, Imports.class);
+      Route.query(
+          "stream/imports", "Show many imports.", Grant.ADMIN, Matching.class, Imports.class);
   public static final Route<Promotion, Imports> PROMOTE =
-      Route.action("stream/promote-matching", "Promote the imports that match, all or none.", Grant.ADMIN, Promotion.class, Imports.class);
+      Route.action(
+          "stream/promote-matching",
+          "Promote the imports that match, all or none.",
+          Grant.ADMIN,
+          Promotion.class,
+          Imports.class);
   public static final Route<Acceptance, Imports> ACCEPT_POSITIONS =
-      Route.action("stream/accept-positions-matching", "Let groups go on from their positions here, on the imports that match.", Grant.ADMIN, Acceptance.class, Imports.class);
+      Route.action(
+          "stream/accept-positions-matching",
+          "Let groups go on from their positions here, on the imports that match.",
+          Grant.ADMIN,
+          Acceptance.class,
+          Imports.class);
   public static final Route<Matching, Finished> FINISH =
-      Route.action("stream/import-finish", "End promoted imports whose topics the source has deleted.", Grant.ADMIN, Matching.class, Finished.class);
+      Route.action(
+          "stream/import-finish",
+          "End promoted imports whose topics the source has deleted.",
+          Grant.ADMIN,
+          Matching.class,
+          Finished.class);
 
   /** The alarm for a topic that matches and gets no stream. */
   public static final String NOT_IMPORTED = "topic-not-imported";
@@ -30,8 +52,12 @@ public final class ImportJobRoutes {
    * @param maxRate bytes of events a second; 0 lifts a limit, and none keeps it
    */
   public record Start(
-      String from, List<String> match, @Nullable Map<String, String> sourceConfig,
-      @Nullable Map<String, String> policies, @Nullable Boolean keepAll, @Nullable Long maxRate) {
+      String from,
+      List<String> match,
+      @Nullable Map<String, String> sourceConfig,
+      @Nullable Map<String, String> policies,
+      @Nullable Boolean keepAll,
+      @Nullable Long maxRate) {
     /** Leaves out the settings, which hold passwords. */
     @Override
     public String toString() {
@@ -47,7 +73,8 @@ public final class ImportJobRoutes {
    *
    * @param without the features that their applications will do without
    */
-  public record Promotion(List<String> match, @Nullable Boolean sourceLost, @Nullable List<MissingFeature> without) {}
+  public record Promotion(
+      List<String> match, @Nullable Boolean sourceLost, @Nullable List<MissingFeature> without) {}
 
   /** As {@link ImportRoutes.Acceptance}. */
   public record Acceptance(List<String> match, @Nullable List<String> groups, boolean all) {}

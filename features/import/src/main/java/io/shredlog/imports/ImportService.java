@@ -1,13 +1,11 @@
 package io.shredlog.imports;
 
-import java.util.stream.Collectors;
-import java.util.function.Consumer;
-import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
@@ -20,6 +18,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Runs this node's part of every import, as the metadata says. */
@@ -74,30 +74,46 @@ public final class ImportService implements KafkaService.Imports {
     reconciledAt = versions;
     Map<Import.Link, List<Import>> wanted =
         Import.byLink(Import.started(image).stream().filter(row -> !row.stoppedForGood()).toList());
-    Map.copyOf(running).forEach((link, work) -> {
-      if (!wanted.containsKey(link)) {
-        running.remove(link);
-        work.end();
-      }
-    });
+    Map.copyOf(running)
+        .forEach(
+            (link, work) -> {
+              if (!wanted.containsKey(link)) {
+                running.remove(link);
+                work.end();
+              }
+            });
     wanted.forEach(
-        (link, rows) -> running.computeIfAbsent(link, _ -> new ImportWork(node, partitions, book, rows)).follow(rows));
+        (link, rows) ->
+            running
+                .computeIfAbsent(link, _ -> new ImportWork(node, partitions, book, rows))
+                .follow(rows));
   }
 
   /** Keeps stopped imports' alarms up, and forgets the rows of finished ones. */
   private void oversee() {
     Image image = node.metadata().image();
-    var byEnd = image.all(Import.TABLE).stream().collect(Collectors.partitioningBy(row -> finished(image, row)));
-    byEnd.getOrDefault(false, List.of()).stream().flatMap(row -> row.alarms().stream())
+    var byEnd =
+        image.all(Import.TABLE).stream()
+            .collect(Collectors.partitioningBy(row -> finished(image, row)));
+    byEnd.getOrDefault(false, List.of()).stream()
+        .flatMap(row -> row.alarms().stream())
         .forEach(alarm -> node.alarms().raise(alarm, Duration.ofSeconds(5)));
     List<Import> rows = byEnd.getOrDefault(true, List.of());
-    List<ImportJob> jobs = image.all(ImportJob.TABLE).stream().filter(job -> job.isOver(image)).toList();
+    List<ImportJob> jobs =
+        image.all(ImportJob.TABLE).stream().filter(job -> job.isOver(image)).toList();
     if (!rows.isEmpty() || !jobs.isEmpty()) {
-      Consumer<MetadataEdit> forget = tx -> {
-        rows.forEach(row -> forget(tx, row));
-        jobs.stream().filter(job -> job.equals(tx.get(ImportJob.TABLE, job.clusterId())) && job.isOver(tx)).forEach(job -> job.forget(tx));
-      };
-      node.alarms().watch("forget the finished imports", credentials.destroy(rows, jobs).thenCompose(_ -> node.metadata().update(forget)));
+      Consumer<MetadataEdit> forget =
+          tx -> {
+            rows.forEach(row -> forget(tx, row));
+            jobs.stream()
+                .filter(
+                    job -> job.equals(tx.get(ImportJob.TABLE, job.clusterId())) && job.isOver(tx))
+                .forEach(job -> job.forget(tx));
+          };
+      node.alarms()
+          .watch(
+              "forget the finished imports",
+              credentials.destroy(rows, jobs).thenCompose(_ -> node.metadata().update(forget)));
     }
   }
 
@@ -106,7 +122,8 @@ public final class ImportService implements KafkaService.Imports {
       tx.delete(Import.TABLE, row.stream());
       tx.delete(SourceStarts.TABLE, String.valueOf(row.streamId()));
       MovedGroups.forget(tx, row);
-      tx.unchecked().withPrefix(CheckProgress.TABLE, row.streamId() + "/")
+      tx.unchecked()
+          .withPrefix(CheckProgress.TABLE, row.streamId() + "/")
           .forEach(checked -> tx.delete(CheckProgress.TABLE, checked.key()));
     }
   }

@@ -1,6 +1,9 @@
 package io.shredlog.imports;
 
-/** One of a node's jobs for all the imports of a link. It runs in short steps, on a thread of its own. */
+/**
+ * One of a node's jobs for all the imports of a link. It runs in short steps, on a thread of its
+ * own.
+ */
 interface ImportTask {
   /**
    * Does a little, and may block. What it throws is a failure for every import. An {@link

@@ -1,8 +1,5 @@
 package io.shredlog.imports;
 
-import java.util.function.BiConsumer;
-import java.util.HashMap;
-import java.util.Map;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
@@ -12,10 +9,13 @@ import io.shredlog.partitions.Partitions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -26,8 +26,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * This node's threads for the imports that share a link, however many they are. A task that fails starts again a second
- * later, and raises an alarm if it keeps failing.
+ * This node's threads for the imports that share a link, however many they are. A task that fails
+ * starts again a second later, and raises an alarm if it keeps failing.
  */
 final class ImportWork {
   private static final Logger LOG = LoggerFactory.getLogger(ImportWork.class);
@@ -90,14 +90,19 @@ final class ImportWork {
       List<ImportTask> tasks = new ArrayList<>(List.of(follower));
       tasks.add(new SourceStartWatch(source, led, node.metadata()));
       tasks.add(new SourceMembersWatch(node, source, led));
+      tasks.add(new NewPartitionsWatch(node, source, led));
       tasks.add(new LateWriteWatch(source, led, node.alarms()));
       var pace = new CopyPace(node.metadata(), link);
       int cores = node.env().threads().cores();
       List<Copier> copiers =
-          lanes(led, cores / CORES_PER_COPIER).map(shares -> new Copier(source, shares, node.metadata(), pace)).toList();
+          lanes(led, cores / CORES_PER_COPIER)
+              .map(shares -> new Copier(source, shares, node.metadata(), pace))
+              .toList();
       tasks.addAll(copiers);
       BooleanSupplier copying = () -> copiers.stream().anyMatch(Copier::isCatchingUp);
-      lanes(led, cores).forEach(shares -> tasks.add(new SourceChecker(source, shares, node.metadata(), copying)));
+      lanes(led, cores)
+          .forEach(
+              shares -> tasks.add(new SourceChecker(source, shares, node.metadata(), copying)));
       tasks.forEach(task -> threads.execute(() -> repeat(source, task, task::reset)));
       Thread.sleep(Long.MAX_VALUE);
     }
@@ -133,7 +138,9 @@ final class ImportWork {
           if (!ended && !(failure instanceof Setbacks.StartAgain)) {
             report(
                 row,
-                source != null && failure instanceof KafkaException ? source.explain(row.topic(), failure) : failure,
+                source != null && failure instanceof KafkaException
+                    ? source.explain(row.topic(), failure)
+                    : failure,
                 streaks.computeIfAbsent(row.stream(), _ -> new Streak()).lastsAfterAnother());
           }
         };

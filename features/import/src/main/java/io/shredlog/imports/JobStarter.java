@@ -1,27 +1,27 @@
 package io.shredlog.imports;
 
 import io.shredlog.cluster.Image;
-import java.util.Map;
-import org.apache.kafka.clients.admin.TopicDescription;
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Streams.NewStream;
-import io.shredlog.cluster.Objections;
-import java.util.SortedMap;
-import io.shredlog.cluster.SealedSettings;
-import java.util.Objects;
-import io.shredlog.cluster.access.NamePatterns;
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.NodeContext;
-import io.shredlog.env.Refusal;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.util.function.Function;
-import java.util.HashMap;
 import io.shredlog.cluster.MetadataEdit;
-import java.util.ArrayList;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Objections;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.SealedSettings;
+import io.shredlog.cluster.Streams.NewStream;
+import io.shredlog.cluster.access.NamePatterns;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import io.shredlog.imports.ImportJob.Order;
 import io.shredlog.imports.ImportJob.Topic;
 import io.shredlog.imports.ImportJob.Turn;
-import io.shredlog.imports.ImportJob.Order;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.function.Function;
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.jspecify.annotations.Nullable;
 
 /** Begins a source's {@link ImportJob}, or extends and resumes it. Its calls block. */
 record JobStarter(NodeContext node, ImportJobRoutes.Start start) {
@@ -52,11 +52,20 @@ record JobStarter(NodeContext node, ImportJobRoutes.Start start) {
     return new Order(start.match(), Boolean.TRUE.equals(start.keepAll()), start.policies() != null);
   }
 
-  private void requireAdmitted(Admission admission, Map<String, TopicDescription> topics, Function<String, TopicSettings> settings) {
+  private void requireAdmitted(
+      Admission admission,
+      Map<String, TopicDescription> topics,
+      Function<String, TopicSettings> settings) {
     var objections = new Objections();
     var streams = new ArrayList<NewStream>();
-    topics.forEach((name, topic) ->
-        objections.check(name, () -> admission.of(topic, settings.apply(name), order(), policies().get(name)).ifPresent(streams::add)));
+    topics.forEach(
+        (name, topic) ->
+            objections.check(
+                name,
+                () ->
+                    admission
+                        .of(topic, settings.apply(name), order(), policies().get(name))
+                        .ifPresent(streams::add)));
     objections.requireNone("No import has been begun.");
     admission.requireRoomFor(streams.stream().mapToInt(NewStream::partitions).sum());
   }
@@ -66,21 +75,36 @@ record JobStarter(NodeContext node, ImportJobRoutes.Start start) {
     ImportJob job = extended(before, clusterId);
     Map<String, Import.Address> resumed = new HashMap<>();
     Import.started(image).stream()
-        .filter(row -> topics.containsKey(row.stream()) || (before != null && row.link().equals(before.link())))
+        .filter(
+            row ->
+                topics.containsKey(row.stream())
+                    || (before != null && row.link().equals(before.link())))
         .forEach(row -> resumed.put(row.stream(), addressOf(row, job)));
     node.metadata()
-        .update(tx -> {
-          ImportJob present = tx.get(ImportJob.TABLE, clusterId);
-          // The secret of a job that is over may be destroyed at any moment.
-          if ((present != null && present.isOver(tx)) || !(job.equals(present) || Objects.equals(before, present))) {
-            throw Refusal.unavailable("This source's imports have just changed. Try again.");
-          }
-          tx.put(ImportJob.TABLE, clusterId, job);
-          policies().forEach((name, policy) -> job.put(tx, new Topic(name, Turn.EXPECTED, policy)));
-          topics.keySet().forEach(name -> job.put(tx,
-              resumed.containsKey(name) ? new Topic(name, Turn.TAKEN, null) : new Topic(name, Turn.DUE, policies().get(name))));
-          resumed.forEach((name, address) -> resume(tx, Import.require(tx, name), address, topics.get(name)));
-        })
+        .update(
+            tx -> {
+              ImportJob present = tx.get(ImportJob.TABLE, clusterId);
+              // The secret of a job that is over may be destroyed at any moment.
+              if ((present != null && present.isOver(tx))
+                  || !(job.equals(present) || Objects.equals(before, present))) {
+                throw Refusal.unavailable("This source's imports have just changed. Try again.");
+              }
+              tx.put(ImportJob.TABLE, clusterId, job);
+              policies()
+                  .forEach((name, policy) -> job.put(tx, new Topic(name, Turn.EXPECTED, policy)));
+              topics
+                  .keySet()
+                  .forEach(
+                      name ->
+                          job.put(
+                              tx,
+                              resumed.containsKey(name)
+                                  ? new Topic(name, Turn.TAKEN, null)
+                                  : new Topic(name, Turn.DUE, policies().get(name))));
+              resumed.forEach(
+                  (name, address) ->
+                      resume(tx, Import.require(tx, name), address, topics.get(name)));
+            })
         .thenCompose(_ -> node.metadata().awaitSpread())
         .join();
   }
@@ -89,21 +113,32 @@ record JobStarter(NodeContext node, ImportJobRoutes.Start start) {
     var orders = new ArrayList<>(before == null ? List.of() : before.orders());
     orders.removeIf(order -> order.match().equals(start.match()));
     orders.add(order());
-    var unsealed = new Import.Address(start.from(), "", before == null ? null : before.credentials());
+    var unsealed =
+        new Import.Address(start.from(), "", before == null ? null : before.credentials());
     long rate = Objects.requireNonNullElse(start.maxRate(), before == null ? 0 : before.maxRate());
-    return new ImportJob(clusterId, start.from(), new Credentials(node).seal(unsealed, settings()).credentials(), orders, rate);
+    return new ImportJob(
+        clusterId,
+        start.from(),
+        new Credentials(node).seal(unsealed, settings()).credentials(),
+        orders,
+        rate);
   }
 
   /** An import that began by itself keeps its own secret, so that it is destroyed in the end. */
   private Import.Address addressOf(Import row, ImportJob job) {
     SealedSettings own = row.source().credentials();
-    return own == null || (job.credentials() != null && own.secret().equals(job.credentials().secret()))
+    return own == null
+            || (job.credentials() != null && own.secret().equals(job.credentials().secret()))
         ? job.addressOf(row.topic())
-        : new Credentials(node).seal(new Import.Address(start.from(), row.topic(), own), settings());
+        : new Credentials(node)
+            .seal(new Import.Address(start.from(), row.topic(), own), settings());
   }
 
-  /** An import that is promoted, or that only an earlier command named, gets just the new address. */
-  private static void resume(MetadataEdit tx, Import row, Import.Address address, @Nullable TopicDescription topic) {
+  /**
+   * An import that is promoted, or that only an earlier command named, gets just the new address.
+   */
+  private static void resume(
+      MetadataEdit tx, Import row, Import.Address address, @Nullable TopicDescription topic) {
     if (topic == null || row.finalOffsets() != null || row.stoppedForGood()) {
       tx.put(Import.TABLE, row.stream(), row.at(address, row.startOffsets()));
     } else {

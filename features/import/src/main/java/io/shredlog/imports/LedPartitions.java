@@ -1,17 +1,21 @@
 package io.shredlog.imports;
 
-import java.util.List;
-import io.shredlog.partitions.PartitionId;
-import java.util.stream.IntStream;
-import java.util.function.Supplier;
-import java.util.Optional;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.Partitions;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
 /** The partitions that this node leads, of the imports that share a link. */
 record LedPartitions(Partitions partitions, Supplier<List<Import>> imports) {
   /** One import's, in order. */
   List<Partition> of(Import row) {
-    return IntStream.range(0, row.startOffsets().size()).mapToObj(index -> find(row, index)).flatMap(Optional::stream).toList();
+    return IntStream.range(0, row.startOffsets().size())
+        .mapToObj(index -> find(row, index))
+        .flatMap(Optional::stream)
+        .toList();
   }
 
   /** The imports whose first partition it leads, so that it does what only one node need do. */

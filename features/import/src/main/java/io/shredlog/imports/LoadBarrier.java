@@ -1,19 +1,19 @@
 package io.shredlog.imports;
 
-import io.shredlog.env.Futures;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.util.function.UnaryOperator;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.RequestScope;
 import io.shredlog.partitions.FinalOffsets;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 
 /**
  * Keeps imports' copiers out of their logs from before promotion's last look at them, so that each
@@ -62,8 +62,14 @@ final class LoadBarrier implements AutoCloseable {
         .join();
     Rows image = node.metadata().image();
     List<Boolean> settled =
-        Futures.all(rows.stream().map(row -> FinalOffsets.settle(node, StreamInfo.require(image, row.stream()))).toList()).join();
-    IntStream.range(0, rows.size()).filter(n -> !settled.get(n)).forEach(n -> setbacks.add(rows.get(n), leaderless()));
+        Futures.all(
+                rows.stream()
+                    .map(row -> FinalOffsets.settle(node, StreamInfo.require(image, row.stream())))
+                    .toList())
+            .join();
+    IntStream.range(0, rows.size())
+        .filter(n -> !settled.get(n))
+        .forEach(n -> setbacks.add(rows.get(n), leaderless()));
   }
 
   static Refusal leaderless() {
@@ -98,7 +104,8 @@ final class LoadBarrier implements AutoCloseable {
   @Override
   public void close() {
     if (rows.stream().anyMatch(row -> markOf(row).stands(node.metadata().image()))) {
-      RequestScope.regardless(() -> node.metadata().update(tx -> rows.forEach(row -> markOf(row).lift(tx))))
+      RequestScope.regardless(
+              () -> node.metadata().update(tx -> rows.forEach(row -> markOf(row).lift(tx))))
           .exceptionally(_ -> null)
           .join();
     }

@@ -1,14 +1,20 @@
 package io.shredlog.imports;
 
-import java.util.Map;
-import java.util.List;
 import io.shredlog.env.Words;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.config.TopicConfig;
-/** What a topic's applications may need, and its stream lacks. Plans and promotions go by this alone. */
+
+/**
+ * What a topic's applications may need, and its stream lacks. Plans and promotions go by this
+ * alone.
+ */
 public enum MissingFeature {
-  COMPACTION("The topic is compacted and its stream is not, so it would keep every old value, and Connect would refuse it."),
-  TRANSACTIONS("Transactions write to the topic, and there are none here, so its producers must drop their transactional.id.");
+  COMPACTION(
+      "The topic is compacted and its stream is not, so it would keep every old value, and Connect would refuse it."),
+  TRANSACTIONS(
+      "Transactions write to the topic, and there are none here, so its producers must drop their transactional.id.");
 
   private final String consequence;
 
@@ -17,9 +23,12 @@ public enum MissingFeature {
   }
 
   /** Those of a topic, given the Kafka settings that its stream has or would have. */
-  static List<MissingFeature> of(TopicSettings topic, boolean transactional, Map<String, String> ours) {
+  static List<MissingFeature> of(
+      TopicSettings topic, boolean transactional, Map<String, String> ours) {
     var missing = new ArrayList<MissingFeature>();
-    if (topic.isCompacted() && !ours.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "").contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
+    if (topic.isCompacted()
+        && !ours.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "")
+            .contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
       missing.add(COMPACTION);
     }
     if (transactional) {
@@ -29,6 +38,7 @@ public enum MissingFeature {
   }
 
   String objection() {
-    return "%s To promote it all the same, give --without %s.".formatted(consequence, Words.of(this));
+    return "%s To promote it all the same, give --without %s."
+        .formatted(consequence, Words.of(this));
   }
 }

@@ -100,40 +100,42 @@ final class Positions implements GroupGate.Voucher {
     return false;
   }
 
-  /** Records the operator's word that groups, named or all, needn't wait on some streams. It blocks. */
+  /**
+   * Records the operator's word that groups, named or all, needn't wait on some streams. It blocks.
+   */
   void accept(List<String> streams, @Nullable List<String> named, boolean all) {
     List<String> groups = Objects.requireNonNullElse(named, List.of());
     if (groups.isEmpty() != all) {
       throw Refusal.invalid("Name the groups, or accept all, but not both.");
     }
     node.metadata()
-        .update(tx -> {
-          for (String stream : streams) {
-            Import row = Import.require(tx, stream);
-            tx.put(Import.TABLE, stream, row.accepting(all, groups));
-            MovedGroups.keeping(node.metadata(), row).noteIn(tx, groups);
-          }
-        })
+        .update(
+            tx -> {
+              for (String stream : streams) {
+                Import row = Import.require(tx, stream);
+                tx.put(Import.TABLE, stream, row.accepting(all, groups));
+                MovedGroups.keeping(node.metadata(), row).noteIn(tx, groups);
+              }
+            })
         .thenCompose(_ -> node.metadata().awaitSpread())
         .join();
   }
 
   /** Copies every group's position once more, and refuses if one is in doubt. */
   CompletableFuture<Import.Groups> settle(Import row, List<Long> ends) {
-    return
-        Futures.all(
-                IntStream.range(0, node.settings().groupShards())
-                    .mapToObj(
-                        n ->
-                            node.leaders()
-                                .call(
-                                    GroupKind.GROUP_SHARD.group(n),
-                                    SETTLE,
-                                    new Shard(row.stream(), n, ends),
-                                    PASS_WAIT,
-                                    PASS_WAIT))
-                    .toList())
-            .thenApply(passes -> settled(row, passes));
+    return Futures.all(
+            IntStream.range(0, node.settings().groupShards())
+                .mapToObj(
+                    n ->
+                        node.leaders()
+                            .call(
+                                GroupKind.GROUP_SHARD.group(n),
+                                SETTLE,
+                                new Shard(row.stream(), n, ends),
+                                PASS_WAIT,
+                                PASS_WAIT))
+                .toList())
+        .thenApply(passes -> settled(row, passes));
   }
 
   private static Import.Groups settled(Import row, List<Pass> passes) {

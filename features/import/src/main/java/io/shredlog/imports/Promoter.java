@@ -1,53 +1,31 @@
 package io.shredlog.imports;
 
-import io.shredlog.kafka.topics.TopicConfigs;
-import io.shredlog.cluster.access.NamePatterns;
-import java.util.function.BiConsumer;
-import java.util.LinkedHashMap;
-import java.util.HashMap;
-import java.util.function.Supplier;
-import java.util.Set;
-import java.util.function.Consumer;
-import io.shredlog.cluster.Objections;
-import java.util.concurrent.CompletableFuture;
-import java.util.LinkedHashSet;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
-import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.Objections;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.StreamInfo.Contents;
-import io.shredlog.cluster.Streams.NewStream;
-import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.cluster.access.NamePatterns;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Workers;
-import io.shredlog.imports.ImportRoutes.Acceptance;
-import io.shredlog.imports.ImportRoutes.Promotion;
-import io.shredlog.imports.ImportRoutes.Start;
-import io.shredlog.imports.ImportRoutes.State;
 import io.shredlog.imports.ImportRoutes.Status;
+import io.shredlog.kafka.topics.TopicConfigs;
 import io.shredlog.partitions.SourceStarts;
-import io.shredlog.partitions.watch.LogRoutes;
-import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
-import io.shredlog.sealing.Policy;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.KafkaException;
-import org.jspecify.annotations.Nullable;
-
 
 /**
  * Promotes some imports, all or none. Each check is made for all of them side by side, since writes
@@ -79,11 +57,14 @@ final class Promoter implements AutoCloseable {
   }
 
   private void connect() {
-    rows.stream().filter(row -> row.stopped() != null)
-        .forEach(row -> setbacks.add(row, Refusal.conflict("The import has stopped. " + row.stopped())));
+    rows.stream()
+        .filter(row -> row.stopped() != null)
+        .forEach(
+            row -> setbacks.add(row, Refusal.conflict("The import has stopped. " + row.stopped())));
     requireNoRefusal();
     if (sources.isEmpty()) {
-      Import.byLink(rows).forEach((link, some) -> sources.put(new Credentials(node).connect(link), some));
+      Import.byLink(rows)
+          .forEach((link, some) -> sources.put(new Credentials(node).connect(link), some));
     }
   }
 
@@ -91,36 +72,59 @@ final class Promoter implements AutoCloseable {
   void requireEveryTopic(NamePatterns patterns) {
     connect();
     Image image = node.metadata().image();
-    sources.forEach((source, some) -> ImportJob.of(image, some.getFirst().link()).ifPresent(job ->
-        requireStreamsFor(source.catalog().topics().stream().filter(topic -> patterns.matches(topic) && job.awaits(image, topic)).toList())));
+    sources.forEach(
+        (source, some) ->
+            ImportJob.of(image, some.getFirst().link())
+                .ifPresent(
+                    job ->
+                        requireStreamsFor(
+                            source.catalog().topics().stream()
+                                .filter(
+                                    topic -> patterns.matches(topic) && job.awaits(image, topic))
+                                .toList())));
   }
 
   static void requireStreamsFor(List<String> awaited) {
     var objections = new Objections();
-    awaited.forEach(topic -> objections.add(topic, "It has no stream yet. Let the import make one, and see `shredlog alarms`."));
+    awaited.forEach(
+        topic ->
+            objections.add(
+                topic,
+                "It has no stream yet. Let the import make one, and see `shredlog alarms`."));
     objections.requireNone(NOT_PROMOTED);
   }
 
   /** Refuses if a topic needs a feature that its stream lacks, other than those. */
   void requireFeatures(List<MissingFeature> without) {
     connect();
-    atEachSource((source, some) -> {
-      var settings = source.settingsOf(Import.topicsOf(some).keySet());
-      var transactional = source.catalog().transactionalWriters(Import.topicsOf(some));
-      setbacks.attemptEach(some, row -> {
-        var ours = TopicConfigs.of(StreamInfo.require(node.metadata().image(), row.stream()));
-        String missing = MissingFeature.of(settings.apply(row.topic()), transactional.containsKey(row.topic()), ours).stream()
-            .filter(feature -> !without.contains(feature)).map(MissingFeature::objection).collect(Collectors.joining(" "));
-        if (!missing.isEmpty()) {
-          throw Refusal.conflict(missing);
-        }
-      });
-    });
+    atEachSource(
+        (source, some) -> {
+          var settings = source.settingsOf(Import.topicsOf(some).keySet());
+          var transactional = source.catalog().transactionalWriters(Import.topicsOf(some));
+          setbacks.attemptEach(
+              some,
+              row -> {
+                var ours =
+                    TopicConfigs.of(StreamInfo.require(node.metadata().image(), row.stream()));
+                String missing =
+                    MissingFeature.of(
+                            settings.apply(row.topic()),
+                            transactional.containsKey(row.topic()),
+                            ours)
+                        .stream()
+                        .filter(feature -> !without.contains(feature))
+                        .map(MissingFeature::objection)
+                        .collect(Collectors.joining(" "));
+                if (!missing.isEmpty()) {
+                  throw Refusal.conflict(missing);
+                }
+              });
+        });
   }
 
   /**
-   * Promotes once the sources' events are copied and compared, their groups' positions are here, and
-   * they have stopped growing.
+   * Promotes once the sources' events are copied and compared, their groups' positions are here,
+   * and they have stopped growing.
    */
   List<Status> drain() throws InterruptedException {
     connect();
@@ -131,11 +135,19 @@ final class Promoter implements AutoCloseable {
     barrier.raise(setbacks);
     requireNoRefusal();
     requireNoGrowth();
-    Reach.ask(node, rows).forEach(reach -> setbacks.attempt(reach.row(), () -> requireSameEnds(reach)));
+    Reach.ask(node, rows)
+        .forEach(reach -> setbacks.attempt(reach.row(), () -> requireSameEnds(reach)));
     requireNoRefusal();
     commit(_ -> {});
     return sources.entrySet().stream()
-        .flatMap(at -> new Statuses(node).of(at.getValue().stream().map(this::promoted).toList(), at.getKey(), _ -> true).stream())
+        .flatMap(
+            at ->
+                new Statuses(node)
+                        .of(
+                            at.getValue().stream().map(this::promoted).toList(),
+                            at.getKey(),
+                            _ -> true)
+                        .stream())
         .toList();
   }
 
@@ -152,19 +164,22 @@ final class Promoter implements AutoCloseable {
       groups.put(row.stream(), row.groups().accepting(true, List.of()));
     }
     requireNoRefusal();
-    commit(tx -> {
-      for (Import row : rows) {
-        String streamId = Objects.requireNonNull(row.streamId());
-        LostOffsets.mark(tx, streamId);
-        tx.delete(SourceStarts.TABLE, streamId);
-      }
-    });
+    commit(
+        tx -> {
+          for (Import row : rows) {
+            String streamId = Objects.requireNonNull(row.streamId());
+            LostOffsets.mark(tx, streamId);
+            tx.delete(SourceStarts.TABLE, streamId);
+          }
+        });
     return new Statuses(node).withoutSource(rows.stream().map(this::promoted).toList());
   }
 
   private void commit(Consumer<MetadataEdit> more) {
     node.metadata()
-        .update(more.andThen(tx -> barrier.replaceWith(tx, this::promoted)).andThen(MetadataEdit::hurry))
+        .update(
+            more.andThen(tx -> barrier.replaceWith(tx, this::promoted))
+                .andThen(MetadataEdit::hurry))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .join();
   }
@@ -203,10 +218,11 @@ final class Promoter implements AutoCloseable {
 
   private Map<String, List<Long>> sourceEnds() {
     Map<String, List<Long>> found = new HashMap<>();
-    sources.forEach((source, some) -> {
-      var byTopic = source.ends(Import.topicsOf(some));
-      some.forEach(row -> found.put(row.stream(), byTopic.apply(row.topic())));
-    });
+    sources.forEach(
+        (source, some) -> {
+          var byTopic = source.ends(Import.topicsOf(some));
+          some.forEach(row -> found.put(row.stream(), byTopic.apply(row.topic())));
+        });
     return found;
   }
 
@@ -217,14 +233,20 @@ final class Promoter implements AutoCloseable {
     while (!behind.isEmpty()) {
       boolean late = System.nanoTime() - deadlineNanos > 0;
       Image image = node.metadata().image();
-      List<Import> due = behind.stream().filter(row -> late || Reach.recorded(image, row).toCompare(endsOf(row)) == 0).toList();
+      List<Import> due =
+          behind.stream()
+              .filter(row -> late || Reach.recorded(image, row).toCompare(endsOf(row)) == 0)
+              .toList();
       for (Reach reach : Reach.ask(node, due)) {
         long offsets = reach.toCompare(endsOf(reach.row()));
         if (offsets == 0) {
           behind.remove(reach.row());
         } else if (late) {
-          setbacks.add(reach.row(), Refusal.conflict(
-              "The import is %d offsets behind its source. Let it catch up, and end any open transaction there.".formatted(offsets)));
+          setbacks.add(
+              reach.row(),
+              Refusal.conflict(
+                  "The import is %d offsets behind its source. Let it catch up, and end any open transaction there."
+                      .formatted(offsets)));
         }
       }
       requireNoRefusal();
@@ -234,42 +256,59 @@ final class Promoter implements AutoCloseable {
 
   private void settleGroups(Source source, List<Import> some) {
     List<Import> doubtable = some.stream().filter(row -> !row.groups().allAccepted()).toList();
-    Supplier<Optional<String>> doubt = () -> doubtable.isEmpty() ? Optional.empty() : source.groups().doubt();
+    Supplier<Optional<String>> doubt =
+        () -> doubtable.isEmpty() ? Optional.empty() : source.groups().doubt();
     Optional<String> before = doubt.get();
     Map<Import, CompletableFuture<Import.Groups>> settling = new LinkedHashMap<>();
     some.forEach(row -> settling.put(row, positions.settle(row, endsOf(row))));
-    settling.forEach((row, settled) -> setbacks.attempt(row, () -> groups.put(row.stream(), settled.join())));
+    settling.forEach(
+        (row, settled) -> setbacks.attempt(row, () -> groups.put(row.stream(), settled.join())));
     requireNoRefusal();
-    before.or(doubt)
-        .map("The source may not be listing all of its groups. %s Remove the cause, or run `shredlog stream accept-positions --all`."::formatted)
-        .ifPresent(message -> doubtable.forEach(row -> setbacks.add(row, Refusal.conflict(message))));
+    before
+        .or(doubt)
+        .map(
+            "The source may not be listing all of its groups. %s Remove the cause, or run `shredlog stream accept-positions --all`."
+                ::formatted)
+        .ifPresent(
+            message -> doubtable.forEach(row -> setbacks.add(row, Refusal.conflict(message))));
   }
 
   private void requireSameHistory(Source source, List<Import> some) {
     Image image = node.metadata().image();
     try (var history = new HistoryCheck(source)) {
-      history.require(some.stream().collect(Collectors.toMap(row -> row, row -> Reach.recorded(image, row).checks())), setbacks);
+      history.require(
+          some.stream()
+              .collect(Collectors.toMap(row -> row, row -> Reach.recorded(image, row).checks())),
+          setbacks);
     }
-    source.requireUnchanged(some, setbacks);
+    source.requireWhole(some, setbacks);
   }
 
   private void requireNoGrowth() {
     Map<String, List<Long>> now = sourceEnds();
-    atEachSource((source, some) -> {
-      List<Import> grown = some.stream().filter(row -> !endsOf(row).equals(now.get(row.stream()))).toList();
-      // Kafka names a producer only by its transactional id.
-      Map<String, Set<String>> writers = grown.isEmpty() ? Map.of() : source.catalog().transactionalWriters(Import.topicsOf(grown));
-      for (Import row : grown) {
-        Set<String> named = writers.get(row.topic());
-        setbacks.add(row, Refusal.conflict("A producer is still writing to the source%s. Stop it first."
-            .formatted(named == null ? "" : ", perhaps " + Objections.some(named))));
-      }
-    });
+    atEachSource(
+        (source, some) -> {
+          List<Import> grown =
+              some.stream().filter(row -> !endsOf(row).equals(now.get(row.stream()))).toList();
+          // Kafka names a producer only by its transactional id.
+          Map<String, Set<String>> writers =
+              grown.isEmpty()
+                  ? Map.of()
+                  : source.catalog().transactionalWriters(Import.topicsOf(grown));
+          for (Import row : grown) {
+            Set<String> named = writers.get(row.topic());
+            setbacks.add(
+                row,
+                Refusal.conflict(
+                    "A producer is still writing to the source%s. Stop it first."
+                        .formatted(named == null ? "" : ", perhaps " + Objections.some(named))));
+          }
+        });
   }
 
   /** Only each leader's own word counts: a log may have gone back since it was compared. */
   private void requireSameEnds(Reach reach) {
- List<Long> ends = endsOf(reach.row());
+    List<Long> ends = endsOf(reach.row());
     Map<Integer, Long> here = reach.logEnds();
     for (int partition = 0; partition < ends.size(); partition++) {
       Long end = here.get(partition);
@@ -285,7 +324,6 @@ final class Promoter implements AutoCloseable {
       }
     }
   }
-
 
   @Override
   public void close() {

@@ -1,43 +1,14 @@
 package io.shredlog.imports;
 
-import java.util.stream.Gatherers;
-import io.shredlog.cluster.Image;
-import io.shredlog.cluster.LostOffsets;
-import io.shredlog.cluster.Metadata;
-import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.StreamInfo.Contents;
-import io.shredlog.cluster.Streams.NewStream;
-import io.shredlog.cluster.UsedOffsets;
-import io.shredlog.env.Refusal;
-import io.shredlog.env.Workers;
-import io.shredlog.imports.ImportRoutes.Acceptance;
-import io.shredlog.imports.ImportRoutes.Promotion;
-import io.shredlog.imports.ImportRoutes.Start;
-import io.shredlog.imports.ImportRoutes.State;
-import io.shredlog.imports.ImportRoutes.Status;
-import io.shredlog.partitions.SourceStarts;
 import io.shredlog.partitions.watch.LogRoutes;
 import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
-import io.shredlog.sealing.Policy;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.KafkaException;
-import org.jspecify.annotations.Nullable;
-
 
 /**
  * How far an import has got.
@@ -51,20 +22,25 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
   static Reach recorded(Rows rows, Import row) {
     return new Reach(
         row,
-        IntStream.range(0, row.startOffsets().size()).mapToObj(partition -> CheckProgress.of(rows, row, partition)).toList(),
+        IntStream.range(0, row.startOffsets().size())
+            .mapToObj(partition -> CheckProgress.of(rows, row, partition))
+            .toList(),
         Map.of());
   }
 
   /** By their leaders' word too. It blocks. */
   static List<Reach> ask(NodeContext node, List<Import> rows) {
-    return rows.stream().gather(Gatherers.mapConcurrent(AT_ONCE, (Import row) -> ask(node, row))).toList();
+    return rows.stream()
+        .gather(Gatherers.mapConcurrent(AT_ONCE, (Import row) -> ask(node, row)))
+        .toList();
   }
 
   private static Reach ask(NodeContext node, Import row) {
     var stats = node.admin().call("import", LogRoutes.STATS, new LogRoutes.OfStream(row.stream()));
     Map<Integer, Long> ends =
         stats.join().partitions().stream()
-            .collect(Collectors.toMap(PartitionStats::partition, PartitionStats::endOffset, Math::max));
+            .collect(
+                Collectors.toMap(PartitionStats::partition, PartitionStats::endOffset, Math::max));
     return new Reach(row, recorded(node.metadata().image(), row).checks, ends);
   }
 
@@ -74,7 +50,11 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
    */
   List<Long> copied() {
     return checks.stream()
-        .map(c -> Math.max(logEnds.getOrDefault(c.partition(), c.through()), row.startOffsets().get(c.partition()) - 1))
+        .map(
+            c ->
+                Math.max(
+                    logEnds.getOrDefault(c.partition(), c.through()),
+                    row.startOffsets().get(c.partition()) - 1))
         .toList();
   }
 
@@ -85,7 +65,8 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
   /** How many of the offsets below those are yet to be both copied and compared. */
   long toCompare(List<Long> ends) {
     List<Long> copied = copied();
-    return shortOf(ends, checks.stream().map(c -> Math.min(c.through(), copied.get(c.partition()))).toList());
+    return shortOf(
+        ends, checks.stream().map(c -> Math.min(c.through(), copied.get(c.partition()))).toList());
   }
 
   private static long shortOf(List<Long> ends, List<Long> reached) {
@@ -93,5 +74,4 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
         .mapToLong(i -> Math.max(0, ends.get(i) - reached.get(i)))
         .sum();
   }
-
 }

@@ -1,11 +1,12 @@
 package io.shredlog.imports;
 
-import org.apache.kafka.common.errors.InterruptException;
 import java.util.Collection;
-import java.util.function.BiConsumer;
-import java.util.Set;
-import java.util.function.Consumer;
 import java.util.HashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.apache.kafka.common.errors.InterruptException;
+
 /**
  * The imports that some shared work has failed for. One topic's failure must not hold up the
  * others, so the work goes on without it. One thread uses this.

@@ -1,13 +1,14 @@
 package io.shredlog.imports;
 
-import java.util.List;
+import io.shredlog.partitions.Partition;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.TreeMap;
-import java.util.Objects;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
-import io.shredlog.partitions.Partition;
+
 /**
  * One reader's share of each running import: every so many of the partitions that this node leads.
  * An import that has had a setback sits out for a second. One thread uses this.
@@ -68,7 +69,7 @@ final class Shares {
       if (last != null && last.has(row)) {
         restingSinceNanos.put(row.stream(), now);
       }
-      if (row.finalOffsets() == null && row.stopped() == null && !restingSinceNanos.containsKey(row.stream())) {
+      if (row.isCopying() && !restingSinceNanos.containsKey(row.stream())) {
         after.put(row.topic(), shareOf(row));
       }
     }
@@ -86,13 +87,17 @@ final class Shares {
   private Share shareOf(Import row) {
     List<Partition> all = led.of(row);
     Map<Integer, Partition> own = new TreeMap<>();
-    for (int rank = Math.floorMod(lane - (long) row.stream().hashCode(), lanes); rank < all.size(); rank += lanes) {
+    for (int rank = Math.floorMod(lane - (long) row.stream().hashCode(), lanes);
+        rank < all.size();
+        rank += lanes) {
       own.put(all.get(rank).id().index(), all.get(rank));
     }
     return new Share(row, own);
   }
 
   private static List<Share> missing(Map<String, Share> these, Map<String, Share> from) {
-    return these.values().stream().filter(share -> !share.equals(from.get(share.row.topic()))).toList();
+    return these.values().stream()
+        .filter(share -> !share.equals(from.get(share.row.topic())))
+        .toList();
   }
 }

@@ -1,7 +1,5 @@
 package io.shredlog.imports;
 
-import java.util.function.Function;
-import java.util.stream.Stream;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import java.nio.ByteBuffer;
@@ -12,50 +10,38 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.Config;
-import org.apache.kafka.clients.admin.DescribeClusterOptions;
-import org.apache.kafka.clients.admin.GroupListing;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsResult;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.common.GroupState;
-import org.apache.kafka.common.GroupType;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
-import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.utils.Utils;
 import org.jspecify.annotations.Nullable;
 
-
 /**
- * Another Kafka cluster, which is only ever read. A question about many topics is one request, whose
- * answer gives each topic's part or throws that topic's refusal. Calls block. Thread-safe.
+ * Another Kafka cluster, which is only ever read. A question about many topics is one request,
+ * whose answer gives each topic's part or throws that topic's refusal. Calls block. Thread-safe.
  */
 final class Source implements AutoCloseable {
   // Other settings can make the client read files, load classes or call other hosts, so they aren't
@@ -116,7 +102,6 @@ final class Source implements AutoCloseable {
     }
   }
 
-
   SourceTopic topic(String name) {
     return new SourceTopic(this, name);
   }
@@ -140,6 +125,12 @@ final class Source implements AutoCloseable {
     setbacks.attemptEach(rows, row -> row.requireOf(topics.apply(row.topic())));
   }
 
+  /** The same, with a setback too for each that lacks some of its topic's partitions. */
+  void requireWhole(Collection<Import> rows, Setbacks setbacks) {
+    var topics = describe(Import.topicsOf(rows).keySet());
+    setbacks.attemptEach(rows, row -> row.requireAllOf(topics.apply(row.topic())));
+  }
+
   /**
    * Each partition's high watermark. A broker that is cut off from its controller goes on calling
    * itself the leader, so every replica's broker is asked who leads, and the highest end counts.
@@ -148,20 +139,24 @@ final class Source implements AutoCloseable {
     var latest = offsets(partitionsByTopic, OffsetSpec.latest());
     var topics = describe(partitionsByTopic.keySet());
     Map<Node, List<TopicPartition>> replicas = new HashMap<>();
-    partitionsByTopic.forEach((topic, partitions) -> {
-      for (TopicPartitionInfo info : topics.apply(topic).partitions()) {
-        if (info.partition() < partitions && info.replicas().size() > 1) {
-          var partition = new TopicPartition(topic, info.partition());
-          info.replicas().stream()
-              .filter(broker -> !broker.isEmpty())
-              .forEach(broker -> replicas.computeIfAbsent(broker, _ -> new ArrayList<>()).add(partition));
-        }
-      }
-    });
+    partitionsByTopic.forEach(
+        (topic, partitions) -> {
+          for (TopicPartitionInfo info : topics.apply(topic).partitions()) {
+            if (info.partition() < partitions && info.replicas().size() > 1) {
+              var partition = new TopicPartition(topic, info.partition());
+              info.replicas().stream()
+                  .filter(broker -> !broker.isEmpty())
+                  .forEach(
+                      broker ->
+                          replicas.computeIfAbsent(broker, _ -> new ArrayList<>()).add(partition));
+            }
+          }
+        });
     Map<TopicPartition, Long> highest = new HashMap<>();
     for (String topic : partitionsByTopic.keySet()) {
       List<Long> ends = latest.apply(topic);
-      IntStream.range(0, ends.size()).forEach(n -> highest.put(new TopicPartition(topic, n), ends.get(n)));
+      IntStream.range(0, ends.size())
+          .forEach(n -> highest.put(new TopicPartition(topic, n), ends.get(n)));
     }
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       var views =
@@ -170,7 +165,8 @@ final class Source implements AutoCloseable {
               .toList();
       views.forEach(view -> await(view).forEach((of, end) -> highest.merge(of, end, Math::max)));
     }
-    return topic -> partitionsOf(topic, partitionsByTopic).map(of -> highest.getOrDefault(of, 0L)).toList();
+    return topic ->
+        partitionsOf(topic, partitionsByTopic).map(of -> highest.getOrDefault(of, 0L)).toList();
   }
 
   private Map<TopicPartition, Long> endsAccordingTo(Node broker, List<TopicPartition> held) {
@@ -184,7 +180,6 @@ final class Source implements AutoCloseable {
     }
   }
 
-
   /**
    * Each partition's offset, on one broker's word. The latest is the high watermark, past any open
    * transaction.
@@ -196,15 +191,19 @@ final class Source implements AutoCloseable {
         .forEach(partition -> asked.put(partition, which));
     var found = admin.listOffsets(asked);
     return topic ->
-        partitionsOf(topic, partitionsByTopic).map(of -> await(topic, found.partitionResult(of)).offset()).toList();
+        partitionsOf(topic, partitionsByTopic)
+            .map(of -> await(topic, found.partitionResult(of)).offset())
+            .toList();
   }
 
   static Stream<TopicPartition> partitionsOf(String topic, Map<String, Integer> partitionsByTopic) {
-    return IntStream.range(0, partitionsByTopic.getOrDefault(topic, 0)).mapToObj(index -> new TopicPartition(topic, index));
+    return IntStream.range(0, partitionsByTopic.getOrDefault(topic, 0))
+        .mapToObj(index -> new TopicPartition(topic, index));
   }
 
   Function<String, TopicSettings> settingsOf(Collection<String> topics) {
-    Function<String, ConfigResource> resource = topic -> new ConfigResource(ConfigResource.Type.TOPIC, topic);
+    Function<String, ConfigResource> resource =
+        topic -> new ConfigResource(ConfigResource.Type.TOPIC, topic);
     var found = admin.describeConfigs(topics.stream().map(resource).toList()).values();
     return topic -> {
       var config = Objects.requireNonNull(found.get(resource.apply(topic)));
@@ -253,7 +252,8 @@ final class Source implements AutoCloseable {
 
   /** A failure of the Kafka client, in words that are safe to show. */
   Refusal explain(@Nullable String topic, Throwable failure) {
-    Object address = topic == null ? "the source at " + servers : new Import.Address(servers, topic, null);
+    Object address =
+        topic == null ? "the source at " + servers : new Import.Address(servers, topic, null);
     return switch (Futures.cause(failure)) {
       case Refusal ours -> ours;
       case ImportStopped stop -> Refusal.conflict(stop.getMessage());

@@ -1,24 +1,22 @@
 package io.shredlog.imports;
 
-import java.util.SortedMap;
-import java.util.Map;
-import java.util.stream.Collectors;
-import org.apache.kafka.clients.admin.TopicDescription;
-import java.util.SortedSet;
-import java.util.Set;
-import java.util.TreeSet;
 import io.shredlog.cluster.access.NamePatterns;
-import java.util.TreeMap;
-import org.apache.kafka.common.errors.ApiException;
-import java.util.List;
 import java.util.HashMap;
-import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.ProducerState;
-import org.apache.kafka.clients.admin.TransactionListing;
-import org.apache.kafka.clients.admin.ListTransactionsOptions;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
+
 /** What a source has: its topics, their sizes and their producers. Calls block. */
 record SourceCatalog(Source source, Admin admin) {
   String clusterId() {
@@ -32,7 +30,8 @@ record SourceCatalog(Source source, Admin admin) {
 
   /** The topics that match, by name. A pattern that matches none is refused. */
   SortedMap<String, TopicDescription> matching(NamePatterns patterns) {
-    List<String> names = patterns.select(topics(), name -> name, "topic that the source shows this user");
+    List<String> names =
+        patterns.select(topics(), name -> name, "topic that the source shows this user");
     var described = source.describe(names);
     var found = new TreeMap<String, TopicDescription>();
     names.forEach(name -> found.put(name, described.apply(name)));
@@ -40,17 +39,23 @@ record SourceCatalog(Source source, Admin admin) {
   }
 
   static Map<String, Integer> partitionsOf(Map<String, TopicDescription> topics) {
-    return topics.values().stream().collect(Collectors.toMap(TopicDescription::name, topic -> topic.partitions().size()));
+    return topics.values().stream()
+        .collect(Collectors.toMap(TopicDescription::name, topic -> topic.partitions().size()));
   }
 
   /** The bytes of each topic's largest replicas, as far as the source will say. */
   Map<String, Long> bytes() {
-    List<Integer> brokers = source.await(admin.describeCluster().nodes()).stream().map(Node::id).toList();
+    List<Integer> brokers =
+        source.await(admin.describeCluster().nodes()).stream().map(Node::id).toList();
     Map<TopicPartition, Long> largest = new HashMap<>();
     admin.describeLogDirs(brokers).descriptions().values().stream()
         .filter(answer -> !source.failsWith(answer, ApiException.class))
         .flatMap(answer -> source.await(answer).values().stream())
-        .forEach(folder -> folder.replicaInfos().forEach((of, replica) -> largest.merge(of, replica.size(), Math::max)));
+        .forEach(
+            folder ->
+                folder
+                    .replicaInfos()
+                    .forEach((of, replica) -> largest.merge(of, replica.size(), Math::max)));
     Map<String, Long> bytes = new HashMap<>();
     largest.forEach((of, size) -> bytes.merge(of.topic(), size, Long::sum));
     return bytes;
@@ -61,7 +66,10 @@ record SourceCatalog(Source source, Admin admin) {
    * default. Each has its writers' transactional ids, where the source shows those.
    */
   Map<String, Set<String>> transactionalWriters(Map<String, Integer> partitionsByTopic) {
-    List<TopicPartition> all = partitionsByTopic.keySet().stream().flatMap(topic -> Source.partitionsOf(topic, partitionsByTopic)).toList();
+    List<TopicPartition> all =
+        partitionsByTopic.keySet().stream()
+            .flatMap(topic -> Source.partitionsOf(topic, partitionsByTopic))
+            .toList();
     var producers = admin.describeProducers(all);
     var listed = admin.listTransactions().all();
     Map<Long, String> names = new HashMap<>();
@@ -71,9 +79,13 @@ record SourceCatalog(Source source, Admin admin) {
     Map<String, Set<String>> writers = new HashMap<>();
     for (TopicPartition of : all) {
       var answer = producers.partitionResult(of);
-      if (!source.failsWith(answer, UnsupportedVersionException.class) && !source.isDenied(answer)) {
+      if (!source.failsWith(answer, UnsupportedVersionException.class)
+          && !source.isDenied(answer)) {
         source.await(answer).activeProducers().stream()
-            .filter(one -> one.coordinatorEpoch().isPresent() || one.currentTransactionStartOffset().isPresent())
+            .filter(
+                one ->
+                    one.coordinatorEpoch().isPresent()
+                        || one.currentTransactionStartOffset().isPresent())
             .map(one -> names.getOrDefault(one.producerId(), "producer " + one.producerId()))
             .forEach(name -> writers.computeIfAbsent(of.topic(), _ -> new TreeSet<>()).add(name));
       }

@@ -1,15 +1,14 @@
 package io.shredlog.imports;
 
-import io.shredlog.cluster.Rows;
-import io.shredlog.partitions.Partitions;
-import org.apache.kafka.common.TopicPartition;
-import io.shredlog.imports.Shares.Share;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Rows;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.imports.Shares.Share;
 import io.shredlog.imports.SourceReader.Run;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.View;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,8 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.TopicPartition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +108,8 @@ final class SourceChecker implements ImportTask {
     long deadlineNanos = System.nanoTime() + COPY_WAIT_NANOS;
     for (Run run : runs) {
       Checking checking = checkingOf(run);
-      setbacks.attempt(checking.share.row(), () -> checkOnceCopied(checking, run, open, deadlineNanos));
+      setbacks.attempt(
+          checking.share.row(), () -> checkOnceCopied(checking, run, open, deadlineNanos));
     }
     if (saving.isDone() && System.nanoTime() - savedAtNanos > SAVE_PERIOD_NANOS) {
       save();
@@ -145,7 +144,8 @@ final class SourceChecker implements ImportTask {
     for (Run run : runs) {
       Checking checking = checkingOf(run);
       if (checking.doubted.remove(run.partition())) {
-        due.computeIfAbsent(checking.share.row(), _ -> new ArrayList<>()).add(checking.progress.get(run.partition()));
+        due.computeIfAbsent(checking.share.row(), _ -> new ArrayList<>())
+            .add(checking.progress.get(run.partition()));
       }
     }
     history.require(due, setbacks);
@@ -168,12 +168,14 @@ final class SourceChecker implements ImportTask {
   }
 
   private static void resumeIfCopied(Checking checking, SourceReader from) {
-    Map.copyOf(checking.waiting).forEach((index, end) -> {
-      if (checking.share.partition(index).state().appendedEnd() != end) {
-        checking.waiting.remove(index);
-        from.resume(new TopicPartition(checking.share.row().topic(), index));
-      }
-    });
+    Map.copyOf(checking.waiting)
+        .forEach(
+            (index, end) -> {
+              if (checking.share.partition(index).state().appendedEnd() != end) {
+                checking.waiting.remove(index);
+                from.resume(new TopicPartition(checking.share.row().topic(), index));
+              }
+            });
   }
 
   private void rest(long nanos) throws InterruptedException {
@@ -186,29 +188,34 @@ final class SourceChecker implements ImportTask {
   private Map<Import, Map<Integer, Long>> begin(List<Import> rows, Setbacks setbacks) {
     var earliest = source.offsets(Import.topicsOf(rows), OffsetSpec.earliest());
     Map<Import, Map<Integer, Long>> points = new HashMap<>();
-    setbacks.attemptEach(rows, row -> {
-      var checking = new Checking(shares.of(row.topic()));
-      points.put(row, resumePoints(checking, earliest.apply(row.topic())));
-      byTopic.put(row.topic(), checking);
-    });
+    setbacks.attemptEach(
+        rows,
+        row -> {
+          var checking = new Checking(shares.of(row.topic()));
+          points.put(row, resumePoints(checking, earliest.apply(row.topic())));
+          byTopic.put(row.topic(), checking);
+        });
     return points;
   }
 
   private Map<Integer, Long> resumePoints(Checking checking, List<Long> earliest) {
     Import row = checking.share.row();
     Map<Integer, Long> points = new HashMap<>();
-    checking.share.partitions().forEach(
-        (index, partition) -> {
-          checking.copiedFirst.put(index, partition.state().appendedEnd());
-          forgetIfLost(row, partition);
-          // Only what was copied may be skipped: the copier must be left to notice a loss.
-          long trimmed = Math.min(earliest.get(index), partition.state().appendedEnd());
-          CheckProgress checked =
-              CheckProgress.of(metadata.image(), row, index)
-                  .skippedTo(Math.max(trimmed, partition.state().movedOffset()));
-          checking.progress.put(index, checked);
-          points.put(index, checked.through());
-        });
+    checking
+        .share
+        .partitions()
+        .forEach(
+            (index, partition) -> {
+              checking.copiedFirst.put(index, partition.state().appendedEnd());
+              forgetIfLost(row, partition);
+              // Only what was copied may be skipped: the copier must be left to notice a loss.
+              long trimmed = Math.min(earliest.get(index), partition.state().appendedEnd());
+              CheckProgress checked =
+                  CheckProgress.of(metadata.image(), row, index)
+                      .skippedTo(Math.max(trimmed, partition.state().movedOffset()));
+              checking.progress.put(index, checked);
+              points.put(index, checked.through());
+            });
     return points;
   }
 
@@ -271,7 +278,9 @@ final class SourceChecker implements ImportTask {
     Rows image = metadata.image();
     List<News> news =
         byTopic.values().stream()
-            .flatMap(of -> of.progress.values().stream().map(checked -> new News(of.share.row(), checked)))
+            .flatMap(
+                of ->
+                    of.progress.values().stream().map(checked -> new News(of.share.row(), checked)))
             .filter(one -> one.isAheadOf(image))
             .toList();
     if (news.isEmpty()) {

@@ -1,11 +1,6 @@
 package io.shredlog.imports;
 
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
-import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -14,43 +9,20 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
-import java.util.concurrent.Future;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
-import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
-import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsResult;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.clients.consumer.CloseOptions;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
-import org.apache.kafka.common.KafkaException;
-import org.apache.kafka.common.KafkaFuture;
-import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
-import org.apache.kafka.common.errors.AuthenticationException;
-import org.apache.kafka.common.errors.AuthorizationException;
-import org.apache.kafka.common.errors.InvalidTopicException;
-import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
-import org.apache.kafka.common.serialization.ByteBufferDeserializer;
-import org.apache.kafka.common.utils.Utils;
-import org.jspecify.annotations.Nullable;
-
 
 /** A source's consumer groups. Calls block. */
 record SourceGroups(Source source, Admin admin) {
@@ -76,13 +48,19 @@ record SourceGroups(Source source, Admin admin) {
    */
   Map<String, Set<String>> assignedByTopic(Collection<GroupListing> groups) {
     Map<String, Set<String>> assigned = new HashMap<>();
-    admin.describeConsumerGroups(withMembers(groups)).describedGroups().forEach((group, answer) -> {
-      if (!source.failsWith(answer, ApiException.class)) {
-        source.await(answer).members().stream()
-            .flatMap(member -> member.assignment().topicPartitions().stream())
-            .forEach(of -> assigned.computeIfAbsent(of.topic(), _ -> new TreeSet<>()).add(group));
-      }
-    });
+    admin
+        .describeConsumerGroups(withMembers(groups))
+        .describedGroups()
+        .forEach(
+            (group, answer) -> {
+              if (!source.failsWith(answer, ApiException.class)) {
+                source.await(answer).members().stream()
+                    .flatMap(member -> member.assignment().topicPartitions().stream())
+                    .forEach(
+                        of ->
+                            assigned.computeIfAbsent(of.topic(), _ -> new TreeSet<>()).add(group));
+              }
+            });
     return assigned;
   }
 
@@ -91,12 +69,15 @@ record SourceGroups(Source source, Admin admin) {
     Map<String, ListConsumerGroupOffsetsSpec> everything = new HashMap<>();
     groups.forEach(group -> everything.put(group, new ListConsumerGroupOffsetsSpec()));
     Map<String, Set<String>> placed = new HashMap<>();
-    ask(everything, false, doubts).forEach((group, positions) ->
-        positions.forEach((of, at) -> {
-          if (at != null) {
-            placed.computeIfAbsent(of.topic(), _ -> new TreeSet<>()).add(group);
-          }
-        }));
+    ask(everything, false, doubts)
+        .forEach(
+            (group, positions) ->
+                positions.forEach(
+                    (of, at) -> {
+                      if (at != null) {
+                        placed.computeIfAbsent(of.topic(), _ -> new TreeSet<>()).add(group);
+                      }
+                    }));
     return placed;
   }
 
@@ -108,18 +89,23 @@ record SourceGroups(Source source, Admin admin) {
       Map<String, List<TopicPartition>> partitionsByGroup, Map<String, String> doubts) {
     Map<String, ListConsumerGroupOffsetsSpec> asked = new HashMap<>();
     partitionsByGroup.forEach(
-        (group, partitions) -> asked.put(group, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions)));
+        (group, partitions) ->
+            asked.put(group, new ListConsumerGroupOffsetsSpec().topicPartitions(partitions)));
     return ask(asked, true, doubts);
   }
 
-  /** A group that gets no answer goes into {@code doubts}, with the cause, and holds up no other. */
+  /**
+   * A group that gets no answer goes into {@code doubts}, with the cause, and holds up no other.
+   */
   private Map<String, Map<TopicPartition, OffsetAndMetadata>> ask(
       Map<String, ListConsumerGroupOffsetsSpec> asked, boolean stable, Map<String, String> doubts) {
     Map<String, Map<TopicPartition, OffsetAndMetadata>> found = new HashMap<>();
     if (asked.isEmpty()) {
       return found;
     }
-    var answers = admin.listConsumerGroupOffsets(asked, new ListConsumerGroupOffsetsOptions().requireStable(stable));
+    var answers =
+        admin.listConsumerGroupOffsets(
+            asked, new ListConsumerGroupOffsetsOptions().requireStable(stable));
     for (String group : asked.keySet()) {
       var answer = answers.partitionsToOffsetAndMetadata(group);
       if (source.isDenied(answer)) {
@@ -160,5 +146,4 @@ record SourceGroups(Source source, Admin admin) {
         ? Optional.of("A partition of " + OFFSETS_TOPIC + " has no leader.")
         : Optional.empty();
   }
-
 }

@@ -1,8 +1,8 @@
 package io.shredlog.imports;
 
-import java.util.List;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Recipients;
+import java.util.List;
 import java.util.Set;
 
 /**
@@ -25,7 +25,8 @@ record SourceMembersWatch(NodeContext node, Source source, LedPartitions led)
   private void note(Import row, Set<String> reading) {
     var _ = Recipients.noteSourceReaders(node.metadata(), String.valueOf(row.streamId()), reading);
     if (row.finalOffsets() != null) {
-      reading.forEach(group -> StrandedGroups.raise(node, StrandedGroups.alarm(row.stream(), group)));
+      reading.forEach(
+          group -> StrandedGroups.raise(node, StrandedGroups.alarm(row.stream(), group)));
     }
   }
 }

@@ -1,31 +1,33 @@
 package io.shredlog.imports;
 
-import org.apache.kafka.clients.consumer.LogTruncationException;
-import java.util.function.Function;
-import java.util.Collection;
-import org.apache.kafka.common.errors.TopicAuthorizationException;
-import java.util.stream.Stream;
-import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.records.HeaderNames;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
-/** Reads some partitions of some of a source's topics, as unbroken runs of offsets. One thread uses it. */
+/**
+ * Reads some partitions of some of a source's topics, as unbroken runs of offsets. One thread uses
+ * it.
+ */
 final class SourceReader implements AutoCloseable {
   /**
    * All the committed events from one offset up to another: those of the batch from {@code first}
@@ -73,10 +75,12 @@ final class SourceReader implements AutoCloseable {
   /** Reads these imports too, each partition from its offset. */
   void add(Map<Import, Map<Integer, Long>> starts) {
     Map<TopicPartition, Long> added = new HashMap<>();
-    starts.forEach((row, offsets) -> {
-      rowsByTopic.put(row.topic(), row);
-      offsets.forEach((index, offset) -> added.put(new TopicPartition(row.topic(), index), offset));
-    });
+    starts.forEach(
+        (row, offsets) -> {
+          rowsByTopic.put(row.topic(), row);
+          offsets.forEach(
+              (index, offset) -> added.put(new TopicPartition(row.topic(), index), offset));
+        });
     if (!added.isEmpty()) {
       positions.putAll(added);
       consumer.assign(positions.keySet());
@@ -86,7 +90,8 @@ final class SourceReader implements AutoCloseable {
 
   void drop(Collection<String> topics) {
     topics.forEach(rowsByTopic::remove);
-    if (!topics.isEmpty() && positions.keySet().removeIf(of -> !rowsByTopic.containsKey(of.topic()))) {
+    if (!topics.isEmpty()
+        && positions.keySet().removeIf(of -> !rowsByTopic.containsKey(of.topic()))) {
       consumer.assign(positions.keySet());
     }
   }
@@ -112,10 +117,15 @@ final class SourceReader implements AutoCloseable {
         more = gather(Duration.ZERO, runs);
       }
     } catch (OffsetOutOfRangeException e) {
-      e.offsetOutOfRangePartitions().forEach((of, offset) -> {
-        var loss = new Loss(of.topic(), of.partition(), offset, e instanceof LogTruncationException);
-        setbacks.attemptEach(rowsOf(Stream.of(of.topic())), row -> setbacks.add(row, judge.apply(loss)));
-      });
+      e.offsetOutOfRangePartitions()
+          .forEach(
+              (of, offset) -> {
+                var loss =
+                    new Loss(
+                        of.topic(), of.partition(), offset, e instanceof LogTruncationException);
+                setbacks.attemptEach(
+                    rowsOf(Stream.of(of.topic())), row -> setbacks.add(row, judge.apply(loss)));
+              });
     } catch (TopicAuthorizationException e) {
       rowsOf(e.unauthorizedTopics().stream()).forEach(row -> setbacks.add(row, e));
     }
@@ -137,22 +147,39 @@ final class SourceReader implements AutoCloseable {
 
   /** How many offsets the source is known to have past what has been read of these partitions. */
   long lag(List<Run> runs) {
-    return runs.stream().map(Run::place).distinct().mapToLong(of -> consumer.currentLag(of).orElse(0)).sum();
+    return runs.stream()
+        .map(Run::place)
+        .distinct()
+        .mapToLong(of -> consumer.currentLag(of).orElse(0))
+        .sum();
   }
 
   /** Adds what one poll brings, and says whether any partition moved on, if only past markers. */
   private boolean gather(Duration wait, List<Run> runs) {
     ConsumerRecords<ByteBuffer, ByteBuffer> records = consumer.poll(wait);
-    records.nextOffsets().forEach((of, next) -> {
-      long from = Objects.requireNonNull(positions.put(of, next.offset()));
-      if (next.offset() > from) {
-        int first = gathered.count();
-        var events = records.records(of);
-        encode(events);
-        var last = events.isEmpty() ? null : CheckProgress.Mark.of(events.getLast());
-        add(new Run(of.topic(), of.partition(), from, next.offset(), gathered, first, gathered.count(), last), runs);
-      }
-    });
+    records
+        .nextOffsets()
+        .forEach(
+            (of, next) -> {
+              long from = Objects.requireNonNull(positions.put(of, next.offset()));
+              if (next.offset() > from) {
+                int first = gathered.count();
+                var events = records.records(of);
+                encode(events);
+                var last = events.isEmpty() ? null : CheckProgress.Mark.of(events.getLast());
+                add(
+                    new Run(
+                        of.topic(),
+                        of.partition(),
+                        from,
+                        next.offset(),
+                        gathered,
+                        first,
+                        gathered.count(),
+                        last),
+                    runs);
+              }
+            });
     return !records.nextOffsets().isEmpty();
   }
 
@@ -164,7 +191,16 @@ final class SourceReader implements AutoCloseable {
     }
     Run before = runs.removeLast();
     var last = run.last == null ? before.last : run.last;
-    runs.add(new Run(run.topic, run.partition, before.from, run.to, run.events, before.first, run.end, last));
+    runs.add(
+        new Run(
+            run.topic,
+            run.partition,
+            before.from,
+            run.to,
+            run.events,
+            before.first,
+            run.end,
+            last));
   }
 
   private void encode(List<ConsumerRecord<ByteBuffer, ByteBuffer>> records) {

@@ -1,18 +1,28 @@
 package io.shredlog.imports;
 
 import io.shredlog.cluster.Grant;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.policytools.survey.Survey;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The admin operations that look at another cluster's topics, and change nothing. */
 public final class SourceRoutes {
   public static final Route<Look, Topics> TOPICS =
-      Route.query("source/topics", "Describe a source's topics, and what would stop their import.", Grant.ADMIN, Look.class, Topics.class);
+      Route.query(
+          "source/topics",
+          "Describe a source's topics, and what would stop their import.",
+          Grant.ADMIN,
+          Look.class,
+          Topics.class);
   public static final Route<Look, Samples> SURVEY =
-      Route.query("source/survey", "Describe some events of a few of a source's topics, without their values.", Grant.ADMIN, Look.class, Samples.class);
+      Route.query(
+          "source/survey",
+          "Describe some events of a few of a source's topics, without their values.",
+          Grant.ADMIN,
+          Look.class,
+          Samples.class);
 
   /** The most topics that one survey takes. */
   public static final int MOST_SURVEYED = 20;
@@ -25,7 +35,12 @@ public final class SourceRoutes {
    * @param policies YAML by topic
    * @param events about how many of each topic a survey reads
    */
-  public record Look(String from, @Nullable Map<String, String> sourceConfig, List<String> match, @Nullable Map<String, String> policies, @Nullable Long events) {
+  public record Look(
+      String from,
+      @Nullable Map<String, String> sourceConfig,
+      List<String> match,
+      @Nullable Map<String, String> policies,
+      @Nullable Long events) {
     /** Leaves out the settings, which hold passwords. */
     @Override
     public String toString() {
@@ -43,8 +58,16 @@ public final class SourceRoutes {
    * @param policy that which a new stream would have, if any
    */
   public record Topic(
-      String name, int partitions, long offsets, @Nullable Long bytes, boolean compacted, boolean transactional,
-      List<String> activeGroups, boolean imported, @Nullable String policy, List<String> obstacles) {}
+      String name,
+      int partitions,
+      long offsets,
+      @Nullable Long bytes,
+      boolean compacted,
+      boolean transactional,
+      List<String> activeGroups,
+      boolean imported,
+      @Nullable String policy,
+      List<String> obstacles) {}
 
   /** The topics, and what would stop them all. */
   public record Topics(List<Topic> topics, List<String> obstacles) {}

@@ -1,35 +1,43 @@
 package io.shredlog.imports;
 
-import java.util.HashMap;
-import java.util.Map;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.partitions.SourceStarts;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
 
 /** Lets retention here go as far as the source's has. */
-record SourceStartWatch(Source source, LedPartitions led, Metadata metadata)
-    implements ImportTask {
+record SourceStartWatch(Source source, LedPartitions led, Metadata metadata) implements ImportTask {
   @Override
   public void step(Setbacks setbacks) throws InterruptedException {
     Image image = metadata.image();
-    List<Import> rows = led.firstOf().stream().filter(row -> !hasLostItsSource(image, row)).toList();
+    List<Import> rows =
+        led.firstOf().stream().filter(row -> !hasLostItsSource(image, row)).toList();
     var earliest = source.offsets(Import.topicsOf(rows), OffsetSpec.earliest());
     Map<Import, SourceStarts> news = new HashMap<>();
     setbacks.attemptEach(rows, row -> news.put(row, startsOf(row, earliest.apply(row.topic()))));
     source.requireUnchanged(rows, setbacks);
-    news.entrySet().removeIf(e -> setbacks.has(e.getKey()) || e.getValue().equals(image.get(SourceStarts.TABLE, idOf(e.getKey()))));
+    news.entrySet()
+        .removeIf(
+            e ->
+                setbacks.has(e.getKey())
+                    || e.getValue().equals(image.get(SourceStarts.TABLE, idOf(e.getKey()))));
     if (!news.isEmpty()) {
-      source.await(metadata.update(tx -> news.forEach((row, starts) -> {
-        if (row.equals(tx.get(Import.TABLE, row.stream()))) {
-          tx.put(SourceStarts.TABLE, idOf(row), starts);
-        }
-      })));
+      source.await(
+          metadata.update(
+              tx ->
+                  news.forEach(
+                      (row, starts) -> {
+                        if (row.equals(tx.get(Import.TABLE, row.stream()))) {
+                          tx.put(SourceStarts.TABLE, idOf(row), starts);
+                        }
+                      })));
     }
     Thread.sleep(Duration.ofSeconds(5));
   }
@@ -43,7 +51,11 @@ record SourceStartWatch(Source source, LedPartitions led, Metadata metadata)
     List<Long> ends = row.finalOffsets();
     return new SourceStarts(
         IntStream.range(0, earliest.size())
-            .mapToObj(n -> ends != null && earliest.get(n) >= ends.get(n) ? SourceStarts.NONE : earliest.get(n).longValue())
+            .mapToObj(
+                n ->
+                    ends != null && earliest.get(n) >= ends.get(n)
+                        ? SourceStarts.NONE
+                        : earliest.get(n).longValue())
             .toList());
   }
 

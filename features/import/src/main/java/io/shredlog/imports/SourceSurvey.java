@@ -1,28 +1,31 @@
 package io.shredlog.imports;
 
-import java.util.Objects;
 import io.shredlog.cluster.access.NamePatterns;
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
-import org.apache.kafka.clients.admin.TopicDescription;
-import io.shredlog.records.EventBatch;
-import io.shredlog.sealing.Policy;
-import java.util.SortedMap;
 import io.shredlog.env.Refusal;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
+import io.shredlog.imports.SourceReader.Run;
+import io.shredlog.policytools.survey.Survey;
+import io.shredlog.policytools.survey.Surveyor;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.schema.Schemas;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
-import org.apache.kafka.common.TopicPartition;
-import io.shredlog.sealing.PersonHasher;
 import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import io.shredlog.sealing.schema.Schemas;
-import io.shredlog.sealing.Form;
-import io.shredlog.policytools.survey.Survey;
-import io.shredlog.imports.SourceReader.Run;
-import io.shredlog.policytools.survey.Surveyor;
-/** Surveys the oldest and the newest events of a few partitions of each of some topics. It blocks. */
+import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.TopicPartition;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Surveys the oldest and the newest events of a few partitions of each of some topics. It blocks.
+ */
 final class SourceSurvey {
   private static final int MOST_PARTITIONS = 4;
   private static final long USUAL_EVENTS = 2000;
@@ -44,15 +47,20 @@ final class SourceSurvey {
     this.look = look;
     topics = source.catalog().matching(new NamePatterns(look.match()));
     if (topics.size() > SourceRoutes.MOST_SURVEYED) {
-      throw Refusal.invalid("Survey at most %d topics at a time.".formatted(SourceRoutes.MOST_SURVEYED));
+      throw Refusal.invalid(
+          "Survey at most %d topics at a time.".formatted(SourceRoutes.MOST_SURVEYED));
     }
     for (String topic : topics.keySet()) {
       String policy = look.policies() == null ? null : look.policies().get(topic);
-      surveyors.put(topic, new Surveyor(hasher, policy == null ? null : Policy.parse(policy), List.of(), schemas));
+      surveyors.put(
+          topic,
+          new Surveyor(hasher, policy == null ? null : Policy.parse(policy), List.of(), schemas));
     }
   }
 
-  /** What is left to read of a partition: so many events, or up to an offset if that comes first. */
+  /**
+   * What is left to read of a partition: so many events, or up to an offset if that comes first.
+   */
   private record Stretch(long from, long to, long events) {}
 
   SourceRoutes.Samples run() {
@@ -63,9 +71,15 @@ final class SourceSurvey {
     for (String topic : topics.keySet()) {
       List<Long> from = starts.apply(topic);
       List<Long> to = ends.apply(topic);
-      int[] chosen = IntStream.range(0, to.size()).filter(n -> to.get(n) > from.get(n)).limit(MOST_PARTITIONS).toArray();
+      int[] chosen =
+          IntStream.range(0, to.size())
+              .filter(n -> to.get(n) > from.get(n))
+              .limit(MOST_PARTITIONS)
+              .toArray();
       for (int n : chosen) {
-        long events = Math.ceilDiv(Objects.requireNonNullElse(look.events(), USUAL_EVENTS), 2 * chosen.length);
+        long events =
+            Math.ceilDiv(
+                Objects.requireNonNullElse(look.events(), USUAL_EVENTS), 2 * chosen.length);
         long between = Math.max(from.get(n), to.get(n) - events);
         oldest.put(new TopicPartition(topic, n), new Stretch(from.get(n), between, events));
         newest.put(new TopicPartition(topic, n), new Stretch(between, to.get(n), events));
@@ -81,12 +95,24 @@ final class SourceSurvey {
   private void read(Map<TopicPartition, Stretch> left) {
     left.values().removeIf(stretch -> stretch.from >= stretch.to);
     Map<Import, Map<Integer, Long>> starts = new HashMap<>();
-    left.forEach((of, stretch) -> starts.computeIfAbsent(rowOf(of.topic()), _ -> new HashMap<>()).put(of.partition(), stretch.from));
-    var setbacks = new Setbacks((row, cause) -> problems.put(row.topic(), source.explain(row.topic(), cause).getMessage()));
-    try (var reader = new SourceReader(source, _ -> Refusal.unavailable("It was trimmed while it was read. Try again."))) {
+    left.forEach(
+        (of, stretch) ->
+            starts
+                .computeIfAbsent(rowOf(of.topic()), _ -> new HashMap<>())
+                .put(of.partition(), stretch.from));
+    var setbacks =
+        new Setbacks(
+            (row, cause) ->
+                problems.put(row.topic(), source.explain(row.topic(), cause).getMessage()));
+    try (var reader =
+        new SourceReader(
+            source, _ -> Refusal.unavailable("It was trimmed while it was read. Try again."))) {
       reader.add(starts);
       long began = System.nanoTime();
-      for (long heard = began; !left.isEmpty() && System.nanoTime() - heard < SILENCE_NANOS && heard - began < PATIENCE_NANOS; ) {
+      for (long heard = began;
+          !left.isEmpty()
+              && System.nanoTime() - heard < SILENCE_NANOS
+              && heard - began < PATIENCE_NANOS; ) {
         for (Run run : reader.poll(setbacks)) {
           if (left.computeIfPresent(run.place(), (_, stretch) -> survey(run, stretch)) == null) {
             reader.putBack(run);
@@ -101,16 +127,25 @@ final class SourceSurvey {
 
   /** The import that the topic would have, which nothing stores. */
   private Import rowOf(String topic) {
-    return Import.claim(topic, 0, new Import.Address(look.from(), topic, null), Objects.requireNonNull(topics.get(topic)), List.of());
+    return Import.claim(
+        topic,
+        0,
+        new Import.Address(look.from(), topic, null),
+        Objects.requireNonNull(topics.get(topic)),
+        List.of());
   }
 
   /** Gives what is then left of the stretch, if anything. */
   private @Nullable Stretch survey(Run run, Stretch stretch) {
     var batch = new EventBatch();
-    for (int n = run.first(); n < run.end() && batch.count() < stretch.events && run.events().offset(n) < stretch.to; n++) {
+    for (int n = run.first();
+        n < run.end() && batch.count() < stretch.events && run.events().offset(n) < stretch.to;
+        n++) {
       batch.add(run.events(), n);
     }
     Objects.requireNonNull(surveyors.get(run.topic())).read(batch, Form.PRODUCED, run.partition());
-    return run.to() < stretch.to && batch.count() < stretch.events ? new Stretch(run.to(), stretch.to, stretch.events - batch.count()) : null;
+    return run.to() < stretch.to && batch.count() < stretch.events
+        ? new Stretch(run.to(), stretch.to, stretch.events - batch.count())
+        : null;
   }
 }

@@ -1,42 +1,23 @@
 package io.shredlog.imports;
 
 import io.shredlog.cluster.Image;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Workers;
-import io.shredlog.imports.ImportRoutes.Acceptance;
-import io.shredlog.imports.ImportRoutes.Promotion;
 import io.shredlog.imports.ImportRoutes.Start;
-import io.shredlog.imports.ImportRoutes.State;
-import io.shredlog.imports.ImportRoutes.Status;
 import io.shredlog.partitions.SourceStarts;
-import io.shredlog.partitions.watch.LogRoutes;
-import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
 import io.shredlog.sealing.Policy;
-import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
-
 
 /** Begins imports, and resumes them. Its calls block. */
 final class Starter {
@@ -69,7 +50,7 @@ final class Starter {
         new Import.Address(
             start.from(), start.topic(), begun == null ? null : begun.source().credentials());
     try (var client = new Source(start.from(), settings)) {
- SourceTopic source = client.topic(start.topic());
+      SourceTopic source = client.topic(start.topic());
       Import.Address address = credentials.seal(unsealed, settings);
       Import row = begun == null ? create(start, address, source) : begun;
       try {
@@ -92,9 +73,11 @@ final class Starter {
   private Import create(Start start, Import.Address address, SourceTopic source) {
     TopicDescription topic = source.describe();
     int partitions = topic.partitions().size();
-    Contents contents = start.policy() == null ? Contents.PLAINTEXT : Contents.SEALED;
+    Contents contents =
+        new Admission(node, metadata.image()).contentsOf(start.name(), start.policy());
     String policy = start.policy() == null ? null : Policy.given(start.policy()).text();
-    NewStream stream = source.settings().newStream(start.name(), partitions, contents, policy, start.keepAll());
+    NewStream stream =
+        source.settings().newStream(start.name(), partitions, contents, policy, start.keepAll());
     node.streams().check(stream);
     Image image = metadata.image();
     if (image.get(StreamInfo.TABLE, start.name()) == null) {
@@ -102,7 +85,12 @@ final class Starter {
       credentials.destroy(image.get(Import.TABLE, start.name())).join();
     }
     var claim =
-Import.claim(start.name(), node.env().clock().epochMillis(), address, topic, source.starts(partitions));
+        Import.claim(
+            start.name(),
+            node.env().clock().epochMillis(),
+            address,
+            topic,
+            source.starts(partitions));
     metadata
         .update(
             tx -> {
@@ -129,7 +117,8 @@ Import.claim(start.name(), node.env().clock().epochMillis(), address, topic, sou
   }
 
   /** Refuses unless the import can be resumed, and its stream is as these options would make it. */
-  static void requireMadeSo(Import row, StreamInfo stream, @Nullable String policy, boolean keepAll) {
+  static void requireMadeSo(
+      Import row, StreamInfo stream, @Nullable String policy, boolean keepAll) {
     requireResumable(row);
     if ((policy != null && stream.policy() == null)
         || (keepAll && (stream.retentionMillis() > 0 || stream.retentionBytes() > 0))
@@ -178,5 +167,4 @@ Import.claim(start.name(), node.env().clock().epochMillis(), address, topic, sou
               .formatted(row.stopped(), row.stream()));
     }
   }
-
 }

@@ -1,57 +1,32 @@
 package io.shredlog.imports;
 
-import org.apache.kafka.clients.admin.GroupListing;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Refusal;
+import io.shredlog.imports.ImportRoutes.State;
+import io.shredlog.imports.ImportRoutes.Status;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
-import java.util.Set;
-import java.util.HashMap;
 import java.util.stream.Stream;
-import java.util.Comparator;
-import io.shredlog.cluster.Image;
-import io.shredlog.cluster.LostOffsets;
-import io.shredlog.cluster.Metadata;
-import io.shredlog.cluster.MetadataEdit;
-import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.StreamInfo.Contents;
-import io.shredlog.cluster.Streams.NewStream;
-import io.shredlog.cluster.UsedOffsets;
-import io.shredlog.env.Refusal;
-import io.shredlog.env.Workers;
-import io.shredlog.imports.ImportRoutes.Acceptance;
-import io.shredlog.imports.ImportRoutes.Promotion;
-import io.shredlog.imports.ImportRoutes.Start;
-import io.shredlog.imports.ImportRoutes.State;
-import io.shredlog.imports.ImportRoutes.Status;
-import io.shredlog.partitions.SourceStarts;
-import io.shredlog.partitions.watch.LogRoutes;
-import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
-import io.shredlog.sealing.Policy;
-import java.time.Duration;
-import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
-import org.apache.kafka.common.KafkaException;
 import org.jspecify.annotations.Nullable;
-
 
 /** Says how imports stand. Its calls block. */
 record Statuses(NodeContext node) {
   private static final int LINKS_AT_ONCE = 16;
 
   /** What a source says of one import's topic, or why it doesn't. */
-  private record AtSource(@Nullable String problem, @Nullable List<Long> ends, List<String> notCarried) {
+  private record AtSource(
+      @Nullable String problem, @Nullable List<Long> ends, List<String> notCarried) {
     static final AtSource UNASKED = new AtSource(null, null, List.of());
   }
 
@@ -67,7 +42,8 @@ record Statuses(NodeContext node) {
     try (var source = new Credentials(node).connect(rows.getFirst().link())) {
       return of(rows, source, row -> row.finalOffsets() == null);
     } catch (Refusal unreachable) {
-      return describe(rows, _ -> new AtSource(unreachable.getMessage(), null, List.of()), this::leftBehind);
+      return describe(
+          rows, _ -> new AtSource(unreachable.getMessage(), null, List.of()), this::leftBehind);
     }
   }
 
@@ -79,11 +55,22 @@ record Statuses(NodeContext node) {
     // Those are on their way, so a source that is out of reach costs one wait.
     var groups = groupsAt(source);
     Map<String, AtSource> found = new HashMap<>();
-    new Setbacks((row, cause) -> found.put(row.stream(), new AtSource(source.explain(row.topic(), cause).getMessage(), null, List.of())))
-        .attemptEach(asked, row -> {
-          StreamInfo stream = StreamInfo.require(node.metadata().image(), row.stream());
-          found.put(row.stream(), new AtSource(null, ends.apply(row.topic()), settings.apply(row.topic()).notCarriedTo(stream)));
-        });
+    new Setbacks(
+            (row, cause) ->
+                found.put(
+                    row.stream(),
+                    new AtSource(source.explain(row.topic(), cause).getMessage(), null, List.of())))
+        .attemptEach(
+            asked,
+            row -> {
+              StreamInfo stream = StreamInfo.require(node.metadata().image(), row.stream());
+              found.put(
+                  row.stream(),
+                  new AtSource(
+                      null,
+                      ends.apply(row.topic()),
+                      settings.apply(row.topic()).notCarriedTo(stream)));
+            });
     return describe(rows, row -> found.getOrDefault(row.stream(), AtSource.UNASKED), groups);
   }
 
@@ -96,7 +83,10 @@ record Statuses(NodeContext node) {
     try {
       var listed = source.groups().list();
       Map<String, String> unanswered = new HashMap<>();
-      var placed = source.groups().placedByTopic(listed.stream().map(GroupListing::groupId).toList(), unanswered);
+      var placed =
+          source
+              .groups()
+              .placedByTopic(listed.stream().map(GroupListing::groupId).toList(), unanswered);
       var assigned = source.groups().assignedByTopic(listed);
       return row -> {
         var groups = new TreeSet<>(placed.getOrDefault(row.topic(), Set.of()));
@@ -121,12 +111,17 @@ record Statuses(NodeContext node) {
             && !row.groups().accepted().contains(group));
   }
 
-
-  private List<Status> describe(List<Import> rows, Function<Import, AtSource> atSource, Function<Import, List<String>> groups) {
-    Predicate<Import> isMeasured = row -> row.finalOffsets() == null && atSource.apply(row).ends != null;
+  private List<Status> describe(
+      List<Import> rows,
+      Function<Import, AtSource> atSource,
+      Function<Import, List<String>> groups) {
+    Predicate<Import> isMeasured =
+        row -> row.finalOffsets() == null && atSource.apply(row).ends != null;
     return Stream.concat(
             Reach.ask(node, rows.stream().filter(isMeasured).toList()).stream(),
-            rows.stream().filter(isMeasured.negate()).map(row -> Reach.recorded(node.metadata().image(), row)))
+            rows.stream()
+                .filter(isMeasured.negate())
+                .map(row -> Reach.recorded(node.metadata().image(), row)))
         .map(reach -> describe(reach, atSource.apply(reach.row()), groups.apply(reach.row())))
         .toList();
   }
@@ -167,5 +162,4 @@ record Statuses(NodeContext node) {
         atSource.notCarried,
         groupsAtSource);
   }
-
 }

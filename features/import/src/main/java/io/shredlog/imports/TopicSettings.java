@@ -1,7 +1,5 @@
 package io.shredlog.imports;
 
-import io.shredlog.cluster.Streams.NewStream;
-import io.shredlog.cluster.StreamInfo.Contents;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_DELETE;
@@ -10,6 +8,8 @@ import static org.apache.kafka.common.config.TopicConfig.RETENTION_BYTES_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.RETENTION_MS_CONFIG;
 
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.kafka.topics.TopicConfigs;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +35,21 @@ record TopicSettings(@Nullable Config config) {
           RETENTION_MS_CONFIG);
 
   /** The stream for a topic with these settings. {@code keepAll} leaves out its retention. */
-  NewStream newStream(String name, int partitions, Contents contents, @Nullable String policy, boolean keepAll) {
+  NewStream newStream(
+      String name,
+      int partitions,
+      @Nullable Contents contents,
+      @Nullable String policy,
+      boolean keepAll) {
     return new NewStream(
-        name, partitions, contents, policy, keepAll ? 0 : retentionMillis(), keepAll ? 0 : retentionBytes(), appendTime(), null);
+        name,
+        partitions,
+        contents,
+        policy,
+        keepAll ? 0 : retentionMillis(),
+        keepAll ? 0 : retentionBytes(),
+        appendTime(),
+        null);
   }
 
   long retentionMillis() {

@@ -1,35 +1,34 @@
 package io.shredlog.imports;
 
-import io.shredlog.env.Timer;
-import io.shredlog.cluster.Image;
-import java.util.Map;
-import io.shredlog.env.Futures;
-import java.util.Set;
-import io.shredlog.cluster.Streams.NewStream;
-import java.util.stream.Gatherers;
-import java.util.Objects;
-import java.time.Duration;
-import io.shredlog.cluster.Metadata;
-import io.shredlog.cluster.NodeContext;
-import io.shredlog.env.Refusal;
 import io.shredlog.cluster.Alarm;
-import java.util.List;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import io.shredlog.cluster.StreamInfo;
-import java.util.HashMap;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
-import java.util.ArrayList;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams.NewStream;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Timer;
 import io.shredlog.imports.ImportJob.Topic;
 import io.shredlog.imports.ImportJob.Turn;
-import io.shredlog.imports.ImportJob.Order;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.Gatherers;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * Makes the streams that {@link ImportJob}s await. It goes by the metadata alone, so another node can
- * take over at any moment, or do the same beside it. It has a thread of its own.
+ * Makes the streams that {@link ImportJob}s await. It goes by the metadata alone, so another node
+ * can take over at any moment, or do the same beside it. It has a thread of its own.
  */
 final class TopicTaker {
   private static final Logger LOG = LoggerFactory.getLogger(TopicTaker.class);
@@ -49,7 +48,8 @@ final class TopicTaker {
   }
 
   static Timer start(NodeContext node) {
-    Thread thread = Thread.ofPlatform().daemon().name("import-topics").start(new TopicTaker(node)::run);
+    Thread thread =
+        Thread.ofPlatform().daemon().name("import-topics").start(new TopicTaker(node)::run);
     return thread::interrupt;
   }
 
@@ -71,13 +71,16 @@ final class TopicTaker {
 
   private void look() {
     Image image = metadata.image();
-    List<ImportJob> jobs = image.all(ImportJob.TABLE).stream().filter(job -> job.looksForTopics(image)).toList();
-    Map.copyOf(sources).forEach((link, source) -> {
-      if (jobs.stream().map(ImportJob::link).noneMatch(link::equals)) {
-        sources.remove(link);
-        source.close();
-      }
-    });
+    List<ImportJob> jobs =
+        image.all(ImportJob.TABLE).stream().filter(job -> job.looksForTopics(image)).toList();
+    Map.copyOf(sources)
+        .forEach(
+            (link, source) -> {
+              if (jobs.stream().map(ImportJob::link).noneMatch(link::equals)) {
+                sources.remove(link);
+                source.close();
+              }
+            });
     for (ImportJob job : jobs) {
       try {
         takeAll(job, sources.computeIfAbsent(job.link(), new Credentials(node)::connect));
@@ -93,9 +96,17 @@ final class TopicTaker {
     Set<String> present = source.catalog().topics();
     List<String> gone = job.due(image).stream().filter(topic -> !present.contains(topic)).toList();
     if (!gone.isEmpty()) {
-      change(job, tx -> gone.forEach(topic -> job.put(tx, new Topic(topic, Turn.EXPECTED, job.topic(tx, topic).policy()))));
+      change(
+          job,
+          tx ->
+              gone.forEach(
+                  topic ->
+                      job.put(tx, new Topic(topic, Turn.EXPECTED, job.topic(tx, topic).policy()))));
     }
-    present.stream().filter(topic -> job.awaits(image, topic)).gather(Gatherers.windowFixed(AT_ONCE)).forEach(some -> take(job, source, some));
+    present.stream()
+        .filter(topic -> job.awaits(image, topic))
+        .gather(Gatherers.windowFixed(AT_ONCE))
+        .forEach(some -> take(job, source, some));
   }
 
   /** Claims the names, makes the streams, and then sets their imports going. */
@@ -108,7 +119,11 @@ final class TopicTaker {
     for (String name : names) {
       try {
         new Admission(node, image)
-            .of(topics.apply(name), settings.apply(name), job.orderFor(name).orElseThrow(), job.topic(image, name).policy())
+            .of(
+                topics.apply(name),
+                settings.apply(name),
+                job.orderFor(name).orElseThrow(),
+                job.topic(image, name).policy())
             .ifPresent(stream -> streams.put(name, stream));
         admitted.put(name, topics.apply(name).partitions().size());
       } catch (Refusal refusal) {
@@ -124,13 +139,23 @@ final class TopicTaker {
       try {
         // The claim replaces whatever row a deleted stream has left.
         source.await(new Credentials(node).destroy(image.get(Import.TABLE, name)));
-        claims.add(Import.claim(name, node.env().clock().epochMillis(), job.addressOf(name), topics.apply(name), starts.apply(name)));
+        claims.add(
+            Import.claim(
+                name,
+                node.env().clock().epochMillis(),
+                job.addressOf(name),
+                topics.apply(name),
+                starts.apply(name)));
       } catch (Refusal refusal) {
         raise(name, refusal);
       }
     }
     change(job, tx -> claims.forEach(claim -> claim(tx, job, claim)));
-    Futures.all(claims.stream().map(claim -> create(Objects.requireNonNull(streams.get(claim.stream())))).toList()).join();
+    Futures.all(
+            claims.stream()
+                .map(claim -> create(Objects.requireNonNull(streams.get(claim.stream()))))
+                .toList())
+        .join();
     change(job, tx -> admitted.keySet().forEach(name -> follow(tx, job, name)));
   }
 
@@ -142,10 +167,14 @@ final class TopicTaker {
   }
 
   private CompletableFuture<Void> create(NewStream stream) {
-    return node.streams().create(stream).thenAccept(_ -> {}).exceptionallyCompose(error -> {
-      raise(stream.name(), Refusal.of(error));
-      return Futures.done();
-    });
+    return node.streams()
+        .create(stream)
+        .thenAccept(_ -> {})
+        .exceptionallyCompose(
+            error -> {
+              raise(stream.name(), Refusal.of(error));
+              return Futures.done();
+            });
   }
 
   private static void follow(MetadataEdit tx, ImportJob job, String name) {
@@ -160,19 +189,24 @@ final class TopicTaker {
   }
 
   private void change(ImportJob job, Consumer<MetadataEdit> changes) {
-    metadata.update(tx -> {
-      if (!job.equals(tx.get(ImportJob.TABLE, job.clusterId()))) {
-        throw Refusal.unavailable("The job has just changed.");
-      }
-      changes.accept(tx);
-    }).join();
+    metadata
+        .update(
+            tx -> {
+              if (!job.equals(tx.get(ImportJob.TABLE, job.clusterId()))) {
+                throw Refusal.unavailable("The job has just changed.");
+              }
+              changes.accept(tx);
+            })
+        .join();
   }
 
   /** What passes by itself has other alarms, if it lasts. */
   private void raise(String topic, Refusal cause) {
     if (!cause.retriable()) {
       String message = "Topic '%s' gets no stream. %s".formatted(topic, cause.getMessage());
-      node.alarms().raise(Alarm.of(ImportJobRoutes.NOT_IMPORTED, message).about(topic), Duration.ofSeconds(15));
+      node.alarms()
+          .raise(
+              Alarm.of(ImportJobRoutes.NOT_IMPORTED, message).about(topic), Duration.ofSeconds(15));
     }
   }
 }

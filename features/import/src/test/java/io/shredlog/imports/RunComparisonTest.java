@@ -123,7 +123,8 @@ class RunComparisonTest {
   }
 
   private static SourceReader.Run runOf(int partition, List<Event> theirs) {
-    return new SourceReader.Run("orders", partition, 0, 10, EventBatch.of(theirs), 0, theirs.size(), null);
+    return new SourceReader.Run(
+        "orders", partition, 0, 10, EventBatch.of(theirs), 0, theirs.size(), null);
   }
 
   private static RunComparison against(int partition, List<Event> theirs) {

@@ -166,7 +166,7 @@ class SourceTopicTest {
             broker.answers.put(
                 ApiKeys.FETCH, _ -> new FetchResponseData().setResponses(List.of(topic))));
     try (var reader = new SourceReader(source, _ -> new IllegalStateException())) {
- reader.add(Map.of(row, Map.of(0, 0L)));
+      reader.add(Map.of(row, Map.of(0, 0L)));
       List<SourceReader.Run> runs = List.of();
       for (int poll = 0; poll < 300 && runs.isEmpty(); poll++) {
         runs = reader.poll(throwing());
@@ -176,9 +176,10 @@ class SourceTopicTest {
   }
 
   private static Setbacks throwing() {
-    return new Setbacks((_, failure) -> {
-      throw failure;
-    });
+    return new Setbacks(
+        (_, failure) -> {
+          throw failure;
+        });
   }
 
   private static List<CheckProgress> comparedThrough(long end) {

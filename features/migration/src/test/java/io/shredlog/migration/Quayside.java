@@ -347,16 +347,20 @@ final class Quayside {
 
   /** The node that leads a partition, once one does. */
   int leader(int partition) {
+    return leader(new PartitionId(STREAM, partition));
+  }
+
+  private int leader(PartitionId partition) {
     eventually(
         "a leader", PATIENCE, () -> cluster.ids().stream().anyMatch(id -> leads(id, partition)));
     return cluster.ids().stream().filter(id -> leads(id, partition)).findFirst().orElseThrow();
   }
 
-  private boolean leads(int node, int partition) {
+  private boolean leads(int node, PartitionId partition) {
     return cluster.joined(node)
         && cluster.services(node).isPresent()
         && partitions(node)
-            .find(new PartitionId(STREAM, partition))
+            .find(partition)
             .filter(replica -> replica.replica().hasLeaderLease())
             .isPresent();
   }
@@ -371,13 +375,17 @@ final class Quayside {
   }
 
   List<Event> append(int partition, List<Event> events, int perBatch) {
-    var id = new PartitionId(STREAM, partition);
+    return append(STREAM, partition, events, perBatch);
+  }
+
+  List<Event> append(String stream, int partition, List<Event> events, int perBatch) {
+    var id = new PartitionId(stream, partition);
     var placed = new ArrayList<Event>();
     for (int from = 0; from < events.size(); ) {
       List<Event> some = events.subList(from, Math.min(from + perBatch, events.size()));
       var batch = new Appender.Batch(id, batchOf(Orders.at(0, some)));
       Appender.Result result =
-          world.await(partitions(leader(partition)).appender().append(List.of(batch))).getFirst();
+          world.await(partitions(leader(id)).appender().append(List.of(batch))).getFirst();
       if (result.outcome() == Outcome.OK) {
         placed.addAll(Orders.at(result.baseOffset(), some));
         from += some.size();

@@ -67,9 +67,14 @@ final class Copies {
     return waitingFor(rows, progress, position, copies -> byCause(rows, copies));
   }
 
-  /** The copies that an erasure would wait for if it were requested now, with one line for each cause. */
+  /**
+   * The copies that an erasure would wait for if it were requested now, with one line for each
+   * cause.
+   */
   static List<String> inTheWayOfTheNext(Rows rows, Progress progress) {
-    return byCause(rows, all(rows, progress).stream().filter(copy -> copy.holdsUp(progress.end() + 1)).toList());
+    return byCause(
+        rows,
+        all(rows, progress).stream().filter(copy -> copy.holdsUp(progress.end() + 1)).toList());
   }
 
   private static List<String> waitingFor(

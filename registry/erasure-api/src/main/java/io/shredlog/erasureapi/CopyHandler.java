@@ -30,7 +30,12 @@ public final class CopyHandler {
           Nothing.class,
           Backfills.class);
   public static final Route<Nothing, Obstacles> OBSTACLES =
-      Route.query("copy/obstacles", "Say what an erasure that was requested now would wait for.", Grant.ADMIN, Nothing.class, Obstacles.class);
+      Route.query(
+          "copy/obstacles",
+          "Say what an erasure that was requested now would wait for.",
+          Grant.ADMIN,
+          Nothing.class,
+          Obstacles.class);
   public static final Route<WriteOff, Nothing> WRITE_OFF =
       Route.action(
           "copy/write-off",
@@ -79,7 +84,14 @@ public final class CopyHandler {
             ledger
                 .progress()
                 .thenApply(now -> new Backfills(Copies.awaitedBackfills(metadata.image(), now))));
-    admin.serve(OBSTACLES, (_, _) -> ledger.progress().thenCombine(metadata.latest(), (now, rows) -> new Obstacles(Copies.inTheWayOfTheNext(rows, now))));
+    admin.serve(
+        OBSTACLES,
+        (_, _) ->
+            ledger
+                .progress()
+                .thenCombine(
+                    metadata.latest(),
+                    (now, rows) -> new Obstacles(Copies.inTheWayOfTheNext(rows, now))));
     admin.serve(WRITE_OFF, this::writeOff);
   }
 

@@ -1,7 +1,7 @@
 package io.shredlog.cli.migrate;
 
-import io.shredlog.cli.plan.PlanCommand;
 import io.shredlog.cli.CommandTree;
+import io.shredlog.cli.plan.PlanCommand;
 import java.util.List;
 
 /** The commands for migrations. */
@@ -13,7 +13,8 @@ public final class MigrateCommands {
         "migrate",
         "Turn a live plaintext stream into a sealed one.",
         List.of(
-            PlanCommand.class, RunCommand.class,
+            PlanCommand.class,
+            RunCommand.class,
             StepCommands.Readers.class,
             StepCommands.Writers.class,
             StepCommands.Backfill.class,

@@ -1,13 +1,12 @@
 package io.shredlog.cli.migrate;
 
-import io.shredlog.cli.StreamChoice;
-import io.shredlog.migration.api.Estate;
-import picocli.CommandLine.Mixin;
 import io.shredlog.cli.ClusterCommand;
+import io.shredlog.cli.StreamChoice;
 import io.shredlog.cli.Text;
 import io.shredlog.cli.Waiting;
 import io.shredlog.env.Refusal;
 import io.shredlog.migration.api.DiskNeeds;
+import io.shredlog.migration.api.Estate;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.MigrationStatus.State;
@@ -16,6 +15,7 @@ import io.shredlog.node.Documents;
 import io.shredlog.sealing.Policy;
 import java.nio.file.Path;
 import java.util.Locale;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
 
 /** A command about one stream's migration. */

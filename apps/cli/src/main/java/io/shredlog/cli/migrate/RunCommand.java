@@ -1,20 +1,20 @@
 package io.shredlog.cli.migrate;
 
-import java.util.List;
-import io.shredlog.cli.policy.PolicyFolder;
-import io.shredlog.migration.api.Estate;
-import java.time.Duration;
-import io.shredlog.cluster.Objections;
-import io.shredlog.migration.api.EstateRoutes;
-import io.shredlog.cli.Waiting;
-import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.cli.Confirmation;
+import io.shredlog.cli.Waiting;
+import io.shredlog.cli.policy.PolicyFolder;
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.Objections;
 import io.shredlog.env.Refusal;
+import io.shredlog.migration.api.Estate;
+import io.shredlog.migration.api.EstateRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
+import io.shredlog.migration.api.MigrationStatus.State;
 import io.shredlog.migration.api.Step;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -27,7 +27,10 @@ final class RunCommand extends MigrationCommand.OfOneOrMany {
   @Option(names = "--policy", paramLabel = "FILE", description = "The policy of one stream.")
   @Nullable Path policy;
 
-  @Option(names = "--policies", paramLabel = "DIR", description = "With --match, a folder of files STREAM.yaml.")
+  @Option(
+      names = "--policies",
+      paramLabel = "DIR",
+      description = "With --match, a folder of files STREAM.yaml.")
   @Nullable Path policies;
 
   @Option(
@@ -51,45 +54,59 @@ final class RunCommand extends MigrationCommand.OfOneOrMany {
   void runForMany() {
     List<String> match = choice.patterns();
     if (policy != null || again) {
-      throw Refusal.invalid("--policy and --again are for one stream. With --match, give --policies DIR.");
+      throw Refusal.invalid(
+          "--policy and --again are for one stream. With --match, give --policies DIR.");
     }
     var request = new EstateRoutes.Run(match, PolicyFolder.read(policies, match), until, maxRate);
     List<String> names = look(true).streams().stream().map(Estate.Member::stream).toList();
-    confirmation.require("This attaches their policies to %s for good%s.".formatted(
-        Objections.some(names), until == Step.RETIRE ? ", and deletes their old streams" : ""));
+    confirmation.require(
+        "This attaches their policies to %s for good%s."
+            .formatted(
+                Objections.some(names),
+                until == Step.RETIRE ? ", and deletes their old streams" : ""));
     client().callPatiently(EstateRoutes.RUN, request);
     say("The cluster has the job, and goes on if you interrupt this.");
     Estate estate = Waiting.poll(this::lookNowAndThen, RunCommand::isAtRest);
     show(estate);
-    EstateText.blocked(estate).requireNone("The job is blocked, and goes on by itself once the cause is gone.");
-    List<String> dropped = estate.streams().stream()
-        .filter(one -> one.step() != Step.NONE && one.step().isBefore(until)).map(Estate.Member::stream).toList();
+    EstateText.blocked(estate)
+        .requireNone("The job is blocked, and goes on by itself once the cause is gone.");
+    List<String> dropped =
+        estate.streams().stream()
+            .filter(one -> one.step() != Step.NONE && one.step().isBefore(until))
+            .map(Estate.Member::stream)
+            .toList();
     if (!dropped.isEmpty()) {
-      throw Refusal.conflict("A rollback took %s out of the job. Run this again to go on.".formatted(Objections.some(dropped)));
+      throw Refusal.conflict(
+          "A rollback took %s out of the job. Run this again to go on."
+              .formatted(Objections.some(dropped)));
     }
   }
 
   /** A full look asks every partition, so brief ones watch for the end in between. */
   private Estate lookNowAndThen() {
     long began = System.nanoTime();
-    Waiting.poll(() -> look(true), brief -> isAtRest(brief) || System.nanoTime() - began > FULL_LOOK_NANOS);
+    Waiting.poll(
+        () -> look(true), brief -> isAtRest(brief) || System.nanoTime() - began > FULL_LOOK_NANOS);
     Estate estate = look(false);
     progress(EstateText.summary(estate));
     return estate;
   }
 
   private Estate look(boolean brief) {
-    return client().callPatiently(EstateRoutes.STATUS, new EstateRoutes.Shown(choice.patterns(), brief));
+    return client()
+        .callPatiently(EstateRoutes.STATUS, new EstateRoutes.Shown(choice.patterns(), brief));
   }
 
   private static boolean isAtRest(Estate estate) {
-    return estate.streams().stream().allMatch(one -> one.until() == null || one.state() == State.BLOCKED);
+    return estate.streams().stream()
+        .allMatch(one -> one.until() == null || one.state() == State.BLOCKED);
   }
 
   @Override
   void runForOne() {
     if (policy == null || policies != null) {
-      throw Refusal.invalid("Give one stream its policy with --policy FILE. --policies is for --match.");
+      throw Refusal.invalid(
+          "Give one stream its policy with --policy FILE. --policies is for --match.");
     }
     if (until == Step.NONE) {
       throw Refusal.invalid("--until takes readers, writers, backfill, cutover or retire.");

@@ -1,31 +1,39 @@
 package io.shredlog.cli.plan;
 
-import java.util.Objects;
+import io.shredlog.imports.SourceRoutes;
+import io.shredlog.migration.api.EstateRoutes.Tried;
+import io.shredlog.policytools.check.CheckReport;
+import io.shredlog.policytools.check.IdWarning;
 import io.shredlog.policytools.check.PolicyChecker;
 import io.shredlog.policytools.check.StreamPeople;
-import io.shredlog.imports.SourceRoutes;
-import org.jspecify.annotations.Nullable;
-import io.shredlog.policytools.check.IdWarning;
-import java.util.LinkedHashSet;
+import io.shredlog.policytools.survey.Survey;
 import io.shredlog.sealing.Policy;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
-import io.shredlog.policytools.check.CheckReport;
-import java.util.stream.Stream;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.ArrayList;
-import io.shredlog.policytools.survey.Survey;
-import io.shredlog.migration.api.EstateRoutes.Tried;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * What is known of one topic or stream of a plan. It is at the source, or here, or both.
  *
  * @param policy that by which it would be migrated, if it would be
  * @param refusal why it would have no policy, or its own would be refused
  */
-record Candidate(String name, SourceRoutes.@Nullable Topic topic, @Nullable Tried stream, @Nullable Policy policy, @Nullable String refusal) {
+record Candidate(
+    String name,
+    SourceRoutes.@Nullable Topic topic,
+    @Nullable Tried stream,
+    @Nullable Policy policy,
+    @Nullable String refusal) {
   private static final int REPLICAS = 3;
 
-  /** What sealing adds for each person in an event: a key's id, a nonce, a tag and their framing. */
+  /**
+   * What sealing adds for each person in an event: a key's id, a nonce, a tag and their framing.
+   */
   private static final int ENVELOPE_BYTES = 48;
 
   // Events a second for each core, beside live traffic. docs/benchmarks.md has the measurements.
@@ -39,11 +47,21 @@ record Candidate(String name, SourceRoutes.@Nullable Topic topic, @Nullable Trie
   private static final double CORE_SECONDS_PER_PARTITION = 0.1;
 
   static Candidate of(SourceRoutes.@Nullable Topic topic, Tried stream) {
-    return new Candidate(stream.stream(), topic, stream, stream.policy() == null ? null : Policy.parse(stream.policy()), stream.refusal());
+    return new Candidate(
+        stream.stream(),
+        topic,
+        stream,
+        stream.policy() == null ? null : Policy.parse(stream.policy()),
+        stream.refusal());
   }
 
   static Candidate of(SourceRoutes.Topic topic) {
-    return new Candidate(topic.name(), topic, null, topic.policy() == null ? null : Policy.parse(topic.policy()), null);
+    return new Candidate(
+        topic.name(),
+        topic,
+        null,
+        topic.policy() == null ? null : Policy.parse(topic.policy()),
+        null);
   }
 
   /** Gives its line of the plan. {@code unread} says why the sample is not what was asked for. */
@@ -57,7 +75,10 @@ record Candidate(String name, SourceRoutes.@Nullable Topic topic, @Nullable Trie
     long offsets = either(SourceRoutes.Topic::offsets, Tried::offsets);
     int partitions = either(SourceRoutes.Topic::partitions, Tried::partitions);
     double eventBytes = (double) sample.bytes() / Math.max(1, sample.events());
-    long bytes = either(at -> Objects.requireNonNullElse(at.bytes(), Math.round(offsets * eventBytes)), Tried::bytes);
+    long bytes =
+        either(
+            at -> Objects.requireNonNullElse(at.bytes(), Math.round(offsets * eventBytes)),
+            Tried::bytes);
     long toCopy = Math.max(0, offsets - (stream == null ? 0 : stream.offsets()));
     double work = toCopy / IMPORT_RATE + (report == null ? 0 : offsets / MIGRATION_RATE);
     return new Plan.Item(
@@ -65,12 +86,19 @@ record Candidate(String name, SourceRoutes.@Nullable Topic topic, @Nullable Trie
         partitions,
         offsets,
         bytes,
-        Math.round(REPLICAS * (toCopy * eventBytes + (report == null ? 0 : sealedBytes(report, offsets, bytes, eventBytes)))),
-        (work * Math.max(1, eventBytes / USUAL_EVENT_BYTES) + partitions * CORE_SECONDS_PER_PARTITION) / cores,
+        Math.round(
+            REPLICAS
+                * (toCopy * eventBytes
+                    + (report == null ? 0 : sealedBytes(report, offsets, bytes, eventBytes)))),
+        (work * Math.max(1, eventBytes / USUAL_EVENT_BYTES)
+                + partitions * CORE_SECONDS_PER_PARTITION)
+            / cores,
         either(SourceRoutes.Topic::compacted, Tried::compacted),
         topic != null && topic.transactional(),
         either(SourceRoutes.Topic::activeGroups, Tried::consumers),
-        report == null ? null : new Plan.Sampled(report.events(), report.unattributed(), report.drifted()),
+        report == null
+            ? null
+            : new Plan.Sampled(report.events(), report.unattributed(), report.drifted()),
         List.copyOf(obstacles),
         report == null ? List.of() : warnings(report));
   }
@@ -80,15 +108,25 @@ record Candidate(String name, SourceRoutes.@Nullable Topic topic, @Nullable Trie
   }
 
   /** What is sealed no longer compresses, and the rest does so about as well as before. */
-  private static double sealedBytes(CheckReport report, long offsets, long bytes, double eventBytes) {
+  private static double sealedBytes(
+      CheckReport report, long offsets, long bytes, double eventBytes) {
     double sealed = 0;
     double envelopes = 0;
     for (CheckReport.EntityReport entity : report.entities()) {
-      var personal = entity.fields().stream().filter(field -> field.fate() != CheckReport.Fate.CLEAR).toList();
+      var personal =
+          entity.fields().stream().filter(field -> field.fate() != CheckReport.Fate.CLEAR).toList();
       sealed += personal.stream().mapToDouble(CheckReport.FieldReport::bytes).sum();
-      envelopes += personal.stream()
-          .collect(Collectors.toMap(field -> String.valueOf(field.owner()), CheckReport.FieldReport::values, Math::max))
-          .values().stream().mapToDouble(values -> values).sum();
+      envelopes +=
+          personal.stream()
+              .collect(
+                  Collectors.toMap(
+                      field -> String.valueOf(field.owner()),
+                      CheckReport.FieldReport::values,
+                      Math::max))
+              .values()
+              .stream()
+              .mapToDouble(values -> values)
+              .sum();
     }
     double scale = (double) offsets / Math.max(1, report.events());
     double clearShare = Math.max(0, 1 - sealed / Math.max(1, report.events() * eventBytes));
@@ -98,13 +136,15 @@ record Candidate(String name, SourceRoutes.@Nullable Topic topic, @Nullable Trie
   private static List<String> warnings(CheckReport report) {
     var warnings = new ArrayList<>(report.idWarnings().stream().map(IdWarning::message).toList());
     if (report.hasSuspects()) {
-      warnings.add("Some fields that its policy leaves clear look personal. See `shredlog policy check`.");
+      warnings.add(
+          "Some fields that its policy leaves clear look personal. See `shredlog policy check`.");
     }
     if (report.drifted() > 0) {
       warnings.add("Some events have fields that its policy does not declare.");
     }
     if (report.findings().stream().anyMatch(Survey.FindingCount::quarantined)) {
-      warnings.add("Some events would be quarantined, which can hold up erasures. See `shredlog quarantine list`.");
+      warnings.add(
+          "Some events would be quarantined, which can hold up erasures. See `shredlog quarantine list`.");
     }
     return warnings;
   }

@@ -1,39 +1,43 @@
 package io.shredlog.cli.plan;
 
-import io.shredlog.cli.stream.SourceSettings;
-import java.util.Objects;
-import java.util.stream.Gatherers;
-import io.shredlog.cli.policy.PolicyFolder;
-import picocli.CommandLine.Mixin;
-import io.shredlog.cluster.access.NamePatterns;
-import io.shredlog.policytools.check.PolicyChecker;
-import io.shredlog.cli.policy.StreamSurvey;
-import io.shredlog.imports.SourceRoutes;
-import java.nio.file.Path;
-import org.jspecify.annotations.Nullable;
-import io.shredlog.cli.StreamChoice;
-import io.shredlog.migration.api.EstateRoutes;
-import picocli.CommandLine.Option;
-import java.util.Comparator;
-import io.shredlog.env.Refusal;
-import io.shredlog.cluster.health.StatusRoutes;
-import java.util.HashMap;
-import java.util.List;
 import io.shredlog.cli.ClusterCommand;
-import java.util.Optional;
-import io.shredlog.env.Nothing;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.function.Function;
-import io.shredlog.policytools.check.StreamPeople;
-import java.util.stream.Collectors;
-import java.util.ArrayList;
-import io.shredlog.policytools.survey.Survey;
-import io.shredlog.migration.api.EstateRoutes.Tried;
+import io.shredlog.cli.StreamChoice;
+import io.shredlog.cli.policy.PolicyFolder;
+import io.shredlog.cli.policy.StreamSurvey;
+import io.shredlog.cli.stream.SourceSettings;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.access.NamePatterns;
+import io.shredlog.cluster.health.StatusRoutes;
+import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.imports.SourceRoutes;
+import io.shredlog.migration.api.EstateRoutes;
+import io.shredlog.migration.api.EstateRoutes.Tried;
+import io.shredlog.policytools.check.PolicyChecker;
+import io.shredlog.policytools.check.StreamPeople;
+import io.shredlog.policytools.survey.Survey;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
 /** Joins what the source, the cluster and samples of the events say into a {@link Plan}. */
-@Command(name = "plan", description = "Say what moving the topics that match will take, and what would stop it. Changes nothing.")
+@Command(
+    name = "plan",
+    description =
+        "Say what moving the topics that match will take, and what would stop it. Changes nothing.")
 public final class PlanCommand extends ClusterCommand {
   private static final int STREAMS_AT_ONCE = 8;
   private static final int SURVEYS_AT_ONCE = 2;
@@ -43,16 +47,25 @@ public final class PlanCommand extends ClusterCommand {
 
   @Mixin StreamChoice choice = new StreamChoice();
 
-  @Option(names = "--from", paramLabel = "HOST:PORT", description = "A Kafka cluster whose topics to plan for. By default, this cluster's streams.")
+  @Option(
+      names = "--from",
+      paramLabel = "HOST:PORT",
+      description = "A Kafka cluster whose topics to plan for. By default, this cluster's streams.")
   @Nullable String from;
 
-  @Option(names = "--source-config", paramLabel = "FILE", description = "The Java client's TLS and SASL settings for the source.")
+  @Option(
+      names = "--source-config",
+      paramLabel = "FILE",
+      description = "The Java client's TLS and SASL settings for the source.")
   @Nullable Path sourceConfig;
 
   @Option(names = "--policies", paramLabel = "DIR", description = "A folder of files TOPIC.yaml.")
   @Nullable Path policies;
 
-  @Option(names = "--events", paramLabel = "N", description = "Try each policy on about this many events. By default, 2000.")
+  @Option(
+      names = "--events",
+      paramLabel = "N",
+      description = "Try each policy on about this many events. By default, 2000.")
   long events = 2000;
 
   private final Map<String, Survey> samples = new HashMap<>();
@@ -65,10 +78,21 @@ public final class PlanCommand extends ClusterCommand {
     }
     List<String> match = choice.name().map(List::of).orElseGet(choice::patterns);
     Map<String, String> given = PolicyFolder.read(policies, match);
-    EstateRoutes.Trial trial = client().callPatiently(EstateRoutes.TRY, new EstateRoutes.Run(match, given, null, null));
+    EstateRoutes.Trial trial =
+        client().callPatiently(EstateRoutes.TRY, new EstateRoutes.Run(match, given, null, null));
     List<String> general = new ArrayList<>();
-    List<Candidate> candidates = from == null ? here(match, trial) : atSource(
-        new SourceRoutes.Look(from, sourceConfig == null ? null : SourceSettings.read(sourceConfig, this::say), match, given, null), trial, general);
+    List<Candidate> candidates =
+        from == null
+            ? here(match, trial)
+            : atSource(
+                new SourceRoutes.Look(
+                    from,
+                    sourceConfig == null ? null : SourceSettings.read(sourceConfig, this::say),
+                    match,
+                    given,
+                    null),
+                trial,
+                general);
     Plan plan = Plan.of(assess(candidates, trial.cores()), freeBytes(), general);
     print(plan, plan::text);
     if (!plan.isClear()) {
@@ -78,38 +102,66 @@ public final class PlanCommand extends ClusterCommand {
 
   private List<Candidate> here(List<String> match, EstateRoutes.Trial trial) {
     List<Candidate> candidates =
-        new NamePatterns(match).select(trial.streams(), Tried::stream, "stream").stream().map(stream -> Candidate.of(null, stream)).toList();
+        new NamePatterns(match)
+            .select(trial.streams(), Tried::stream, "stream").stream()
+                .map(stream -> Candidate.of(null, stream))
+                .toList();
     candidates.stream()
         .filter(candidate -> candidate.policy() != null)
-        .gather(Gatherers.mapConcurrent(STREAMS_AT_ONCE, (Candidate one) ->
-            Map.entry(one.name(), new StreamSurvey(client(), one.name(), one.policy(), List.of()).run(events, _ -> {}))))
+        .gather(
+            Gatherers.mapConcurrent(
+                STREAMS_AT_ONCE,
+                (Candidate one) ->
+                    Map.entry(
+                        one.name(),
+                        new StreamSurvey(client(), one.name(), one.policy(), List.of())
+                            .run(events, _ -> {}))))
         .forEach(read -> keep(read.getKey(), read.getValue()));
     return candidates;
   }
 
-  private List<Candidate> atSource(SourceRoutes.Look look, EstateRoutes.Trial trial, List<String> general) {
+  private List<Candidate> atSource(
+      SourceRoutes.Look look, EstateRoutes.Trial trial, List<String> general) {
     SourceRoutes.Topics found = client().call(SourceRoutes.TOPICS, look);
     general.addAll(found.obstacles());
-    Map<String, Tried> streams = trial.streams().stream().collect(Collectors.toMap(Tried::stream, stream -> stream));
-    List<Candidate> candidates = found.topics().stream()
-        .map(topic -> Optional.ofNullable(streams.get(topic.name())).filter(_ -> topic.imported())
-            .map(stream -> Candidate.of(topic, stream)).orElseGet(() -> Candidate.of(topic)))
-        .toList();
+    Map<String, Tried> streams =
+        trial.streams().stream().collect(Collectors.toMap(Tried::stream, stream -> stream));
+    List<Candidate> candidates =
+        found.topics().stream()
+            .map(
+                topic ->
+                    Optional.ofNullable(streams.get(topic.name()))
+                        .filter(_ -> topic.imported())
+                        .map(stream -> Candidate.of(topic, stream))
+                        .orElseGet(() -> Candidate.of(topic)))
+            .toList();
     candidates.stream()
         .gather(Gatherers.windowFixed(SourceRoutes.MOST_SURVEYED))
-        .gather(Gatherers.mapConcurrent(SURVEYS_AT_ONCE, (List<Candidate> some) -> survey(look, some)))
-        .forEach(read -> {
-          read.surveys().forEach(this::keep);
-          unread.putAll(read.problems());
-        });
+        .gather(
+            Gatherers.mapConcurrent(SURVEYS_AT_ONCE, (List<Candidate> some) -> survey(look, some)))
+        .forEach(
+            read -> {
+              read.surveys().forEach(this::keep);
+              unread.putAll(read.problems());
+            });
     return candidates;
   }
 
   private SourceRoutes.Samples survey(SourceRoutes.Look look, List<Candidate> some) {
     Map<String, String> texts = new HashMap<>();
-    some.forEach(one -> Optional.ofNullable(one.policy()).ifPresent(policy -> texts.put(one.name(), policy.text())));
-    return client().call(SourceRoutes.SURVEY,
-        new SourceRoutes.Look(look.from(), look.sourceConfig(), some.stream().map(Candidate::name).toList(), texts, events));
+    some.forEach(
+        one ->
+            Optional.ofNullable(one.policy())
+                .ifPresent(policy -> texts.put(one.name(), policy.text())));
+    return client()
+        .call(
+            SourceRoutes.SURVEY,
+            new SourceRoutes.Look(
+                look.from(),
+                look.sourceConfig(),
+                some.stream().map(Candidate::name).toList(),
+                texts,
+                events));
   }
 
   private void keep(String name, Survey sample) {
@@ -117,7 +169,10 @@ public final class PlanCommand extends ClusterCommand {
     progress("Sampled %d topics.".formatted(samples.size()));
   }
 
-  /** Each one's ids are compared with those of the others that have the most events in their samples. */
+  /**
+   * Each one's ids are compared with those of the others that have the most events in their
+   * samples.
+   */
   private List<Plan.Item> assess(List<Candidate> candidates, int cores) {
     Function<Candidate, Survey> sample = one -> samples.getOrDefault(one.name(), Survey.empty());
     Map<String, StreamPeople> people = new LinkedHashMap<>();
@@ -125,11 +180,20 @@ public final class PlanCommand extends ClusterCommand {
         .filter(one -> one.policy() != null)
         .sorted(Comparator.comparingLong(one -> -sample.apply(one).events()))
         .limit(Math.ceilDiv(MOST_COMPARISONS, candidates.size()))
-        .forEach(one -> people.put(one.name(), PolicyChecker.peopleOf(one.name(), Objects.requireNonNull(one.policy()), sample.apply(one))));
+        .forEach(
+            one ->
+                people.put(
+                    one.name(),
+                    PolicyChecker.peopleOf(
+                        one.name(), Objects.requireNonNull(one.policy()), sample.apply(one))));
     var items = new ArrayList<Plan.Item>();
     for (Candidate one : candidates) {
       // Of two that would each be compared with the other, one warning is enough.
-      List<StreamPeople> others = people.entrySet().stream().takeWhile(other -> !other.getKey().equals(one.name())).map(Map.Entry::getValue).toList();
+      List<StreamPeople> others =
+          people.entrySet().stream()
+              .takeWhile(other -> !other.getKey().equals(one.name()))
+              .map(Map.Entry::getValue)
+              .toList();
       items.add(one.assess(sample.apply(one), unread.get(one.name()), others, cores));
       progress("Checked %d of %d topics.".formatted(items.size(), candidates.size()));
     }

@@ -1,27 +1,28 @@
 package io.shredlog.cli.policy;
 
-import java.util.stream.Gatherers;
-import io.shredlog.cluster.access.NamePatterns;
-import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cli.AdminClient;
-import java.io.IOException;
-import org.jspecify.annotations.Nullable;
-import io.shredlog.cluster.streams.StreamRoutes.StreamView;
-import io.shredlog.cluster.streams.StreamRoutes;
-import io.shredlog.sealing.Policy;
-import io.shredlog.env.Refusal;
-import java.util.List;
-import java.nio.file.StandardOpenOption;
 import io.shredlog.cli.Text;
 import io.shredlog.cluster.Objections;
-import java.io.UncheckedIOException;
-import java.util.Optional;
-import java.nio.file.Files;
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.access.NamePatterns;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.cluster.streams.StreamRoutes.StreamView;
 import io.shredlog.env.Nothing;
-import java.util.Map;
-import java.util.function.UnaryOperator;
+import io.shredlog.env.Refusal;
+import io.shredlog.sealing.Policy;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
 /** Drafts a policy into a folder for each plaintext stream that matches, and has none. */
 record Drafts(AdminClient client, List<String> match, PolicyFolder folder) {
   private static final int AT_ONCE = 4;
@@ -35,20 +36,28 @@ record Drafts(AdminClient client, List<String> match, PolicyFolder folder) {
   record Outcome(String stream, boolean kept, List<String> unsure, @Nullable String problem) {}
 
   List<Outcome> write(UnaryOperator<String> draft, Consumer<String> progress) throws IOException {
-    List<String> names = new NamePatterns(match)
-        .select(List.of(client.callPatiently(StreamRoutes.LIST, Nothing.NOTHING)), StreamView::name, "stream").stream()
-        .filter(view -> view.contents() == Contents.PLAINTEXT && view.policy() == null)
-        .map(StreamView::name)
-        .toList();
+    List<String> names =
+        new NamePatterns(match)
+                .select(
+                    List.of(client.callPatiently(StreamRoutes.LIST, Nothing.NOTHING)),
+                    StreamView::name,
+                    "stream")
+                .stream()
+                .filter(view -> view.contents() == Contents.PLAINTEXT && view.policy() == null)
+                .map(StreamView::name)
+                .toList();
     Files.createDirectories(folder.folder());
     Map<String, String> present = PolicyFolder.read(folder.folder(), match);
     var outcomes = new ArrayList<Outcome>();
     names.stream()
-        .gather(Gatherers.mapConcurrent(AT_ONCE, (String name) -> write(name, present.get(name), draft)))
-        .forEach(outcome -> {
-          outcomes.add(outcome);
-          progress.accept("Drafted %d of %d.".formatted(outcomes.size(), names.size()));
-        });
+        .gather(
+            Gatherers.mapConcurrent(
+                AT_ONCE, (String name) -> write(name, present.get(name), draft)))
+        .forEach(
+            outcome -> {
+              outcomes.add(outcome);
+              progress.accept("Drafted %d of %d.".formatted(outcomes.size(), names.size()));
+            });
     return outcomes;
   }
 
@@ -73,13 +82,20 @@ record Drafts(AdminClient client, List<String> match, PolicyFolder folder) {
     return Text.table(
             List.of("STREAM", "FILE", "GUESSES"),
             outcomes,
-            one -> List.of(one.stream, one.problem != null ? "none" : one.kept ? "kept" : "drafted", one.unsure.size()))
+            one ->
+                List.of(
+                    one.stream,
+                    one.problem != null ? "none" : one.kept ? "kept" : "drafted",
+                    one.unsure.size()))
         + "\nRead each file. Settle each guess under `unsure`, and then remove that list.";
   }
 
   static void requireAll(List<Outcome> outcomes) {
     var objections = new Objections();
-    outcomes.forEach(one -> Optional.ofNullable(one.problem).ifPresent(problem -> objections.add(one.stream, problem)));
+    outcomes.forEach(
+        one ->
+            Optional.ofNullable(one.problem)
+                .ifPresent(problem -> objections.add(one.stream, problem)));
     objections.requireNone("Some streams got no draft.");
   }
 }

@@ -69,7 +69,8 @@ public final class PolicyCommands {
           : otherStreams.beside(Set.of(stream), client(), this::progress);
     }
 
-    final Survey survey(@Nullable String name, long most, @Nullable Policy policy, List<FieldPath> type) {
+    final Survey survey(
+        @Nullable String name, long most, @Nullable Policy policy, List<FieldPath> type) {
       if (most < 1) {
         throw Refusal.invalid("--events must be 1 or more.");
       } else if (sample != null) {
@@ -81,7 +82,9 @@ public final class PolicyCommands {
       } else if (name == null) {
         throw Refusal.invalid("Name a stream, or give --sample FILE.");
       }
-      return new StreamSurvey(client(), name, policy, type).run(most, stream == null ? _ -> {} : this::progress).finish();
+      return new StreamSurvey(client(), name, policy, type)
+          .run(most, stream == null ? _ -> {} : this::progress)
+          .finish();
     }
   }
 
@@ -96,10 +99,17 @@ public final class PolicyCommands {
             "Where the entity type is, as $.type or header:NAME. Repeat it to try several places. By default, guessed.")
     @Nullable List<String> type;
 
-    @Option(names = "--match", paramLabel = "PATTERN", description = "Draft for every stream that matches and has no policy. It can be repeated.")
+    @Option(
+        names = "--match",
+        paramLabel = "PATTERN",
+        description = "Draft for every stream that matches and has no policy. It can be repeated.")
     @Nullable List<String> match;
 
-    @Option(names = "--out", paramLabel = "DIR", description = "With --match, where to write each STREAM.yaml. A file that is there is kept.")
+    @Option(
+        names = "--out",
+        paramLabel = "DIR",
+        description =
+            "With --match, where to write each STREAM.yaml. A file that is there is kept.")
     @Nullable Path out;
 
     @Override
@@ -121,12 +131,17 @@ public final class PolicyCommands {
       List<FieldPath> typePaths =
           type != null
               ? type.stream().map(FieldPath::parseType).toList()
-              : TypeFinder.find(survey(name, Math.min(events, EVENTS_TO_FIND_THE_TYPE), null, List.of()));
+              : TypeFinder.find(
+                  survey(name, Math.min(events, EVENTS_TO_FIND_THE_TYPE), null, List.of()));
       if (typePaths.isEmpty() && match == null) {
         say(
             "No field looks like the entity type, so the draft has one entity. If there is one, give --type.");
       }
-      return Drafter.draft(survey(name, events, null, typePaths), typePaths, tried -> survey(name, events, tried, List.of()), others);
+      return Drafter.draft(
+          survey(name, events, null, typePaths),
+          typePaths,
+          tried -> survey(name, events, tried, List.of()),
+          others);
     }
 
     private void suggestOne() {

@@ -1,21 +1,22 @@
 package io.shredlog.cli.policy;
 
-import java.util.regex.Pattern;
-import java.nio.file.Files;
-import io.shredlog.sealing.Policy;
-import java.nio.file.Path;
-import java.io.IOException;
-import java.util.Map;
-import io.shredlog.cluster.access.NamePatterns;
 import io.shredlog.cluster.Objections;
-import java.util.List;
-import java.io.UncheckedIOException;
-import io.shredlog.node.Documents;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
+import io.shredlog.cluster.access.NamePatterns;
 import io.shredlog.env.Refusal;
-import java.util.stream.Stream;
+import io.shredlog.node.Documents;
+import io.shredlog.sealing.Policy;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** A folder with a file {@code STREAM.yaml} for each stream. */
 public record PolicyFolder(Path folder) {
   private static final Pattern FILE = Pattern.compile("(.+)\\.ya?ml", Pattern.CASE_INSENSITIVE);
@@ -27,7 +28,8 @@ public record PolicyFolder(Path folder) {
 
   private Map<String, String> read(NamePatterns patterns) {
     if (!Files.isDirectory(folder)) {
-      throw Refusal.notFound("There is no folder " + folder + ". Give one with a file STREAM.yaml for each stream.");
+      throw Refusal.notFound(
+          "There is no folder " + folder + ". Give one with a file STREAM.yaml for each stream.");
     }
     var texts = new TreeMap<String, String>();
     var objections = new Objections();

@@ -30,7 +30,8 @@ public final class StreamSurvey {
   private final @Nullable String policy;
   private final List<String> types;
 
-  public StreamSurvey(AdminClient client, String stream, @Nullable Policy policy, List<FieldPath> types) {
+  public StreamSurvey(
+      AdminClient client, String stream, @Nullable Policy policy, List<FieldPath> types) {
     this.client = client;
     this.stream = stream;
     this.policy = policy == null ? null : policy.text();

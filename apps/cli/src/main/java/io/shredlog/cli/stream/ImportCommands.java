@@ -1,42 +1,40 @@
 package io.shredlog.cli.stream;
 
-import io.shredlog.imports.MissingFeature;
-import io.shredlog.cli.StreamChoice;
-import io.shredlog.env.Refusal;
-import java.util.Map;
-import io.shredlog.cluster.Alarm;
-import io.shredlog.cli.policy.PolicyFolder;
-import io.shredlog.cluster.health.StatusRoutes;
-import io.shredlog.imports.ImportJobRoutes;
-import io.shredlog.env.Nothing;
-import io.shredlog.cluster.Objections;
-import io.shredlog.cli.Waiting;
-import java.time.Duration;
-import io.shredlog.imports.ImportJobRoutes.Imports;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
-import io.shredlog.cli.Text;
+import io.shredlog.cli.StreamChoice;
+import io.shredlog.cli.Waiting;
+import io.shredlog.cli.policy.PolicyFolder;
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.Objections;
+import io.shredlog.cluster.health.StatusRoutes;
+import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.imports.ImportJobRoutes;
+import io.shredlog.imports.ImportJobRoutes.Imports;
 import io.shredlog.imports.ImportRoutes;
 import io.shredlog.imports.ImportRoutes.Status;
+import io.shredlog.imports.MissingFeature;
 import io.shredlog.node.Documents;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Parameters;
 
 /** The commands that bring topics over from another Kafka cluster. */
 public final class ImportCommands {
   private ImportCommands() {}
 
   public static void addTo(CommandTree tree) {
-    tree.extend("stream", List.of(Start.class, Show.class, AcceptPositions.class, Promote.class, Finish.class));
+    tree.extend(
+        "stream",
+        List.of(Start.class, Show.class, AcceptPositions.class, Promote.class, Finish.class));
   }
 
   /** A command about one import or many, which ends by showing them. */
@@ -59,7 +57,9 @@ public final class ImportCommands {
     }
 
     final Imports look() {
-      return client().callPatiently(ImportJobRoutes.STATUS, new ImportJobRoutes.Matching(choice.anyPatterns()));
+      return client()
+          .callPatiently(
+              ImportJobRoutes.STATUS, new ImportJobRoutes.Matching(choice.anyPatterns()));
     }
   }
 
@@ -86,13 +86,22 @@ public final class ImportCommands {
         description = "The Java client's TLS and SASL settings for the source.")
     @Nullable Path sourceConfig;
 
-    @Option(names = "--policy", paramLabel = "FILE", description = "Seal one stream's events on their way in.")
+    @Option(
+        names = "--policy",
+        paramLabel = "FILE",
+        description = "Seal one stream's events on their way in.")
     @Nullable Path policy;
 
-    @Option(names = "--policies", paramLabel = "DIR", description = "With --match, seal each topic by the file TOPIC.yaml there.")
+    @Option(
+        names = "--policies",
+        paramLabel = "DIR",
+        description = "With --match, seal each topic by the file TOPIC.yaml there.")
     @Nullable Path policies;
 
-    @Option(names = "--max-rate", paramLabel = "BYTES_PER_S", description = "With --match, a limit on copying from this source; 0 lifts it.")
+    @Option(
+        names = "--max-rate",
+        paramLabel = "BYTES_PER_S",
+        description = "With --match, a limit on copying from this source; 0 lifts it.")
     @Nullable Long maxRate;
 
     @Option(names = "--keep-all", description = "Keep every event, whatever the topic's retention.")
@@ -102,9 +111,17 @@ public final class ImportCommands {
     Imports actOnMany() {
       List<String> match = choice.patterns();
       if (topic != null || policy != null) {
-        throw Refusal.invalid("--topic and --policy are for one stream. With --match, give --policies DIR.");
+        throw Refusal.invalid(
+            "--topic and --policy are for one stream. With --match, give --policies DIR.");
       }
-      var start = new ImportJobRoutes.Start(from, match, settings(), policies == null ? null : PolicyFolder.read(policies, match), keepAll, maxRate);
+      var start =
+          new ImportJobRoutes.Start(
+              from,
+              match,
+              settings(),
+              policies == null ? null : PolicyFolder.read(policies, match),
+              keepAll,
+              maxRate);
       Imports imports = client().callPatiently(ImportJobRoutes.START, start);
       say("The cluster has the job, and goes on if you interrupt this.");
       while (!imports.due().isEmpty()) {
@@ -134,7 +151,8 @@ public final class ImportCommands {
     @Override
     Status actOn(String name) {
       if (policies != null || maxRate != null) {
-        throw Refusal.invalid("--policies and --max-rate need --match, which can be one topic's name.");
+        throw Refusal.invalid(
+            "--policies and --max-rate need --match, which can be one topic's name.");
       }
       return client()
           .call(
@@ -142,13 +160,16 @@ public final class ImportCommands {
               new ImportRoutes.Start(
                   name,
                   from,
-topic == null ? name : topic, settings(),
+                  topic == null ? name : topic,
+                  settings(),
                   policy == null ? null : Documents.text(policy),
                   keepAll));
     }
   }
 
-  @Command(name = "import-status", description = "Show how far an import has got. With no stream, show them all.")
+  @Command(
+      name = "import-status",
+      description = "Show how far an import has got. With no stream, show them all.")
   static final class Show extends AboutImports {
     @Override
     Imports actOnMany() {
@@ -175,8 +196,12 @@ topic == null ? name : topic, settings(),
 
     @Override
     Imports actOnMany() {
-      confirmation.require("A group that has read these topics at the source may repeat or skip events.");
-      return client().call(ImportJobRoutes.ACCEPT_POSITIONS, new ImportJobRoutes.Acceptance(choice.patterns(), groups, all));
+      confirmation.require(
+          "A group that has read these topics at the source may repeat or skip events.");
+      return client()
+          .call(
+              ImportJobRoutes.ACCEPT_POSITIONS,
+              new ImportJobRoutes.Acceptance(choice.patterns(), groups, all));
     }
 
     @Override
@@ -188,14 +213,21 @@ topic == null ? name : topic, settings(),
     }
   }
 
-  @Command(name = "promote", description = "End imports that have caught up, all or none, and take appends.")
+  @Command(
+      name = "promote",
+      description = "End imports that have caught up, all or none, and take appends.")
   static final class Promote extends AboutImports {
     @Option(
         names = "--source-lost",
         description = "Promote without asking the source, abandoning what wasn't copied.")
     boolean sourceLost;
 
-    @Option(names = "--without", paramLabel = "FEATURE", split = ",", description = "With --match, go ahead though a topic uses this feature, which a refusal names.")
+    @Option(
+        names = "--without",
+        paramLabel = "FEATURE",
+        split = ",",
+        description =
+            "With --match, go ahead though a topic uses this feature, which a refusal names.")
     @Nullable List<MissingFeature> without;
 
     @Mixin Confirmation confirmation = new Confirmation();
@@ -210,19 +242,28 @@ topic == null ? name : topic, settings(),
     Imports actOnMany() {
       List<String> match = choice.patterns();
       confirmation.require("The streams that match will stop following their sources for good.");
-      return client().call(ImportJobRoutes.PROMOTE, new ImportJobRoutes.Promotion(match, sourceLost, without));
+      return client()
+          .call(ImportJobRoutes.PROMOTE, new ImportJobRoutes.Promotion(match, sourceLost, without));
     }
   }
 
-  @Command(name = "import-finish", description = "Check that the source has deleted promoted topics, so that erasures can finish.")
+  @Command(
+      name = "import-finish",
+      description =
+          "Check that the source has deleted promoted topics, so that erasures can finish.")
   static final class Finish extends ClusterCommand {
     @Mixin StreamChoice choice = new StreamChoice();
 
     @Override
     protected void run() {
-      var match = new ImportJobRoutes.Matching(choice.name().map(List::of).orElseGet(choice::patterns));
+      var match =
+          new ImportJobRoutes.Matching(choice.name().map(List::of).orElseGet(choice::patterns));
       ImportJobRoutes.Finished done = client().call(ImportJobRoutes.FINISH, match);
-      print(done, () -> "The source no longer has %s, and holds up no erasure for them.".formatted(Objections.some(done.streams())));
+      print(
+          done,
+          () ->
+              "The source no longer has %s, and holds up no erasure for them."
+                  .formatted(Objections.some(done.streams())));
     }
   }
 }

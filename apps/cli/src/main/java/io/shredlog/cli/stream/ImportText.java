@@ -1,14 +1,14 @@
 package io.shredlog.cli.stream;
 
 import io.shredlog.cli.Text;
-import io.shredlog.imports.ImportRoutes;
-import java.util.stream.Stream;
-import java.util.stream.Collectors;
-import java.util.List;
 import io.shredlog.cluster.Objections;
-import java.util.TreeMap;
 import io.shredlog.imports.ImportJobRoutes.Imports;
+import io.shredlog.imports.ImportRoutes;
 import io.shredlog.imports.ImportRoutes.Status;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Imports, for people. */
 final class ImportText {
@@ -20,56 +20,75 @@ final class ImportText {
     }
     var notes = new Objections();
     for (Status status : all.imports()) {
-      Stream.of(Stream.ofNullable(status.problem()).toList(), status.notCarried(), groupsAtSource(status))
+      Stream.of(
+              Stream.ofNullable(status.problem()).toList(),
+              status.notCarried(),
+              groupsAtSource(status))
           .flatMap(List::stream)
           .forEach(note -> notes.add(status.name(), note));
     }
     all.due().forEach(topic -> notes.add(topic, "Its stream is yet to be made."));
-    return table(all.imports()) + "\n" + notes.lines().stream().map(line -> line + "\n").collect(Collectors.joining()) + summary(all.imports());
+    return table(all.imports())
+        + "\n"
+        + notes.lines().stream().map(line -> line + "\n").collect(Collectors.joining())
+        + summary(all.imports());
   }
 
   private static String summary(List<Status> imports) {
-    String states = imports.stream()
-        .collect(Collectors.groupingBy(Status::state, TreeMap::new, Collectors.counting()))
-        .entrySet().stream()
-        .map(state -> state.getValue() + " " + Text.word(state.getKey()))
-        .collect(Collectors.joining(", "));
-    List<Long> behind = imports.stream().flatMap(status -> Stream.ofNullable(status.offsetsBehind())).toList();
-    return "Imports: %s. Offsets behind: %s.".formatted(
-        states, behind.size() < imports.size() ? "unknown" : Text.word(behind.stream().reduce(0L, Long::sum)));
+    String states =
+        imports.stream()
+            .collect(Collectors.groupingBy(Status::state, TreeMap::new, Collectors.counting()))
+            .entrySet()
+            .stream()
+            .map(state -> state.getValue() + " " + Text.word(state.getKey()))
+            .collect(Collectors.joining(", "));
+    List<Long> behind =
+        imports.stream().flatMap(status -> Stream.ofNullable(status.offsetsBehind())).toList();
+    return "Imports: %s. Offsets behind: %s."
+        .formatted(
+            states,
+            behind.size() < imports.size()
+                ? "unknown"
+                : Text.word(behind.stream().reduce(0L, Long::sum)));
   }
 
   private static String table(List<Status> imports) {
     return Text.table(
         List.of("STREAM", "STATE", "TO COPY", "TO COMPARE", "UNCHECKED", "SOURCE'S COPY ID"),
         imports,
-        s -> List.of(s.name(), s.state(), Text.word(s.offsetsToCopy()), Text.word(s.offsetsBehind()), s.offsetsUnchecked(), s.copyId()));
+        s ->
+            List.of(
+                s.name(),
+                s.state(),
+                Text.word(s.offsetsToCopy()),
+                Text.word(s.offsetsBehind()),
+                s.offsetsUnchecked(),
+                s.copyId()));
   }
 
   static String of(Status status) {
     String summary = table(List.of(status));
-      String types =
-          Text.table(
-              List.of("ENTITY TYPE", "EQUAL TO THE SOURCE"),
-              status.eventsChecked().entrySet(),
-              type -> List.of(type.getKey(), type.getValue()));
-      return Stream.of(List.of(summary, types), status.notCarried(), groupsAtSource(status))
-              .flatMap(List::stream)
-              .collect(Collectors.joining("\n"))
-          + (status.problem() == null ? "" : "\n" + status.problem());
-    }
-
-    private static List<String> groupsAtSource(Status status) {
-      if (status.groupsAtSource().isEmpty()) {
-        return List.of();
-      }
-      String then =
-          status.state() == ImportRoutes.State.PROMOTED
-              ? "They get no new events there. Move them now"
-              : "After promotion they get no new events there. Move them first";
-      return List.of(
-          "These groups are still at the source: %s. %s, or delete those that are no longer used."
-              .formatted(String.join(", ", status.groupsAtSource()), then));
-    }
+    String types =
+        Text.table(
+            List.of("ENTITY TYPE", "EQUAL TO THE SOURCE"),
+            status.eventsChecked().entrySet(),
+            type -> List.of(type.getKey(), type.getValue()));
+    return Stream.of(List.of(summary, types), status.notCarried(), groupsAtSource(status))
+            .flatMap(List::stream)
+            .collect(Collectors.joining("\n"))
+        + (status.problem() == null ? "" : "\n" + status.problem());
   }
 
+  private static List<String> groupsAtSource(Status status) {
+    if (status.groupsAtSource().isEmpty()) {
+      return List.of();
+    }
+    String then =
+        status.state() == ImportRoutes.State.PROMOTED
+            ? "They get no new events there. Move them now"
+            : "After promotion they get no new events there. Move them first";
+    return List.of(
+        "These groups are still at the source: %s. %s, or delete those that are no longer used."
+            .formatted(String.join(", ", status.groupsAtSource()), then));
+  }
+}

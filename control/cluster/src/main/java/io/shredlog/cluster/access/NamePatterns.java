@@ -1,20 +1,22 @@
 package io.shredlog.cluster.access;
 
-import java.util.List;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
-import io.shredlog.cluster.Rows;
-import java.util.function.Function;
 import java.util.Collection;
-/** The patterns of a command's {@code --match}, each as in a {@link Right}. One that begins with {@code !} leaves out what it matches. */
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * The patterns of a command's {@code --match}, each as in a {@link Right}. One that begins with
+ * {@code !} leaves out what it matches.
+ */
 public record NamePatterns(List<String> patterns) {
   public NamePatterns {
     if (patterns.stream().allMatch(NamePatterns::excludes)) {
       throw Refusal.invalid("Give a pattern to match, such as 'shop.*' or '*'.");
     }
-    if (patterns.stream().anyMatch(pattern -> !pattern.matches("[^*]+\\*?|\\*"))) {
-      throw Refusal.invalid("Give a name, or a prefix with one * at its end.");
-    }
+    patterns.forEach(Right::requirePattern);
   }
 
   private static boolean excludes(String pattern) {
@@ -23,7 +25,9 @@ public record NamePatterns(List<String> patterns) {
 
   public boolean matches(String name) {
     return patterns.stream().anyMatch(pattern -> Right.matches(pattern, name))
- && patterns.stream().filter(NamePatterns::excludes).noneMatch(pattern -> Right.matches(pattern.substring(1), name));
+        && patterns.stream()
+            .filter(NamePatterns::excludes)
+            .noneMatch(pattern -> Right.matches(pattern.substring(1), name));
   }
 
   /**
@@ -34,20 +38,26 @@ public record NamePatterns(List<String> patterns) {
    */
   public <T> List<T> select(Collection<T> all, Function<T, String> name, String what) {
     for (String pattern : patterns) {
-      if (!excludes(pattern) && all.stream().map(name).noneMatch(one -> Right.matches(pattern, one))) {
+      if (!excludes(pattern)
+          && all.stream().map(name).noneMatch(one -> Right.matches(pattern, one))) {
         throw Refusal.notFound(
-            "No %s matches '%s'. A pattern is a name, or a prefix and then *, in quotes for the shell.".formatted(what, pattern));
+            "No %s matches '%s'. A pattern is a name, or a prefix and then *, in quotes for the shell."
+                .formatted(what, pattern));
       }
     }
     List<T> found = all.stream().filter(one -> matches(name.apply(one))).toList();
     if (found.isEmpty()) {
-      throw Refusal.notFound("No %s is left by the patterns that begin with !. Remove one.".formatted(what));
+      throw Refusal.notFound(
+          "No %s is left by the patterns that begin with !. Remove one.".formatted(what));
     }
     return found;
   }
 
   /** The users' streams that match. */
   public List<StreamInfo> streams(Rows rows) {
-    return select(rows.all(StreamInfo.TABLE).stream().filter(stream -> !stream.isOwn()).toList(), StreamInfo::name, "stream");
+    return select(
+        rows.all(StreamInfo.TABLE).stream().filter(stream -> !stream.isOwn()).toList(),
+        StreamInfo::name,
+        "stream");
   }
 }

@@ -1,7 +1,7 @@
 package io.shredlog.cluster.metadata;
 
-import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;

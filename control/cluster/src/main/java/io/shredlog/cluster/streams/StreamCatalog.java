@@ -34,6 +34,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -233,6 +234,38 @@ public final class StreamCatalog implements Streams {
           "Stream '%s' is being imported. %s after `shredlog stream promote`."
               .formatted(stream.name(), action));
     }
+  }
+
+  @Override
+  public CompletableFuture<Void> growMirror(
+      String name, int partitions, Consumer<MetadataEdit> alongside) {
+    return health
+        .overview()
+        .thenCompose(
+            overview ->
+                metadata.update(
+                    tx -> {
+                      StreamInfo before = StreamInfo.require(tx, name);
+                      if (before.migrating()) {
+                        requireSettled(tx, before, "It gets its source's new partitions");
+                      }
+                      if (partitions > before.partitions()) {
+                        StreamInfo after =
+                            before.altered(
+                                partitions,
+                                before.retentionMillis(),
+                                before.retentionBytes(),
+                                before.topicSettings());
+                        StreamLimits.require(
+                            partitions,
+                            after.retentionMillis(),
+                            after.retentionBytes(),
+                            after.topicSettings());
+                        tx.put(StreamInfo.TABLE, name, after);
+                        place(tx, after, before.partitions(), overview.nodes());
+                      }
+                      alongside.accept(tx);
+                    }));
   }
 
   @Override

@@ -1,7 +1,5 @@
 package io.shredlog.kafka.groups;
 
-import java.util.function.Predicate;
-import java.util.concurrent.ConcurrentHashMap;
 import static io.shredlog.env.Nothing.NOTHING;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
@@ -30,8 +28,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -135,11 +135,11 @@ public final class CommittedOffsets {
   }
 
   /**
-   * Copies a source's offsets into groups that this node {@link #holds}. A group that
-   * has ever committed on a stream here is left alone there.
+   * Copies a source's offsets into groups that this node {@link #holds}. A group that has ever
+   * committed on a stream here is left alone there.
    *
-   * @param evenWithMembers the offsets to write though their groups have members here. That counts as a
-   *     member's heartbeat, so it isn't done unasked.
+   * @param evenWithMembers the offsets to write though their groups have members here. That counts
+   *     as a member's heartbeat, so it isn't done unasked.
    * @return the other offsets that their groups don't have now
    */
   public CompletableFuture<List<Committed>> follow(
@@ -181,26 +181,32 @@ public final class CommittedOffsets {
    */
   public record Standing(Set<String> moved, Set<Committed> copies, Set<String> assigned) {
     public static Standing none() {
-      return new Standing(ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet(), ConcurrentHashMap.newKeySet());
+      return new Standing(
+          ConcurrentHashMap.newKeySet(),
+          ConcurrentHashMap.newKeySet(),
+          ConcurrentHashMap.newKeySet());
     }
   }
 
   /** By stream. */
   public CompletableFuture<Map<String, Standing>> standingsHere() {
     Map<String, Standing> standings = new ConcurrentHashMap<>();
-    Function<String, Standing> on = stream -> standings.computeIfAbsent(stream, _ -> Standing.none());
-    return fromRowsHere(rows -> {
-          for (Stored stored : decode(rows)) {
-            Committed at = stored.committed();
-            if (stored.own()) {
-              on.apply(at.stream()).moved().add(at.group());
-            } else if (stored.copied() && at.offset() != Committed.NONE) {
-              on.apply(at.stream()).copies().add(at);
-            }
-          }
-          Assignment.allIn(rows, node.metadata().image()).forEach(given -> on.apply(given.stream()).assigned().add(given.group()));
-          return List.of();
-        })
+    Function<String, Standing> on =
+        stream -> standings.computeIfAbsent(stream, _ -> Standing.none());
+    return fromRowsHere(
+            rows -> {
+              for (Stored stored : decode(rows)) {
+                Committed at = stored.committed();
+                if (stored.own()) {
+                  on.apply(at.stream()).moved().add(at.group());
+                } else if (stored.copied() && at.offset() != Committed.NONE) {
+                  on.apply(at.stream()).copies().add(at);
+                }
+              }
+              Assignment.allIn(rows, node.metadata().image())
+                  .forEach(given -> on.apply(given.stream()).assigned().add(given.group()));
+              return List.of();
+            })
         .thenApply(_ -> standings);
   }
 
@@ -256,15 +262,19 @@ public final class CommittedOffsets {
     List<Stored> stored = decode(rows);
     Set<Committed> present =
         stored.stream().filter(Stored::copied).map(Stored::committed).collect(Collectors.toSet());
-    Set<Assignment> moved = stored.stream().filter(Stored::own).map(Stored::reading).collect(Collectors.toSet());
+    Set<Assignment> moved =
+        stored.stream().filter(Stored::own).map(Stored::reading).collect(Collectors.toSet());
     List<CompletableFuture<List<Committed>>> missed = new ArrayList<>();
     source.stream()
-        .filter(offset -> !moved.contains(new Assignment(offset.group(), offset.stream()))).filter(offset -> !present.contains(offset))
+        .filter(offset -> !moved.contains(new Assignment(offset.group(), offset.stream())))
+        .filter(offset -> !present.contains(offset))
         .collect(Collectors.groupingBy(Committed::group))
         .forEach(
             (group, offsets) -> {
               Committer as =
-                  offsets.stream().anyMatch(evenWithMembers) ? Committer.anyIn(group, rows) : Committer.ADMIN;
+                  offsets.stream().anyMatch(evenWithMembers)
+                      ? Committer.anyIn(group, rows)
+                      : Committer.ADMIN;
               missed.add(
                   committing.containsKey(group)
                       ? CompletableFuture.completedFuture(offsets)

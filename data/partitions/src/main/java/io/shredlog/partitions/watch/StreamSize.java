@@ -2,6 +2,7 @@ package io.shredlog.partitions.watch;
 
 import io.shredlog.cluster.NodeContext;
 import java.util.concurrent.CompletableFuture;
+
 /**
  * One replica's worth of a stream. Gaps count as events.
  *
@@ -12,9 +13,17 @@ public record StreamSize(long events, long bytes, boolean whole) {
   public static CompletableFuture<StreamSize> of(NodeContext node, String stream) {
     return node.admin()
         .call("the cluster", LogRoutes.STATS, new LogRoutes.OfStream(stream))
-        .handle((stats, error) -> error != null ? new StreamSize(0, 0, false) : new StreamSize(
-            stats.partitions().stream().mapToLong(p -> p.endOffset() - p.startOffset()).sum(),
-            stats.partitions().stream().mapToLong(LogRoutes.PartitionStats::logBytes).sum(),
-            stats.unreachable().isEmpty()));
+        .handle(
+            (stats, error) ->
+                error != null
+                    ? new StreamSize(0, 0, false)
+                    : new StreamSize(
+                        stats.partitions().stream()
+                            .mapToLong(p -> p.endOffset() - p.startOffset())
+                            .sum(),
+                        stats.partitions().stream()
+                            .mapToLong(LogRoutes.PartitionStats::logBytes)
+                            .sum(),
+                        stats.unreachable().isEmpty()));
   }
 }

@@ -1,8 +1,9 @@
 package io.shredlog.migration.api;
 
+import io.shredlog.cluster.StreamInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import io.shredlog.cluster.StreamInfo;
+
 /**
  * Some streams, and how much of them is still plaintext.
  *
@@ -11,7 +12,11 @@ import io.shredlog.cluster.StreamInfo;
  * @param secondsLeft for the job's backfills, at their pace so far, if they are running
  */
 public record Estate(
-    int plaintextStreams, long plaintextBytes, int unscheduled, @Nullable Long secondsLeft, List<Member> streams) {
+    int plaintextStreams,
+    long plaintextBytes,
+    int unscheduled,
+    @Nullable Long secondsLeft,
+    List<Member> streams) {
   /**
    * One stream.
    *

@@ -1,38 +1,37 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
-import io.shredlog.cluster.Role;
-import java.util.concurrent.ConcurrentSkipListMap;
-import io.shredlog.migration.api.Estate;
 import io.shredlog.cluster.MetadataEdit;
-import java.util.Map;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Objections;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.access.NamePatterns;
-import io.shredlog.migration.model.Migration;
-import io.shredlog.cluster.Objections;
-import java.util.Objects;
-import io.shredlog.migration.api.EstateRoutes;
-import java.util.List;
 import io.shredlog.env.Futures;
-import java.util.Optional;
-import io.shredlog.sealing.Policy;
-import io.shredlog.partitions.watch.StreamSize;
-import io.shredlog.cluster.NodeContext;
-import io.shredlog.migration.model.OrderedPolicy;
-import org.jspecify.annotations.Nullable;
-import io.shredlog.env.Release;
-import io.shredlog.migration.model.ScheduledRun;
 import io.shredlog.env.Refusal;
-import java.util.concurrent.CompletableFuture;
+import io.shredlog.env.Release;
+import io.shredlog.migration.api.Estate;
+import io.shredlog.migration.api.EstateRoutes;
 import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.model.ScheduledRun;
 import io.shredlog.migration.model.Stage;
+import io.shredlog.partitions.watch.StreamSize;
+import io.shredlog.sealing.Policy;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Consumer;
-import io.shredlog.migration.api.MigrationStatus.State;
-import io.shredlog.migration.api.Estate.Member;
+import org.jspecify.annotations.Nullable;
 
 /** Serves {@link EstateRoutes}. */
 final class EstateAdmin {
@@ -51,8 +50,8 @@ final class EstateAdmin {
   }
 
   /**
-   * The policy by which a job would migrate a stream, or null if it needs no migration. It refuses if
-   * the stream needs one and has none.
+   * The policy by which a job would migrate a stream, or null if it needs no migration. It refuses
+   * if the stream needs one and has none.
    */
   private static @Nullable Policy policyFor(Rows rows, StreamInfo stream, @Nullable String given) {
     OrderedPolicy ordered = OrderedPolicy.find(rows, stream.id());
@@ -62,8 +61,13 @@ final class EstateAdmin {
       return null;
     }
     if (text == null) {
-      throw (Refusal.invalid(
-          "There is no policy. Add STREAM.yaml to --policies or, if it holds nothing personal, see `shredlog stream classify`."));
+      text =
+          StreamRule.covering(rows, stream.name())
+              .map(StreamRule::policy)
+              .orElseThrow(
+                  () ->
+                      Refusal.invalid(
+                          "There is no policy. Add STREAM.yaml to --policies or, if it holds nothing personal, see `shredlog stream classify`."));
     }
     Policy policy = Policy.given(text, stream.policy(), began).requireSettled();
     Migration last = Migration.find(rows, stream.id());
@@ -71,7 +75,9 @@ final class EstateAdmin {
     return attached && (last == null || last.stage() == Stage.RETIRED) ? null : policy;
   }
 
-  /** Takes the readers step of them all in one commit, so that whatever refuses one changes none. */
+  /**
+   * Takes the readers step of them all in one commit, so that whatever refuses one changes none.
+   */
   private CompletableFuture<Estate> run(String by, EstateRoutes.Run request) {
     if (request.until() == Step.NONE || (request.maxRate() != null && request.maxRate() < 0)) {
       throw Refusal.invalid("Give one of the five steps to stop after, and a rate of 0 or more.");
@@ -79,17 +85,27 @@ final class EstateAdmin {
     var patterns = new NamePatterns(request.match());
     long now = node.env().clock().epochMillis();
     Map<String, StreamSize> sizes = new ConcurrentSkipListMap<>();
-    Consumer<MetadataEdit> scheduleAll = tx -> {
-      Releases.require(tx, Release.V0_4, "Migrating by a pattern");
-      var objections = new Objections();
-      sizes.forEach((name, size) -> objections.check(name, () -> schedule(tx, name, size, request, by, now)));
-      objections.requireNone("No migration has been begun.");
-      tx.hurry();
-    };
+    Consumer<MetadataEdit> scheduleAll =
+        tx -> {
+          Releases.require(tx, Release.V0_4, "Migrating by a pattern");
+          var objections = new Objections();
+          sizes.forEach(
+              (name, size) ->
+                  objections.check(name, () -> schedule(tx, name, size, request, by, now)));
+          objections.requireNone("No migration has been begun.");
+          tx.hurry();
+        };
     return node.metadata()
         .latest()
-        .thenCompose(rows -> Futures.all(patterns.streams(rows).stream().map(StreamInfo::name)
-            .map(name -> StreamSize.of(node, name).thenAccept(size -> sizes.put(name, size))).toList()))
+        .thenCompose(
+            rows ->
+                Futures.all(
+                    patterns.streams(rows).stream()
+                        .map(StreamInfo::name)
+                        .map(
+                            name ->
+                                StreamSize.of(node, name).thenAccept(size -> sizes.put(name, size)))
+                        .toList()))
         .thenCompose(_ -> node.metadata().update(scheduleAll))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenCompose(_ -> node.streams().restoreGuard().notePolicies())
@@ -98,33 +114,57 @@ final class EstateAdmin {
 
   private CompletableFuture<EstateRoutes.Trial> tryOut(String by, EstateRoutes.Run request) {
     var patterns = new NamePatterns(request.match());
-    return node.metadata().latest().thenCompose(image -> {
-      int cores = node.env().threads().cores() * NodeInfo.withRole(image, Role.LOG).size();
-      return Futures.all(image.all(StreamInfo.TABLE).stream()
-              .filter(stream -> !stream.isOwn() && patterns.matches(stream.name()))
-              .map(stream -> StreamSize.of(node, stream.name()).thenApplyAsync(size -> tryOut(image, stream, size, request, by), node.env().threads().bulk()))
-              .toList())
-          .thenApply(tried -> new EstateRoutes.Trial(tried, cores));
-    });
+    return node.metadata()
+        .latest()
+        .thenCompose(
+            image -> {
+              int cores = node.env().threads().cores() * NodeInfo.withRole(image, Role.LOG).size();
+              return Futures.all(
+                      image.all(StreamInfo.TABLE).stream()
+                          .filter(stream -> !stream.isOwn() && patterns.matches(stream.name()))
+                          .map(
+                              stream ->
+                                  StreamSize.of(node, stream.name())
+                                      .thenApplyAsync(
+                                          size -> tryOut(image, stream, size, request, by),
+                                          node.env().threads().bulk()))
+                          .toList())
+                  .thenApply(tried -> new EstateRoutes.Trial(tried, cores));
+            });
   }
 
-  private EstateRoutes.Tried tryOut(Image image, StreamInfo stream, StreamSize size, EstateRoutes.Run request, String by) {
+  private EstateRoutes.Tried tryOut(
+      Image image, StreamInfo stream, StreamSize size, EstateRoutes.Run request, String by) {
     MetadataEdit scratch = image.scratch();
     String policy = null;
     String refusal = null;
     try {
-      policy = schedule(scratch, stream.name(), size, request, by, 0) ? StreamInfo.require(scratch, stream.name()).policy() : null;
+      policy =
+          schedule(scratch, stream.name(), size, request, by, 0)
+              ? StreamInfo.require(scratch, stream.name()).policy()
+              : null;
     } catch (Refusal refused) {
       refusal = refused.getMessage();
     }
     return new EstateRoutes.Tried(
-        stream.name(), stream.partitions(), size.events(), size.bytes(),
-        stream.topicSettings().getOrDefault("cleanup.policy", "").contains("compact"),
-        ConsumerInfo.of(image, stream).stream().map(ConsumerInfo::name).toList(), policy, refusal);
+        stream.name(),
+        stream.partitions(),
+        size.events(),
+        size.bytes(),
+        stream.compacted(),
+        ConsumerInfo.of(image, stream).stream().map(ConsumerInfo::name).toList(),
+        policy,
+        refusal);
   }
 
   /** Says whether the stream needs a migration. */
-  private boolean schedule(MetadataEdit tx, String name, StreamSize size, EstateRoutes.Run request, String by, long now) {
+  private boolean schedule(
+      MetadataEdit tx,
+      String name,
+      StreamSize size,
+      EstateRoutes.Run request,
+      String by,
+      long now) {
     StreamInfo stream = StreamInfo.require(tx, name);
     Policy policy = policyFor(tx, stream, request.policies().get(name));
     if (policy == null) {
@@ -134,42 +174,64 @@ final class EstateAdmin {
     steps.readers(policy, false, ConsumerInfo.Reads.OPEN, false, node.streams().restoreGuard());
     Migration migration = Steps.after(tx, stream, Stage.ATTACHING);
     Optional<ScheduledRun> earlier =
-        Optional.ofNullable(tx.get(ScheduledRun.TABLE, stream.id())).filter(run -> run.generation() == migration.generation());
+        Optional.ofNullable(tx.get(ScheduledRun.TABLE, stream.id()))
+            .filter(run -> run.generation() == migration.generation());
     if (migration.stage() == Stage.BACKFILLING) {
       steps.backfill(request.maxRate(), null);
     }
-    tx.put(ScheduledRun.TABLE, stream.id(), new ScheduledRun(
-        name, stream.id(), migration.generation(), Objects.requireNonNullElse(request.until(), Step.RETIRE),
-        Objects.requireNonNullElse(request.maxRate(), earlier.map(ScheduledRun::maxRate).orElse(migration.orders().maxRate())),
-        by, earlier.map(ScheduledRun::epochMillis).orElse(now), size.events(), size.bytes(),
-        earlier.filter(ScheduledRun::paused).isPresent(), null));
- return true;
+    tx.put(
+        ScheduledRun.TABLE,
+        stream.id(),
+        new ScheduledRun(
+            name,
+            stream.id(),
+            migration.generation(),
+            Objects.requireNonNullElse(request.until(), Step.RETIRE),
+            Objects.requireNonNullElse(
+                request.maxRate(),
+                earlier.map(ScheduledRun::maxRate).orElse(migration.orders().maxRate())),
+            by,
+            earlier.map(ScheduledRun::epochMillis).orElse(now),
+            size.events(),
+            size.bytes(),
+            earlier.filter(ScheduledRun::paused).isPresent(),
+            null));
+    return true;
   }
 
   private CompletableFuture<Estate> pause(String by, List<String> match, boolean paused) {
     var patterns = new NamePatterns(match);
     long now = node.env().clock().epochMillis();
     return node.metadata()
-        .update(tx -> {
-          for (StreamInfo stream : patterns.streams(tx)) {
-            ScheduledRun run = tx.get(ScheduledRun.TABLE, stream.id());
-            if (run != null) {
-              tx.put(ScheduledRun.TABLE, stream.id(), run.with(paused, run.problem()));
-            }
-            Migration migration = Migration.find(tx, stream.id());
-            if (migration != null && migration.stage().isWithin(Stage.BACKFILLING, Stage.CHECKING)) {
-              new Steps(tx, stream.name(), by, now).pause(paused);
-            }
-          }
-        })
+        .update(
+            tx -> {
+              for (StreamInfo stream : patterns.streams(tx)) {
+                ScheduledRun run = tx.get(ScheduledRun.TABLE, stream.id());
+                if (run != null) {
+                  tx.put(ScheduledRun.TABLE, stream.id(), run.with(paused, run.problem()));
+                }
+                Migration migration = Migration.find(tx, stream.id());
+                if (migration != null
+                    && migration.stage().isWithin(Stage.BACKFILLING, Stage.CHECKING)) {
+                  new Steps(tx, stream.name(), by, now).pause(paused);
+                }
+              }
+            })
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenCompose(_ -> status(new EstateRoutes.Shown(match, false)));
   }
 
   private CompletableFuture<Estate> status(EstateRoutes.Shown shown) {
-    return node.metadata().latest().thenCompose(rows -> new EstateSurvey(node, rows, Boolean.TRUE.equals(shown.brief()))
-        .of(shown.match() == null
-            ? rows.all(StreamInfo.TABLE).stream().filter(stream -> !stream.isOwn()).toList()
-            : new NamePatterns(shown.match()).streams(rows)));
+    return node.metadata()
+        .latest()
+        .thenCompose(
+            rows ->
+                new EstateSurvey(node, rows, Boolean.TRUE.equals(shown.brief()))
+                    .of(
+                        shown.match() == null
+                            ? rows.all(StreamInfo.TABLE).stream()
+                                .filter(stream -> !stream.isOwn())
+                                .toList()
+                            : new NamePatterns(shown.match()).streams(rows)));
   }
 }

@@ -1,26 +1,25 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.cluster.Rows;
-import io.shredlog.migration.api.Estate;
-import io.shredlog.migration.api.MigrationStatus;
-import io.shredlog.cluster.StreamInfo;
-import io.shredlog.migration.model.Migration;
-import java.util.ArrayList;
-import java.util.Objects;
-import io.shredlog.cluster.StreamInfo.Contents;
-import java.util.List;
-import io.shredlog.env.Futures;
-import java.util.Optional;
-import io.shredlog.partitions.watch.StreamSize;
 import io.shredlog.cluster.NodeContext;
-import org.jspecify.annotations.Nullable;
-import io.shredlog.migration.model.ScheduledRun;
-import java.util.concurrent.CompletableFuture;
-import io.shredlog.migration.api.Step;
-import io.shredlog.migration.model.Stage;
-import java.util.function.Consumer;
-import io.shredlog.migration.api.MigrationStatus.State;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.env.Futures;
+import io.shredlog.migration.api.Estate;
 import io.shredlog.migration.api.Estate.Member;
+import io.shredlog.migration.api.MigrationStatus;
+import io.shredlog.migration.api.MigrationStatus.State;
+import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.ScheduledRun;
+import io.shredlog.migration.model.Stage;
+import io.shredlog.partitions.watch.StreamSize;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Finds how some streams stand, by the metadata alone if it is {@code brief}. */
 record EstateSurvey(NodeContext node, Rows rows, boolean brief) {
@@ -31,26 +30,36 @@ record EstateSurvey(NodeContext node, Rows rows, boolean brief) {
   private CompletableFuture<Member> memberOf(StreamInfo stream) {
     Migration migration = Migration.find(rows, stream.id());
     boolean migrating = migration != null && migration.stage() != Stage.RETIRED;
-    Contents holds = migrating && stream.newestGeneration() == 1 ? Contents.PLAINTEXT : stream.contents();
+    Contents holds =
+        migrating && stream.newestGeneration() == 1 ? Contents.PLAINTEXT : stream.contents();
     CompletableFuture<StreamSize> size =
-        brief || holds != Contents.PLAINTEXT ? CompletableFuture.completedFuture(new StreamSize(0, 0, false)) : StreamSize.of(node, stream.name());
+        brief || holds != Contents.PLAINTEXT
+            ? CompletableFuture.completedFuture(new StreamSize(0, 0, false))
+            : StreamSize.of(node, stream.name());
     CompletableFuture<Optional<MigrationStatus>> status =
         brief || migration == null || !migrating
             ? CompletableFuture.completedFuture(Optional.empty())
-            : new StateGatherer(node).survey(rows, stream, migration).thenApply(survey -> Optional.of(survey.status()));
-    return size.thenCombine(status, (measured, surveyed) -> member(stream, holds, measured, surveyed));
+            : new StateGatherer(node)
+                .survey(rows, stream, migration)
+                .thenApply(survey -> Optional.of(survey.status()));
+    return size.thenCombine(
+        status, (measured, surveyed) -> member(stream, holds, measured, surveyed));
   }
 
-  private Member member(StreamInfo stream, Contents holds, StreamSize size, Optional<MigrationStatus> status) {
+  private Member member(
+      StreamInfo stream, Contents holds, StreamSize size, Optional<MigrationStatus> status) {
     Migration migration = Migration.find(rows, stream.id());
     Optional<ScheduledRun> run =
-        Optional.ofNullable(rows.get(ScheduledRun.TABLE, stream.id())).filter(one -> one.unfinished(rows).isPresent());
+        Optional.ofNullable(rows.get(ScheduledRun.TABLE, stream.id()))
+            .filter(one -> one.unfinished(rows).isPresent());
     var waitingFor = new ArrayList<>(run.map(ScheduledRun::problem).stream().toList());
     status.ifPresent(known -> waitingFor.addAll(known.waitingFor()));
     Optional<Long> eventsLeft =
         migration == null || migration.stage().isBefore(Stage.MARKED)
             ? Optional.of(size.events()).filter(_ -> size.whole())
-            : status.filter(known -> known.partitionsSilent() == null).map(known -> known.eventsTotal() - known.eventsVerified());
+            : status
+                .filter(known -> known.partitionsSilent() == null)
+                .map(known -> known.eventsTotal() - known.eventsVerified());
     return new Member(
         stream.name(),
         holds,
@@ -63,8 +72,12 @@ record EstateSurvey(NodeContext node, Rows rows, boolean brief) {
   }
 
   /** Between two steps, a stream of the job is still running. */
-  private static State stateOf(Migration migration, Optional<ScheduledRun> run, Optional<MigrationStatus> status) {
-    State own = status.map(MigrationStatus::state).orElse(migration.stage().underWay() ? State.RUNNING : State.DONE);
+  private static State stateOf(
+      Migration migration, Optional<ScheduledRun> run, Optional<MigrationStatus> status) {
+    State own =
+        status
+            .map(MigrationStatus::state)
+            .orElse(migration.stage().underWay() ? State.RUNNING : State.DONE);
     if (own == State.BLOCKED || run.map(ScheduledRun::problem).isPresent()) {
       return State.BLOCKED;
     }
@@ -75,11 +88,17 @@ record EstateSurvey(NodeContext node, Rows rows, boolean brief) {
   }
 
   private Estate sum(List<Member> members) {
-    List<Member> plaintext = members.stream().filter(member -> member.holds() == Contents.PLAINTEXT).toList();
+    List<Member> plaintext =
+        members.stream().filter(member -> member.holds() == Contents.PLAINTEXT).toList();
     return new Estate(
         plaintext.size(),
-        plaintext.stream().mapToLong(member -> Objects.requireNonNullElse(member.bytes(), 0L)).sum(),
-        (int) plaintext.stream().filter(member -> member.until() != Step.RETIRE && member.step() != Step.RETIRE).count(),
+        plaintext.stream()
+            .mapToLong(member -> Objects.requireNonNullElse(member.bytes(), 0L))
+            .sum(),
+        (int)
+            plaintext.stream()
+                .filter(member -> member.until() != Step.RETIRE && member.step() != Step.RETIRE)
+                .count(),
         secondsLeft(members),
         members);
   }
@@ -90,7 +109,8 @@ record EstateSurvey(NodeContext node, Rows rows, boolean brief) {
     long done = 0;
     long left = 0;
     for (Member member : members) {
-      ScheduledRun run = rows.get(ScheduledRun.TABLE, StreamInfo.require(rows, member.stream()).id());
+      ScheduledRun run =
+          rows.get(ScheduledRun.TABLE, StreamInfo.require(rows, member.stream()).id());
       if (run == null || run.until().isBefore(Step.BACKFILL)) {
         continue;
       }

@@ -1,33 +1,31 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.GatheredEdits;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
-import java.util.Map;
-import io.shredlog.env.Timer;
-import java.util.HashSet;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Loop;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Timer;
+import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Migration;
-import java.util.ArrayList;
+import io.shredlog.migration.model.ScheduledRun;
+import io.shredlog.migration.model.Stage;
 import java.time.Duration;
-import java.util.Objects;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
-import io.shredlog.env.Futures;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import io.shredlog.cluster.NodeContext;
-import org.jspecify.annotations.Nullable;
-import java.util.function.Supplier;
-import io.shredlog.migration.model.ScheduledRun;
-import io.shredlog.env.Refusal;
-import io.shredlog.env.Loop;
 import java.util.concurrent.CompletableFuture;
-import io.shredlog.migration.api.Step;
-import io.shredlog.migration.model.Stage;
 import java.util.function.Consumer;
-import io.shredlog.migration.api.MigrationStatus.State;
-import io.shredlog.migration.api.Estate.Member;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes each {@link ScheduledRun} through its steps, as an operator would. It goes by the metadata
@@ -77,90 +75,127 @@ final class RunDriver {
     }
     Image image = node.metadata().image();
     Map<ScheduledRun, Migration> open = new LinkedHashMap<>();
-    image.all(ScheduledRun.TABLE).forEach(run -> run.unfinished(image).ifPresent(migration -> open.put(run, migration)));
+    image
+        .all(ScheduledRun.TABLE)
+        .forEach(run -> run.unfinished(image).ifPresent(migration -> open.put(run, migration)));
     if (open.isEmpty()) {
       forTheJob(() -> node.metadata().update(RunDriver::forgetIfFinished));
       return;
     }
-    open.entrySet().removeIf(entry -> entry.getKey().paused() || entry.getValue().orders().paused());
+    open.entrySet()
+        .removeIf(entry -> entry.getKey().paused() || entry.getValue().orders().paused());
     var unsealed = new ArrayList<ScheduledRun>();
-    open.forEach((run, migration) -> {
-      if (busy.contains(run.streamId())) {
-        return;
-      }
-      if (migration.stage() == Stage.ATTACHED) {
-        unsealed.add(run);
-      } else if (awaitsCutover(image, run, migration.stage())) {
-        attempt(run, admin.verified(run.stream()).thenCompose(survey -> finish(run, survey)));
-      }
-    });
+    open.forEach(
+        (run, migration) -> {
+          if (busy.contains(run.streamId())) {
+            return;
+          }
+          if (migration.stage() == Stage.ATTACHED) {
+            unsealed.add(run);
+          } else if (awaitsCutover(image, run, migration.stage())) {
+            attempt(run, admin.verified(run.stream()).thenCompose(survey -> finish(run, survey)));
+          }
+        });
     if (!unsealed.isEmpty()) {
       CompletableFuture<?> noted = node.streams().restoreGuard().notePolicies();
       unsealed.forEach(run -> attempt(run, noted.thenCompose(_ -> take(run, Steps::writers))));
     }
     var turns = new BackfillTurns(node, image, open);
     if (turns.mayChange()) {
-      forTheJob(() -> turns.next().thenCompose(rates -> Futures.all(
-          rates.entrySet().stream().map(turn -> take(turn.getKey(), steps -> steps.backfill(turn.getValue(), null))).toList())));
+      forTheJob(
+          () ->
+              turns
+                  .next()
+                  .thenCompose(
+                      rates ->
+                          Futures.all(
+                              rates.entrySet().stream()
+                                  .map(
+                                      turn ->
+                                          take(
+                                              turn.getKey(),
+                                              steps -> steps.backfill(turn.getValue(), null)))
+                                  .toList())));
     }
   }
 
   /** A consumer that appears during retirement's checks is moved as the others were. */
   private static boolean awaitsCutover(Rows rows, ScheduledRun run, Stage stage) {
     return stage.isWithin(Stage.VERIFIED, Stage.MOVING)
-        || (stage == Stage.CHECKING && !Steps.unmoved(rows, StreamInfo.require(rows, run.stream())).isEmpty());
+        || (stage == Stage.CHECKING
+            && !Steps.unmoved(rows, StreamInfo.require(rows, run.stream())).isEmpty());
   }
 
   private CompletableFuture<Void> finish(ScheduledRun run, MigrationState survey) {
     return take(run, admin.cutoverOf(survey, null))
         .thenCompose(_ -> admin.enforceIfSealed(run.stream(), null))
-        .thenCompose(_ -> run.until() == Step.RETIRE
-            ? take(run, steps -> steps.retire(survey.migration().orders().round()))
-            : Futures.done());
+        .thenCompose(
+            _ ->
+                run.until() == Step.RETIRE
+                    ? take(run, steps -> steps.retire(survey.migration().orders().round()))
+                    : Futures.done());
   }
 
   /** Does nothing if the run has meanwhile been paused, rolled back or ordered afresh. */
   private CompletableFuture<Void> take(ScheduledRun run, Consumer<Steps> step) {
     long now = node.env().clock().epochMillis();
-    return edits.update(tx -> {
-      if (stands(tx, run)) {
-        step.accept(new Steps(tx, run.stream(), run.by(), now));
-        tx.hurry();
-      }
-    });
+    return edits.update(
+        tx -> {
+          if (stands(tx, run)) {
+            step.accept(new Steps(tx, run.stream(), run.by(), now));
+            tx.hurry();
+          }
+        });
   }
 
   private static boolean stands(Rows rows, ScheduledRun run) {
-    return run.equals(rows.get(ScheduledRun.TABLE, run.streamId())) && run.unfinished(rows).isPresent();
+    return run.equals(rows.get(ScheduledRun.TABLE, run.streamId()))
+        && run.unfinished(rows).isPresent();
   }
 
   private void attempt(ScheduledRun run, CompletableFuture<Void> work) {
-    occupy(run.streamId(), work.thenCompose(_ -> note(run, null)).exceptionallyCompose(error -> {
-      Refusal refusal = Refusal.of(error);
-      return note(run, refusal.retriable() ? run.problem() : refusal.getMessage()).thenCompose(_ -> loop.sleep(RETRY));
-    }));
+    occupy(
+        run.streamId(),
+        work.thenCompose(_ -> note(run, null))
+            .exceptionallyCompose(
+                error -> {
+                  Refusal refusal = Refusal.of(error);
+                  return note(run, refusal.retriable() ? run.problem() : refusal.getMessage())
+                      .thenCompose(_ -> loop.sleep(RETRY));
+                }));
   }
 
   private CompletableFuture<Void> note(ScheduledRun run, @Nullable String problem) {
-    return Objects.equals(problem, run.problem()) ? Futures.done() : edits.update(tx -> {
-      if (stands(tx, run)) {
-        tx.put(ScheduledRun.TABLE, run.streamId(), run.with(run.paused(), problem));
-      }
-    });
+    return Objects.equals(problem, run.problem())
+        ? Futures.done()
+        : edits.update(
+            tx -> {
+              if (stands(tx, run)) {
+                tx.put(ScheduledRun.TABLE, run.streamId(), run.with(run.paused(), problem));
+              }
+            });
   }
 
   private void forTheJob(Supplier<CompletableFuture<?>> work) {
     if (!busy.contains(THE_JOB)) {
-      occupy(THE_JOB, node.alarms().watch("go on with the job of migrations", work.get()).thenCompose(_ -> loop.sleep(RETRY.dividedBy(4))));
+      occupy(
+          THE_JOB,
+          node.alarms()
+              .watch("go on with the job of migrations", work.get())
+              .thenCompose(_ -> loop.sleep(RETRY.dividedBy(4))));
     }
   }
 
   private void occupy(String what, CompletableFuture<?> work) {
     busy.add(what);
-    work.whenComplete((_, error) -> loop.after(error == null ? Duration.ZERO : RETRY, () -> {
-      busy.remove(what);
-      lookSoon();
-    }));
+    work.whenComplete(
+        (_, error) ->
+            loop.after(
+                error == null ? Duration.ZERO : RETRY,
+                () -> {
+                  busy.remove(what);
+                  lookSoon();
+                }));
   }
 
   private static void forgetIfFinished(MetadataEdit tx) {

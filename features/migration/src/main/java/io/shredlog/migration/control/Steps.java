@@ -1,6 +1,5 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.migration.model.ScheduledRun;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.KeptInPlace;
@@ -21,6 +20,7 @@ import io.shredlog.migration.model.Hosts;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.model.ScheduledRun;
 import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.migration.model.Stage;

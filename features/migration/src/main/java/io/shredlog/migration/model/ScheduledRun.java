@@ -1,11 +1,12 @@
 package io.shredlog.migration.model;
 
 import io.shredlog.cluster.Rows;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.migration.api.Step;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
 /**
  * One stream's place in the job that takes many through their steps. The rows go when all are done.
  *
@@ -14,8 +15,17 @@ import io.shredlog.migration.api.Step;
  * @param problem why its next step was last refused, if it was
  */
 public record ScheduledRun(
-    String stream, String streamId, int generation, Step until, long maxRate, String by, long epochMillis,
-    long events, long bytes, boolean paused, @Nullable String problem) {
+    String stream,
+    String streamId,
+    int generation,
+    Step until,
+    long maxRate,
+    String by,
+    long epochMillis,
+    long events,
+    long bytes,
+    boolean paused,
+    @Nullable String problem) {
   /** By stream id. */
   public static final Table<ScheduledRun> TABLE = new Table<>("migration-runs", ScheduledRun.class);
 
@@ -23,7 +33,11 @@ public record ScheduledRun(
   public Optional<Migration> unfinished(Rows rows) {
     StreamInfo present = rows.get(StreamInfo.TABLE, stream);
     return Optional.ofNullable(Migration.find(rows, streamId))
-        .filter(migration -> present != null && present.id().equals(streamId) && migration.generation() == generation)
+        .filter(
+            migration ->
+                present != null
+                    && present.id().equals(streamId)
+                    && migration.generation() == generation)
         .filter(migration -> !hasFinished(migration.stage()));
   }
 
@@ -32,6 +46,17 @@ public record ScheduledRun(
   }
 
   public ScheduledRun with(boolean nowPaused, @Nullable String newProblem) {
-    return new ScheduledRun(stream, streamId, generation, until, maxRate, by, epochMillis, events, bytes, nowPaused, newProblem);
+    return new ScheduledRun(
+        stream,
+        streamId,
+        generation,
+        until,
+        maxRate,
+        by,
+        epochMillis,
+        events,
+        bytes,
+        nowPaused,
+        newProblem);
   }
 }

@@ -100,7 +100,9 @@ public record Survey(
 
   /** The size of the events' keys and values, uncompressed. */
   public long bytes() {
-    return types.values().stream().mapToLong(type -> type.key.count(Trait.BYTES) + type.value.count(Trait.BYTES)).sum();
+    return types.values().stream()
+        .mapToLong(type -> type.key.count(Trait.BYTES) + type.value.count(Trait.BYTES))
+        .sum();
   }
 
   /** Adds the other's counts to these. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
@@ -91,21 +90,22 @@ class GroupsAtTheSourceTest extends Importing {
           .contains("one topic at a time");
     }
     ApacheKafka.create(
-        source, new NewTopic("grown", 1, (short) 1).configs(Map.of("segment.ms", "600000")));
-    assertThat(importTopic("grown").text())
+        source, new NewTopic("remade", 1, (short) 1).configs(Map.of("segment.ms", "600000")));
+    assertThat(importTopic("remade").text())
         .contains("segment.ms=600000 is not carried over. It would have no effect here.");
 
-    source.createPartitions(Map.of("grown", NewPartitions.increaseTo(2))).all().get();
+    source.deleteTopics(List.of("remade")).all().get();
+    create("remade", 1);
 
-    assertThat(awaitAlarm("grown", "import-stopped")).contains("new stream");
+    assertThat(awaitAlarm("remade", "import-stopped")).contains("new stream");
     assertThat(
             shredlog
-                .attempt("stream", "import", "grown", "--from", from, "--topic", "grown")
+                .attempt("stream", "import", "remade", "--from", from, "--topic", "remade")
                 .text())
-        .contains("delete 'grown' first");
+        .contains("delete 'remade' first");
     // The other test's erasure would wait for this source.
-    String copy = status("grown").path("copy_id").asString();
-    shredlog.run("stream", "delete", "grown", "--yes");
+    String copy = status("remade").path("copy_id").asString();
+    shredlog.run("stream", "delete", "remade", "--yes");
     shredlog.run("copy", "write-off", copy, "--reason", "deleted", "--yes");
   }
 }

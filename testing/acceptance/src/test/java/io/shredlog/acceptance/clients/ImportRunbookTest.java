@@ -144,7 +144,11 @@ class ImportRunbookTest {
   }
 
   private static List<String> commandsUnder(String heading) throws IOException {
-    return Files.readAllLines(Program.ROOT.resolve("docs/import.md")).stream()
+    return commandsUnder("docs/import.md", heading);
+  }
+
+  static List<String> commandsUnder(String page, String heading) throws IOException {
+    return Files.readAllLines(Program.ROOT.resolve(page)).stream()
         .dropWhile(line -> !line.equals("## " + heading))
         .skip(1)
         .takeWhile(line -> !line.startsWith("## "))
@@ -177,7 +181,11 @@ class ImportRunbookTest {
   }
 
   private static void run(Shredlog shredlog, String line, Map<String, Object> names) {
-    shredlog.run(
+    attempt(shredlog, line, names).orThrow();
+  }
+
+  static Shredlog.Result attempt(Shredlog shredlog, String line, Map<String, Object> names) {
+    return shredlog.attempt(
         WORD.matcher(line)
             .results()
             .skip(1)

@@ -8,7 +8,6 @@ import io.shredlog.benchmark.operator.Http;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
-import io.shredlog.envsim.KnownBug;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
