@@ -4,6 +4,7 @@ import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding.Reason;
 import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.json.JsonTape;
+import io.shredlog.sealing.json.Skeletons;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.policy.PersonRule;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * Applies a policy to one plaintext event at a time: finds its personal spans, and whose each is.
  */
 final class Attribution {
+  /** Recording a program costs several scans, and some streams' events never allow one. */
+  private static final int EVENTS_AFTER_A_FAILED_RECORDING = 64;
+
   /** Why the last event could not be wholly attributed and where, if so. */
   @Nullable Reason reason;
 
@@ -57,6 +61,12 @@ final class Attribution {
   /** See {@link SealPlan#withHindsight}. */
   @Nullable IntPredicate sealedStarts;
 
+  /** Whether it may record {@linkplain EventProgram programs}, and follow them. */
+  boolean usesPrograms;
+
+  /** The program that the last event followed, if any. */
+  @Nullable EventProgram program;
+
   /** The schema that the last event could not be read without, if any. */
   @Nullable SchemaId unknownSchema;
 
@@ -66,6 +76,8 @@ final class Attribution {
   private final EventPeople cast;
   private final PersonalSpans found;
   private boolean namesAnyone;
+  private boolean idsAreVerbatim;
+  private int eventsUntilRecording;
   private @Nullable DamagedEventSearch recovery;
   private @Nullable BothReadings readings;
 
@@ -182,10 +194,6 @@ final class Attribution {
       blanked.read(events, event, lostMark, spare);
     }
     Entity entity = classifier.classify(events, event, headers, blanked != null);
-    walk.begin(entity, events, event, erased, blanked);
-    walk.value(events.valueStart(event), events.valueLength(event));
-    walk.finish(events, event, headers);
-
     drifted = false;
     mayHideSomeone = false;
     lacksOnlyIds = false;
@@ -193,9 +201,73 @@ final class Attribution {
     if (!unlinked.isEmpty()) {
       unlinked.clear();
     }
+    SkeletonPlan shape =
+        usesPrograms
+                && entity.json()
+                && headers == events.headerCount(event)
+                && classifier.unknownSchema == null
+            ? classifier.shape
+            : null;
+    EventProgram known = shape == null ? null : shape.programFor(events, event, classifier.fit);
+    if (known != null && follow(known, entity, events, event, holes)) {
+      return;
+    }
+    program = null;
+    int first = holes.size();
+    walk.begin(entity, events, event, erased, blanked);
+    walk.value(events.valueStart(event), events.valueLength(event));
+    walk.finish(events, event, headers);
+    conclude(events, event, form, blanked != null, holes);
+    if (shape != null && known == null && reason == null && --eventsUntilRecording < 0) {
+      EventProgram recorded =
+          new ProgramRecorder(this, classifier, walk.ids, events, event, holes, first).record();
+      eventsUntilRecording =
+          recorded != null && shape.add(recorded) ? 0 : EVENTS_AFTER_A_FAILED_RECORDING;
+    }
+  }
+
+  /** Returns false, having added no holes, unless the event's ids name as many people. */
+  @SuppressWarnings("ReferenceEquality")
+  private boolean follow(
+      EventProgram known, Entity entity, EventBatch events, int event, PersonalSpans holes) {
+    walk.skip(entity);
+    IdReader ids = walk.ids;
+    idsAreVerbatim = true;
+    for (int person = 0; person < known.ids().length; person++) {
+      if (!EventProgram.hash(known.ids()[person], events, event, classifier.fit, ids)
+          || cast.people.add(ids.hash.hi, ids.hash.lo) != person) {
+        return false;
+      }
+      idsAreVerbatim &= ids.isVerbatim;
+    }
+    known.addHoles(events, event, classifier.fit, holes);
+    // Storing a reference costs a memory fence under some collectors.
+    if (program != known) {
+      program = known;
+    }
+    reason = null;
+    unknownSchema = null;
+    return true;
+  }
+
+  /**
+   * For an event that followed a program: where its scalars lie, if its skeleton is its whole value
+   * and each id was hashed just as it is spelt.
+   */
+  Skeletons.@Nullable Fit plainFit() {
+    return idsAreVerbatim && classifier.value.encoding() == Payload.Encoding.PLAIN
+        ? classifier.fit
+        : null;
+  }
+
+  /** Gives the holes that the walk has found their owners, or says why it can't. */
+  private void conclude(
+      EventBatch events, int event, Form form, boolean isMasked, PersonalSpans holes) {
+    int headers = OwnHeaders.producerHeaders(events, event, form);
+    Entity entity = walk.entity;
     unknownSchema =
         classifier.unknownSchema != null ? classifier.unknownSchema : walk.unknownSchema;
-    reason = flaw(entity, blanked != null);
+    reason = flaw(entity, isMasked);
     if (reason == null) {
       int first = holes.size();
       assignOwners(holes, events, event, headers);

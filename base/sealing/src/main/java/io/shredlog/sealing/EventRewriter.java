@@ -363,6 +363,11 @@ final class EventRewriter {
     }
   }
 
+  /** The value of {@code shredlog-erased}, for an event that had none. */
+  String erasedPaths() {
+    return paths(-1, erased);
+  }
+
   /** A path never shows a sealed name, erased or not: that person may be erased later. */
   private String paths(int earlier, BitSet marked) {
     if (marked.isEmpty()) {

@@ -33,6 +33,9 @@ final class IdReader {
    */
   @Nullable KeyId alias;
 
+  /** Whether the last hash is that of its prefix and the very bytes that the event has. */
+  boolean isVerbatim;
+
   private final Bytes text = new Bytes();
   private final Bytes person = new Bytes();
   private final PersonHasher hasher;
@@ -172,6 +175,7 @@ final class IdReader {
         || bare != null
         || PersonHasher.mayNameADay(prefix, text.array(), text.size())
         || mayBeUpperCaseUuid()) {
+      isVerbatim = false;
       String kind = new String(prefix, StandardCharsets.UTF_8);
       KeyId id = bare == null ? idOf(kind) : eitherOf(idOf(kind), new PersonId(kind + bare));
       hash.hi = id.hi();
@@ -270,11 +274,13 @@ final class IdReader {
   private boolean set(String decoded) {
     byte[] bytes = JsonText.bytesOf(decoded);
     set(bytes, 0, bytes.length);
+    isVerbatim = false;
     halved = CaseFolding.isAscii(decoded) || string(text).equals(decoded) ? null : decoded;
     return true;
   }
 
   private boolean set(byte[] bytes, int start, int length) {
+    isVerbatim = true;
     halved = null;
     hexadecimal = null;
     quoted = null;

@@ -1,10 +1,10 @@
 package io.shredlog.sealing;
 
-import io.shredlog.env.Release;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch.Outcome;
 import io.shredlog.sealing.StreamRules.Assigned;
+import io.shredlog.sealing.block.Cuts;
 import io.shredlog.sealing.cipher.Gcm;
 import io.shredlog.sealing.json.JsonText;
 import io.shredlog.sealing.schema.SchemaId;
@@ -21,7 +21,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,7 +63,7 @@ public final class SealPlan {
   final Verdicts verdicts = new Verdicts();
   private final Set<Walk.KeyGuess> keyGuesses = EnumSet.noneOf(Walk.KeyGuess.class);
   private final BitSet drifted = new BitSet();
-  private final BitSet reordered = new BitSet();
+  final BitSet reordered = new BitSet();
   private final BitSet holesDropped = new BitSet();
   private final BitSet leftAsStored = new BitSet();
   private final Map<Integer, List<KeyId>> aliases = new HashMap<>();
@@ -79,7 +78,11 @@ public final class SealPlan {
 
   final PersonalSpans holes = new PersonalSpans();
   private final EventRewriter editor = new EventRewriter(holes);
-  private final EnvelopeWriter envelopes = new EnvelopeWriter(holes);
+  final ScannedPrograms programs = new ScannedPrograms();
+  private final Cuts cuts = new Cuts();
+  private boolean keepsFits;
+  private boolean usesPrograms = true;
+  private @Nullable PlanSealer sealer;
   private @Nullable StreamRules rules;
   private @Nullable Attribution attribution;
   private @Nullable IntPredicate sealedStarts;
@@ -150,6 +153,18 @@ public final class SealPlan {
     return refusingNothing();
   }
 
+  /** From now on, sealing leaves {@link #cuts} for a writer of blocks. */
+  public SealPlan forBlocks() {
+    keepsFits = true;
+    return this;
+  }
+
+  /** From now on, every event takes the general path, which the programs must agree with. */
+  SealPlan withoutPrograms() {
+    usesPrograms = false;
+    return this;
+  }
+
   /** Where the last scan's events end, given where they did before it. */
   public long endOffset(long before) {
     return Math.min(before, cutAt);
@@ -194,6 +209,8 @@ public final class SealPlan {
       attribution = new Attribution(ofStream);
     }
     attribution.sealedStarts = sealedStarts;
+    attribution.usesPrograms = usesPrograms && sealedStarts == null;
+    programs.clear();
     this.rules = rules;
     this.events = events;
     this.form = form;
@@ -243,6 +260,20 @@ public final class SealPlan {
   private void scanEvent(Attribution found, int event, boolean isHistory) {
     found.attribute(events, event, form, holes);
     types.add(found.type());
+    long offset = events.offset(event);
+    List<KeyId> owners = rules().assigned().ownersAt(offset);
+    if (found.program != null && owners.isEmpty() && verdicts.quarantinedUnder.isEmpty()) {
+      programs.set(event, found.program, keepsFits ? found.plainFit() : null);
+      addPeople(found, event, null);
+    } else {
+      programs.set(event, null, null);
+      addPeople(found, event, judge(found, event, owners, isHistory));
+    }
+  }
+
+  /** Returns the key that is to be everyone's second, if any. */
+  private @Nullable KeyId judge(
+      Attribution found, int event, List<KeyId> owners, boolean isHistory) {
     if (found.isReordered()) {
       reordered.set(event);
     }
@@ -250,19 +281,21 @@ public final class SealPlan {
       keyGuesses.add(found.keyGuess());
       guessedKeyIsFramed |= found.keyGuess() == Walk.KeyGuess.FRAMED;
     }
-    KeyBatch named = found.people();
-    long offset = events.offset(event);
-    List<KeyId> owners = rules().assigned().ownersAt(offset);
     if (owners.isEmpty() && found.drifted) {
       drifted.set(event);
     }
-    KeyId alsoUnder = verdicts.judge(found, event, offset, owners, isHistory);
+    KeyId alsoUnder = verdicts.judge(found, event, events.offset(event), owners, isHistory);
     if (found.reason != null || verdicts.isAssigned(event)) {
       verdicts.settleOwners(event, holes, firstHole(event));
     }
     if (!found.aliases().isEmpty()) {
       aliases.put(event, List.copyOf(found.aliases()));
     }
+    return alsoUnder;
+  }
+
+  private void addPeople(Attribution found, int event, @Nullable KeyId alsoUnder) {
+    KeyBatch named = found.people();
     int first = keyEntries.size();
     int rows = found.formerIds().isEmpty() && alsoUnder == null ? 1 : 2;
     if (rows == 2) {
@@ -329,13 +362,13 @@ public final class SealPlan {
     return binaryBytes <= BINARY_BYTES_KEPT + 16L * events.sizeBytes();
   }
 
-  private void beginEditing(int event) {
+  void beginEditing(int event) {
     visit(event);
     editor.begin(events, event, form, editedFrom);
   }
 
   /** Sets the range of the event's holes. */
-  private void visit(int event) {
+  void visit(int event) {
     editedFrom = firstHole(event);
     editedTo = firstHole(event + 1);
     if (holesDropped.get(event)) {
@@ -477,105 +510,15 @@ public final class SealPlan {
     sealAll(entropy, out, true);
   }
 
+  /** What the last sealing knows of its events' parts. It is nothing unless {@link #forBlocks}. */
+  public Cuts cuts() {
+    return cuts;
+  }
+
   private int sealAll(RandomGenerator entropy, EventBatch out, boolean masked) {
-    entropy.nextBytes(envelopes.cipher.nonce);
-    envelopes.bindsNamesAsText = rules().release().covers(Release.V0_3);
-    int lost = 0;
-    for (int event = 0; event < types.size(); event++) {
-      sealEvent(
-          event,
-          masked && (verdicts.refused.get(event) || verdicts.underQuarantineKey.get(event)),
-          out);
-      lost += editor.erasedAny() ? 1 : 0;
-    }
-    return lost;
-  }
-
-  private void sealEvent(int event, boolean dropsShared, EventBatch out) {
-    boolean anyErased = anyErased(event, true) || dropsShared;
-    beginEditing(event);
-    for (int hole = editedFrom; hole < editedTo; hole++) {
-      editor.blank();
-      if (anyErased && isErased(event, hole)) {
-        editor.markErased();
-      }
-    }
-    boolean marksPart =
-        verdicts.partlyQuarantined.get(event)
-            && outcome(firstPerson(event + 1) - 1) == Outcome.LIVE;
-    boolean quarantined =
-        marksPart
-            || (verdicts.underQuarantineKey.get(event) && !anyErased)
-            || (verdicts.staysQuarantined.get(event) && storesAny(event, anyErased));
-    Bytes body = out.beginEvent();
-
-    editor.write(type(event), quarantined ? 2 : 1, body);
-    if (quarantined) {
-      EventRewriter.putHeader(OwnHeaders.QUARANTINED, marksPart ? OwnHeaders.PARTLY : "true", body);
-    }
-    fillEnvelopes(event, anyErased, marksPart);
-    int ciphertext =
-        envelopes.write(
-            type(event), events.bytes(), keys, keyEntries, body, editor.valueFieldStart());
-    out.endEvent(events.offset(event), events.timestamp(event));
-    out.markOpaqueTail(ciphertext);
-  }
-
-  /** Whether any value of the event being edited goes in an envelope. */
-  private boolean storesAny(int event, boolean anyErased) {
-    return IntStream.range(editedFrom, editedTo)
-        .filter(hole -> holes.owner(hole) != PersonalSpans.NOBODY)
-        .anyMatch(hole -> !anyErased || !isErased(event, hole));
-  }
-
-  /** For an event that the editor has written, so that the sizes of its lengths are known. */
-  private void fillEnvelopes(int event, boolean anyErased, boolean marksPart) {
-    int rows = rowsAPerson(event);
-    envelopes.begin(firstPerson(event), peopleIn(event), rows, format());
-    if (marksPart) {
-      envelopes.putFirst(peopleIn(event) - 1);
-    }
-    // An earlier release would open a hole where it is listed.
-    Relisting relisting =
-        reordered.get(event) && rules().release().covers(Release.V0_3)
-            ? new Relisting(holes)
-            : null;
-    int keyShift = -events.keyStart(event);
-    int shift = -events.valueStart(event);
-    for (int hole = editedFrom; hole < editedTo; hole++) {
-      boolean inKey = holes.kind(hole).isInKey();
-      int blankLength = editor.fillLength(hole - editedFrom);
-      int place = holes.start(hole) + (inKey ? keyShift : shift);
-      boolean isStored = !anyErased || !isErased(event, hole);
-      if (relisting != null) {
-        relisting.add(hole, place, blankLength, isStored);
-      } else if (isStored) {
-        envelopes.add(hole, place, blankLength);
-      }
-      if (inKey) {
-        keyShift += blankLength - holes.length(hole);
-      } else {
-        shift += blankLength - holes.length(hole);
-      }
-    }
-    if (relisting != null) {
-      relisting.writeTo(envelopes);
-    }
-  }
-
-  /** The oldest format that can hold the event being edited, so that more readers can open it. */
-  private int format() {
-    int format = 1;
-    for (int hole = editedFrom; hole < editedTo; hole++) {
-      PersonalSpans.Kind kind = holes.kind(hole);
-      if (kind.isBinary()) {
-        return EnvelopeWriter.BINARY_FORMAT;
-      }
-      if (holes.nesting(hole) > 0 || kind.isKeyJson()) {
-        format = EnvelopeWriter.NESTED_FORMAT;
-      }
-    }
-    return format;
+    sealer = sealer != null ? sealer : new PlanSealer(this, editor, keyEntries);
+    cuts.clear();
+    return sealer.sealAll(entropy, out, masked, cuts);
   }
 
   /** Writes the key and the value of the event last visited, with every hole blank. */
@@ -779,6 +722,11 @@ public final class SealPlan {
     return events;
   }
 
+  /** How many they were. */
+  int count() {
+    return types.size();
+  }
+
   Form form() {
     return form;
   }
@@ -826,7 +774,7 @@ public final class SealPlan {
   }
 
   /** Also checks that the look-up has settled everyone who owns anything in the event. */
-  private boolean anyErased(int event, boolean needsKeys) {
+  boolean anyErased(int event, boolean needsKeys) {
     boolean any = false;
     for (int row = firstPerson(event); row < firstPerson(event + 1); row++) {
       Outcome outcome = outcome(row);
@@ -853,7 +801,7 @@ public final class SealPlan {
         || outcome(row + rows - 1) == Outcome.ERASED;
   }
 
-  private int peopleIn(int event) {
+  int peopleIn(int event) {
     return (firstPerson(event + 1) - firstPerson(event)) / rowsAPerson(event);
   }
 
@@ -861,7 +809,7 @@ public final class SealPlan {
     return paired.get(event) ? 2 : 1;
   }
 
-  private Outcome outcome(int row) {
+  Outcome outcome(int row) {
     int entry = keyEntries.get(row, 0);
     return switch (entry) {
       case NO_ENTRY -> Outcome.LIVE;
@@ -874,7 +822,7 @@ public final class SealPlan {
     return starts.get(event, FIRST_HOLE);
   }
 
-  private int firstPerson(int event) {
+  int firstPerson(int event) {
     return starts.get(event, FIRST_PERSON);
   }
 }

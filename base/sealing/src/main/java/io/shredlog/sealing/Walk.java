@@ -80,7 +80,7 @@ final class Walk {
   int lastPersonalAt;
 
   private final Classifier classifier;
-  private final IdReader ids;
+  final IdReader ids;
   private final Payload key;
   private final Policy policy;
   private final boolean decodesKey;
@@ -163,6 +163,17 @@ final class Walk {
     } else {
       field(Kind.KEY, entity.key(), start, length, 0, wholeKey(events, event));
     }
+  }
+
+  /** Forgets the last event, for one that needs no walk. */
+  @SuppressWarnings("ReferenceEquality")
+  void skip(Entity entity) {
+    if (this.entity != entity) {
+      this.entity = entity;
+    }
+    cast.reset(0, false);
+    found.begin(0, false, false);
+    keyGuess = null;
   }
 
   /** Takes the value, as the classifier has read it. */
@@ -355,7 +366,8 @@ final class Walk {
     lesson = takesShapes() && classifier.beginLesson(entity) ? new ArrayList<>() : null;
     value(classifier.value.json);
     if (lesson != null) {
-      var shape = new SkeletonPlan(entity, lesson.toArray(SkeletonPlan.Spot[]::new));
+      var shape =
+          new SkeletonPlan(entity, lesson.toArray(SkeletonPlan.Spot[]::new), classifier.fit.gaps());
       classifier.learn(bytes, shape);
       lesson = null;
     }

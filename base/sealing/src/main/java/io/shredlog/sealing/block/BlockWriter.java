@@ -37,6 +37,7 @@ public final class BlockWriter {
   private final Directory directory = new Directory();
   private final ValueCutter cutter = new ValueCutter(directory);
   private final BinaryCutter binaryCutter = new BinaryCutter(directory, cutter);
+  private final StencilCutter stencils = new StencilCutter(cutter);
   private final Nonce nonce = new Nonce();
   private final TextCompressor text = new TextCompressor();
   private final Bytes frame = new Bytes();
@@ -105,22 +106,81 @@ public final class BlockWriter {
     }
     byte[] bytes = sealed.bytes(LongAccess.SLACK);
     directory.read(sealed, event);
-    int type = typeNumber(bytes);
-    addToSpine(type, sealed.offset(event), sealed.timestamp(event), bytes);
-    Section section = sections.get(1 + type);
+    Section section = open(typeNumber(bytes), sealed, event);
+    cutter.scalars.clear();
+    cutter.note(section.key, sealed.keyStart(event), sealed.keyLength(event));
+    cutValue(sealed, event, bytes, section);
+    if (directory.envelopes > 0) {
+      owners.write(bytes, section);
+    }
+    close(sealed, event, section);
+  }
 
+  /** The same, and quicker if the cuts have the event. They must be those of this very batch. */
+  public void add(EventBatch sealed, int event, Cuts cuts) {
+    Stencil stencil = cuts.stencil(event);
+    StencilCutter.Route route = stencil == null ? null : routeOf(stencil, sealed, event, cuts);
+    if (stencil == null || route == null) {
+      add(sealed, event);
+      return;
+    }
+    byte[] bytes = sealed.bytes();
+    directory.take(sealed, event, stencil, cuts);
+    Section section = open(route.type(), sealed, event);
+    section.text.reserve(sealed.valueLength(event) + LongAccess.SLACK);
+    int lengths = cuts.lengths(event);
+    StencilCutter.deal(
+        route,
+        bytes,
+        sealed.valueStart(event),
+        cuts.numbers,
+        lengths + directory.envelopes,
+        section);
+    StencilCutter.dealOwners(route, bytes, directory.nonceStart, cuts.numbers, lengths, section);
+    close(sealed, event, section);
+  }
+
+  private StencilCutter.@Nullable Route routeOf(
+      Stencil stencil, EventBatch sealed, int event, Cuts cuts) {
+    byte[] bytes = sealed.bytes(LongAccess.SLACK);
+    int start = sealed.valueStart(event);
+    int first = cuts.lengths(event) + stencil.owners().length;
+    StencilCutter.Route known = stencils.find(stencil, bytes, start, cuts.numbers, first);
+    if (known != null) {
+      return known;
+    }
+    directory.read(sealed, event);
+    cutter.scalars.clear();
+    int type = typeNumber(bytes);
+    int[] lengths = Arrays.copyOfRange(cuts.numbers, first, first + stencil.gaps().length);
+    return stencils.learn(
+        stencil,
+        type,
+        sections.get(1 + type),
+        bytes,
+        start,
+        start + sealed.valueLength(event),
+        lengths);
+  }
+
+  /** Adds all of an event that comes before its value. */
+  private Section open(int type, EventBatch sealed, int event) {
+    addToSpine(type, sealed.offset(event), sealed.timestamp(event), sealed.bytes());
+    Section section = sections.get(1 + type);
     int keyLength = sealed.keyLength(event);
     section.sizes.putVarint(keyLength);
-    section.keys.put(bytes, sealed.keyStart(event), Math.max(0, keyLength));
-    cutter.scalars.clear();
-    cutter.note(section.key, sealed.keyStart(event), keyLength);
-    cutValue(sealed, event, bytes, section);
+    section.keys.put(sealed.bytes(), sealed.keyStart(event), Math.max(0, keyLength));
+    return section;
+  }
+
+  /** Adds its headers and ciphertexts. */
+  private void close(EventBatch sealed, int event, Section section) {
+    byte[] bytes = sealed.bytes();
     addHeaders(sealed, event, section.headers);
     if (directory.notesStart < directory.ciphertextStart) {
       section.notes.write(bytes, directory.notesStart, directory.ciphertextStart, section.headers);
     }
     if (directory.envelopes > 0) {
-      owners.write(bytes, section);
       section.opaque.put(
           bytes, directory.ciphertextStart, directory.end - directory.ciphertextStart);
     }
@@ -253,6 +313,7 @@ public final class BlockWriter {
     sections.getFirst().reset(new byte[0]);
     sectionCount = 1;
     value.release();
+    stencils.reset(prefixes);
     nonce.clear();
     count = 0;
     openBytes = 0;

@@ -93,6 +93,16 @@ final class Directory {
     }
   }
 
+  /** Takes from the sealer what is needed of an event whose value and owners have a route. */
+  void take(EventBatch sealed, int event, Stencil stencil, Cuts cuts) {
+    end = sealed.bodyStart(event) + sealed.bodyLength(event);
+    version = PLAIN_VERSION;
+    trailer = 0;
+    envelopes = stencil.owners().length;
+    looseHoles = stencil.looseHoles();
+    cuts.copyHeader(event, this);
+  }
+
   private void readEnvelopes() {
     envelopes = cursor.varint(0, cursor.remaining());
     if (envelopeSizes.length < 2 * envelopes) {

@@ -241,8 +241,7 @@ final class ValueCutter {
   }
 
   /** Times and counters start as the last one did, so only the rest is stored. */
-  private static void dealNumber(
-      Piece piece, byte[] bytes, int start, int length, Section section) {
+  static void dealNumber(Piece piece, byte[] bytes, int start, int length, Section section) {
     long low = LongAccess.get(bytes, start);
     long high = LongAccess.get(bytes, start + Long.BYTES);
     int shared =

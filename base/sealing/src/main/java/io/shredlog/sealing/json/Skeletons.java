@@ -103,6 +103,16 @@ public final class Skeletons<V> {
       return piece << 16 | (position - pieces[piece]);
     }
 
+    /** The landmark at which each scalar of the document cut starts. */
+    public int[] gaps() {
+      return Arrays.stream(scalarStarts, 1, count).map(this::landmark).toArray();
+    }
+
+    /** Keeps where the pieces of the document last found start, which has that many. */
+    public void copyTo(int[] kept, int at, int pieceCount) {
+      System.arraycopy(pieces, 0, kept, at, pieceCount);
+    }
+
     /** Where a landmark is in the document last found. */
     public int position(int landmark) {
       return pieces[landmark >>> 16] + (landmark & 0xffff);
@@ -111,6 +121,17 @@ public final class Skeletons<V> {
 
   private volatile @Nullable Bone<V> first;
   private int bones;
+
+  /** The landmark of the end of the scalar that starts at this one. */
+  public static int afterScalar(int landmark) {
+    return ((landmark >>> 16) + 1) << 16;
+  }
+
+  /** The length of the scalar that starts at a landmark, by a fit that was copied. */
+  public static int scalarLength(int[] kept, int at, int landmark) {
+    int piece = at + (landmark >>> 16);
+    return kept[piece + 1] - kept[piece] - (landmark & 0xffff);
+  }
 
   /** What was put for a document's skeleton, or null. It then sets the fit. */
   public @Nullable V find(byte[] bytes, int start, int length, Fit fit) {

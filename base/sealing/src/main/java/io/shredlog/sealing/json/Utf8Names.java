@@ -40,6 +40,11 @@ public final class Utf8Names {
     return differences == 0;
   }
 
+  /** Whether a span is that name. */
+  public static boolean is(byte[] name, byte[] bytes, int start, int length) {
+    return length == name.length && equal(name, bytes, start);
+  }
+
   /** What a sealed name reads as. The position keeps the members of an object distinct. */
   public static String placeholder(int position) {
     return PLACEHOLDER + position;

@@ -3,6 +3,7 @@ package io.shredlog.sealing.schema;
 import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.UUID;
 
 /**
@@ -88,6 +89,11 @@ public final class Framing {
     int end = start + events.headerValueLength(event, header);
     int afterId = start + idLength(events.bytes(), start, end - start);
     return afterId > start && (afterId == end || afterIndexes(events.bytes(), afterId, end) == end);
+  }
+
+  /** Whether a header of that name may be framing, if its value suits. */
+  public static boolean isHeaderName(byte[] name) {
+    return Arrays.equals(name, KEY_HEADER) || Arrays.equals(name, VALUE_HEADER);
   }
 
   /** The name of the header that may name a key's schema, or a value's. */

@@ -6,6 +6,7 @@ import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.block.BlockWriter;
+import io.shredlog.sealing.block.Cuts;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
@@ -28,13 +29,13 @@ final class BlockEncoder {
     templated.begin(rules);
   }
 
-  void add(EventBatch sealed) {
+  void add(EventBatch sealed, Cuts cuts) {
     for (int event = 0; event < sealed.count(); event++) {
       if (format == RangeFile.TEMPLATED && BlockWriter.takes(sealed, event)) {
         if (split.openBytes() > 0 || !templated.reaches(sealed.offset(event))) {
           flush();
         }
-        templated.add(sealed, event);
+        templated.add(sealed, event, cuts);
       } else {
         if (templated.openBytes() > 0) {
           flush();

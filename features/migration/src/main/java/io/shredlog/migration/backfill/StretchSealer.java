@@ -19,6 +19,7 @@ import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.block.Cuts;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -81,7 +82,7 @@ final class StretchSealer {
 
     Part part(int number) {
       if (number == parts.size()) {
-        parts.add(new Part(new EventBatch(), SealPlan.forWindows()));
+        parts.add(new Part(new EventBatch(), SealPlan.forWindows().forBlocks()));
       }
       return parts.get(number);
     }
@@ -236,7 +237,11 @@ final class StretchSealer {
     private CompletableFuture<Void> write(Part part) {
       EventBatch sealed = scratch.spare.clear();
       scratch.sealing.seal(part.plan, sealed);
-      scratch.blocks.add(filter == null ? sealed : filter.apply(part.plan, sealed));
+      if (filter == null) {
+        scratch.blocks.add(sealed, part.plan.cuts());
+      } else {
+        scratch.blocks.add(filter.apply(part.plan, sealed), new Cuts());
+      }
       return sink.room();
     }
   }

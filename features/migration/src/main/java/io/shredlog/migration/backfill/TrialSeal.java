@@ -57,7 +57,7 @@ final class TrialSeal {
     private final EventBatch events = new EventBatch();
     private final EventBatch spare = new EventBatch();
     private final KeyBatch people = new KeyBatch();
-    private final SealPlan plan = SealPlan.forWindows();
+    private final SealPlan plan = SealPlan.forWindows().forBlocks();
     private final BlockEncoder blocks = new BlockEncoder();
 
     private long seenBytes;
@@ -106,7 +106,7 @@ final class TrialSeal {
         people.setLive(entry, throwaway, 0);
       }
       plan.seal(env.entropy(), spare.clear());
-      blocks.add(spare);
+      blocks.add(spare, plan.cuts());
       sealedEvents += spare.count();
       return seenBytes < SAMPLE_DECODED_BYTES ? Repeat.AGAIN : Repeat.STOP;
     }

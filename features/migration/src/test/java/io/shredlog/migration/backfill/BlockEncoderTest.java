@@ -16,6 +16,7 @@ import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.block.Cuts;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -56,7 +57,7 @@ class BlockEncoderTest {
           BatchHeader.split(copy)
               .forEach(one -> batches.add(new StoredBatch(one, Form.SEALED, () -> HASHER)));
         });
-    encoder.add(sealed);
+    encoder.add(sealed, new Cuts());
     encoder.flush();
 
     var stored = new StoredEvents(new StoredPage(batches, FAR + 1), 0, FAR + 1, Integer.MAX_VALUE);

@@ -1,0 +1,120 @@
+package io.shredlog.sealing;
+
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.PersonalSpans.Kind;
+import io.shredlog.sealing.json.Skeletons;
+import io.shredlog.sealing.json.Utf8Names;
+import io.shredlog.sealing.policy.PersonRule;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@link Attribution} found in one event, in a form that holds for any other of its skeleton
+ * that passes some checks. It knows no rules: see {@link ProgramRecorder}. Threads share it.
+ *
+ * @param nulls the landmarks of the spots that must be null, and {@code filled} of the others
+ * @param ids one for each person, in their order
+ */
+record EventProgram(
+    Presence key,
+    Header[] headers,
+    int[] nulls,
+    int[] filled,
+    IdPlace[] ids,
+    Hole[] holes,
+    SealedLayout.Cache layouts) {
+
+  /** Stands for the landmarks of an id that is the record key. */
+  static final int IN_KEY = -1;
+
+  /** What a record key or a header's value must be. */
+  enum Presence {
+    ANY,
+    NULL,
+    FILLED;
+
+    boolean allows(int length) {
+      return this == ANY || (this == NULL ? length < 0 : length > 0);
+    }
+  }
+
+  /** A header that must be there, with that very value if one is given. */
+  record Header(byte[] name, Presence presence, byte @Nullable [] value) {}
+
+  /** Where an id lies, by landmarks, and how it is read. */
+  record IdPlace(
+      int start, int end, byte[] prefix, PersonRule.@Nullable Binary as, boolean wasHexadecimal) {}
+
+  /** A hole. The start and end of one in the value are landmarks, and a header's are its number. */
+  record Hole(Kind kind, int start, int end, int owner) {}
+
+  /** Whether an event of its skeleton has the same headers, and its nulls in the same places. */
+  boolean fits(EventBatch events, int event, Skeletons.Fit fit) {
+    if (events.headerCount(event) != headers.length || !key.allows(events.keyLength(event))) {
+      return false;
+    }
+    byte[] bytes = events.bytes();
+    boolean fits = true;
+    for (int spot : nulls) {
+      fits &= bytes[fit.position(spot)] == 'n';
+    }
+    for (int spot : filled) {
+      fits &= bytes[fit.position(spot)] != 'n';
+    }
+    for (int nth = 0; fits && nth < headers.length; nth++) {
+      Header header = headers[nth];
+      int length = events.headerValueLength(event, nth);
+      fits =
+          Utf8Names.is(
+                  header.name,
+                  bytes,
+                  events.headerNameStart(event, nth),
+                  events.headerNameLength(event, nth))
+              && header.presence.allows(length)
+              && (header.value == null
+                  || Utf8Names.is(
+                      header.value, bytes, events.headerValueStart(event, nth), length));
+    }
+    return fits;
+  }
+
+  /**
+   * Leaves one person's key id in the reader. False if the id names nobody, or is one of the few
+   * that bring a second id with them.
+   */
+  static boolean hash(
+      IdPlace id, EventBatch events, int event, Skeletons.Fit fit, IdReader reader) {
+    boolean read;
+    if (id.start == IN_KEY) {
+      read =
+          reader.readBytes(events.bytes(), events.keyStart(event), events.keyLength(event), id.as);
+    } else {
+      int start = fit.position(id.start);
+      read = reader.readValue(events.bytes(), start, fit.position(id.end) - start);
+    }
+    if (!read || reader.namesNobody()) {
+      return false;
+    }
+    reader.hash(id.prefix, id.wasHexadecimal);
+    return reader.former == null && reader.alias == null;
+  }
+
+  /** Appends the holes of an event that fits. */
+  void addHoles(EventBatch events, int event, Skeletons.Fit fit, PersonalSpans to) {
+    for (Hole hole : holes) {
+      if (hole.kind == Kind.JSON_VALUE) {
+        int start = fit.position(hole.start);
+        to.add(Kind.JSON_VALUE, start, fit.position(hole.end) - start, 0, hole.owner);
+      } else if (hole.kind == Kind.KEY) {
+        to.add(Kind.KEY, events.keyStart(event), events.keyLength(event), 0, hole.owner);
+      } else {
+        int start = events.headerValueStart(event, hole.start);
+        to.add(
+            Kind.HEADER_VALUE,
+            start,
+            events.headerValueLength(event, hole.start),
+            hole.start,
+            hole.owner);
+      }
+    }
+  }
+}

@@ -1,0 +1,227 @@
+package io.shredlog.sealing;
+
+import io.shredlog.records.Bytes;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.EventProgram.Hole;
+import io.shredlog.sealing.PersonalSpans.Kind;
+import io.shredlog.sealing.block.Cuts;
+import io.shredlog.sealing.cipher.Gcm;
+import java.util.Arrays;
+
+/**
+ * Seals an event that has a program in one pass, since its {@link SealedLayout} says beforehand
+ * where everything goes. It writes the very bytes that {@link EventRewriter} and {@link
+ * EnvelopeWriter} would, which {@code ProgramsTest} holds it to.
+ */
+final class ProgramWriter {
+  static final int FORMAT = 1;
+
+  private static final int NULL_BYTES = 4;
+  private static final long NULL = 0x6e756c6c_00000000L;
+
+  /** More than a hole and an envelope of its own can add to an event. */
+  private static final int MOST_BYTES_A_HOLE = 80;
+
+  private static final int MOST_OTHER_BYTES = 128;
+
+  private final EnvelopeCipher cipher;
+  private final PersonalSpans holes;
+  private final IntRows keyEntries;
+
+  // By envelope: the size of its plaintext, and where its next bytes go.
+  private int[] lengths = new int[8];
+  private int[] next = new int[8];
+
+  // The list of holes, as the header has it. The value's start and end at these places in it.
+  private byte[] places = new byte[64];
+  private int placesSize;
+  private int leadingEnd;
+  private int trailingStart;
+
+  private int firstHole;
+  private int firstPerson;
+  private int valueLength;
+  private int nonceStart;
+
+  ProgramWriter(EnvelopeCipher cipher, PersonalSpans holes, IntRows keyEntries) {
+    this.cipher = cipher;
+    this.holes = holes;
+    this.keyEntries = keyEntries;
+  }
+
+  /** Says where the next event's holes and people start. */
+  void begin(int firstHole, int firstPerson) {
+    this.firstHole = firstHole;
+    this.firstPerson = firstPerson;
+  }
+
+  /** Appends the event's body, and returns the size of the ciphertexts and tags that end it. */
+  int write(
+      Hole[] program,
+      SealedLayout layout,
+      EventBatch events,
+      int event,
+      KeyBatch keys,
+      Bytes body) {
+    measure(program, layout, events, event);
+    byte[] out =
+        body.reserve(
+            events.bodyLength(event)
+                + MOST_BYTES_A_HOLE * program.length
+                + layout.erasedHeader().length
+                + layout.opening().length
+                + MOST_OTHER_BYTES);
+    boolean keyIsSealed = program.length > 0 && program[0].kind() == Kind.KEY;
+    int keyLength = keyIsSealed ? -1 : events.keyLength(event);
+    int keyEnd = putField(events.bytes(), events.keyStart(event), keyLength, out, body.size());
+    int at = writeValueAndHeaders(program, layout, events, event, out, keyEnd);
+    int sealedStart = writeDirectory(layout, keys, out, at);
+    int end = sealedStart;
+    if (layout.owners().length > 0) {
+      end = gather(layout, events.bytes(), out, sealedStart);
+      cipher.bind(out, keyEnd, sealedStart - keyEnd, layout.owners().length);
+      for (int envelope = 0; envelope < layout.owners().length; envelope++) {
+        cipher.useKeys(keys, keyEntries, firstPerson + layout.owners()[envelope], 1);
+        cipher.encrypt(out, next[envelope] - lengths[envelope], lengths[envelope]);
+      }
+    }
+    body.setSize(end);
+    return end - sealedStart;
+  }
+
+  /** Says where the parts of the last event's header lie. */
+  void describe(int sealedEvent, SealedLayout layout, Cuts cuts) {
+    int placesStart = nonceStart + Gcm.NONCE_SIZE + Bytes.varintSize(layout.storedHoles());
+    cuts.begin(sealedEvent, layout.stencil());
+    cuts.addHeader(
+        nonceStart,
+        placesStart,
+        placesStart + leadingEnd,
+        placesStart + trailingStart,
+        placesStart + placesSize);
+    for (int envelope = 0; envelope < layout.owners().length; envelope++) {
+      cuts.addLength(lengths[envelope]);
+    }
+  }
+
+  private void measure(Hole[] program, SealedLayout layout, EventBatch events, int event) {
+    if (lengths.length < program.length || places.length < 10 * program.length) {
+      lengths = new int[2 * program.length];
+      next = new int[2 * program.length];
+      places = new byte[20 * program.length];
+    }
+    Arrays.fill(lengths, 0, layout.owners().length, 0);
+    int shift = -events.valueStart(event);
+    int lastPlace = 0;
+    int at = 0;
+    leadingEnd = 0;
+    trailingStart = 0;
+    for (int nth = 0; nth < program.length; nth++) {
+      Kind kind = program[nth].kind();
+      int length = holes.length(firstHole + nth);
+      int envelope = layout.envelopes()[nth];
+      if (envelope >= 0) {
+        lengths[envelope] += Bytes.varintSize(length) + length;
+        at = Bytes.writeVarint(places, at, (long) envelope * Kind.countIn(FORMAT) + kind.ordinal());
+        if (kind == Kind.JSON_VALUE) {
+          int place = holes.start(firstHole + nth) + shift;
+          at = Bytes.writeVarint(places, at, (long) place - lastPlace);
+          lastPlace = place;
+        } else {
+          at = Bytes.writeVarint(places, at, program[nth].start());
+        }
+        leadingEnd = kind == Kind.KEY ? at : leadingEnd;
+        trailingStart = kind == Kind.HEADER_VALUE ? trailingStart : at;
+      }
+      shift += kind == Kind.JSON_VALUE ? NULL_BYTES - length : 0;
+    }
+    placesSize = at;
+    valueLength = events.valueStart(event) + events.valueLength(event) + shift;
+  }
+
+  private int writeValueAndHeaders(
+      Hole[] program, SealedLayout layout, EventBatch events, int event, byte[] out, int start) {
+    byte[] bytes = events.bytes();
+    int at = Bytes.writeVarint(out, start, valueLength);
+    int copied = events.valueStart(event);
+    int nth = program.length > 0 && program[0].kind() == Kind.KEY ? 1 : 0;
+    for (; nth < program.length && program[nth].kind() == Kind.JSON_VALUE; nth++) {
+      int hole = holes.start(firstHole + nth);
+      at = put(bytes, copied, hole - copied, out, at);
+      EnvelopeCipher.LONG.set(out, at, NULL);
+      at += NULL_BYTES;
+      copied = hole + holes.length(firstHole + nth);
+    }
+    int valueEnd = events.valueStart(event) + events.valueLength(event);
+    at = put(bytes, copied, valueEnd - copied, out, at);
+
+    int headers = events.headerCount(event);
+    at = Bytes.writeVarint(out, at, headers + (layout.erased() == 0 ? 1L : 2L));
+    copied = valueEnd + Bytes.varintSize(headers);
+    for (; nth < program.length; nth++) {
+      int hole = holes.start(firstHole + nth);
+      int length = holes.length(firstHole + nth);
+      at = put(bytes, copied, hole - Bytes.varintSize(length) - copied, out, at);
+      at = Bytes.writeVarint(out, at, -1);
+      copied = hole + length;
+    }
+    at = put(bytes, copied, events.bodyStart(event) + events.bodyLength(event) - copied, out, at);
+    return put(layout.erasedHeader(), 0, layout.erasedHeader().length, out, at);
+  }
+
+  private int writeDirectory(SealedLayout layout, KeyBatch keys, byte[] out, int start) {
+    int[] owners = layout.owners();
+    int size = layout.opening().length;
+    for (int envelope = 0; envelope < owners.length; envelope++) {
+      size +=
+          Bytes.varintSize(lengths[envelope]) + 1 + KeyId.SIZE + lengths[envelope] + Gcm.TAG_SIZE;
+    }
+    if (owners.length > 0) {
+      size += Gcm.NONCE_SIZE + Bytes.varintSize(layout.storedHoles()) + placesSize;
+    }
+    int at = putField(OwnHeaders.SEALED, 0, OwnHeaders.SEALED.length, out, start);
+    at = put(layout.opening(), 0, layout.opening().length, out, Bytes.writeVarint(out, at, size));
+    for (int envelope = 0; envelope < owners.length; envelope++) {
+      int entry = keyEntries.get(firstPerson + owners[envelope], 0);
+      at = Bytes.writeVarint(out, Bytes.writeVarint(out, at, lengths[envelope]), 1);
+      EnvelopeCipher.LONG.set(out, at, keys.hi(entry));
+      EnvelopeCipher.LONG.set(out, at + Long.BYTES, keys.lo(entry));
+      at += KeyId.SIZE;
+    }
+    nonceStart = at;
+    if (owners.length == 0) {
+      return at;
+    }
+    at = put(cipher.nonce, 0, Gcm.NONCE_SIZE, out, at);
+    return put(places, 0, placesSize, out, Bytes.writeVarint(out, at, layout.storedHoles()));
+  }
+
+  /** Copies each hole's bytes to its envelope, and returns the end of the last tag. */
+  private int gather(SealedLayout layout, byte[] plaintext, byte[] out, int start) {
+    int end = start;
+    for (int envelope = 0; envelope < layout.owners().length; envelope++) {
+      next[envelope] = end;
+      end += lengths[envelope] + Gcm.TAG_SIZE;
+    }
+    int hole = firstHole;
+    for (int envelope : layout.envelopes()) {
+      if (envelope >= 0) {
+        next[envelope] =
+            putField(plaintext, holes.start(hole), holes.length(hole), out, next[envelope]);
+      }
+      hole++;
+    }
+    return end;
+  }
+
+  private static int putField(byte[] from, int start, int length, byte[] out, int at) {
+    return put(from, start, Math.max(0, length), out, Bytes.writeVarint(out, at, length));
+  }
+
+  private static int put(byte[] from, int start, int length, byte[] out, int at) {
+    if (length > 0) {
+      System.arraycopy(from, start, out, at, length);
+    }
+    return at + length;
+  }
+}

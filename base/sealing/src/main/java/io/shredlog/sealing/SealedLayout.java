@@ -1,0 +1,132 @@
+package io.shredlog.sealing;
+
+import io.shredlog.records.Bytes;
+import io.shredlog.sealing.EventProgram.Hole;
+import io.shredlog.sealing.EventProgram.IdPlace;
+import io.shredlog.sealing.PersonalSpans.Kind;
+import io.shredlog.sealing.block.Stencil;
+import io.shredlog.sealing.json.Skeletons;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all the sealed events of one {@link EventProgram} have in common, if the same of their
+ * people are erased.
+ *
+ * @param erased a bit for each person who is
+ * @param erasedHeader the whole {@code shredlog-erased} header, or no bytes
+ * @param opening the first bytes of {@code shredlog-sealed}'s value, up to its first envelope
+ * @param owners each envelope's person
+ * @param envelopes each hole's, or -1 if its owner is erased
+ */
+record SealedLayout(
+    long erased,
+    byte[] erasedHeader,
+    byte[] opening,
+    int[] owners,
+    int[] envelopes,
+    int storedHoles,
+    Stencil stencil) {
+
+  /** The layouts that one program has needed lately. Threads may lose each other's. */
+  static final class Cache {
+    /** A prime, so that single bits get different slots. */
+    private static final int SLOTS_FOR_ERASED = 13;
+
+    private final @Nullable SealedLayout[] slots = new SealedLayout[1 + SLOTS_FOR_ERASED];
+    private final byte[] type;
+    private final int[] gaps;
+
+    Cache(String type, int[] gaps) {
+      this.type = type.getBytes(StandardCharsets.UTF_8);
+      this.gaps = gaps;
+    }
+
+    int gapCount() {
+      return gaps.length;
+    }
+
+    @Nullable SealedLayout find(long erased) {
+      SealedLayout known = slots[slotOf(erased)];
+      return known != null && known.erased == erased ? known : null;
+    }
+
+    SealedLayout make(EventProgram program, long erased, Supplier<String> erasedPaths) {
+      var header = new Bytes();
+      if (erased != 0) {
+        EventRewriter.putHeader(OwnHeaders.ERASED, erasedPaths.get(), header);
+      }
+      List<Hole> stored =
+          Arrays.stream(program.holes())
+              .filter(hole -> hole.owner() >= Long.SIZE || (erased >>> hole.owner() & 1) == 0)
+              .toList();
+      List<Integer> owners = stored.stream().map(Hole::owner).distinct().toList();
+      var opening = new Bytes();
+      opening.put(ProgramWriter.FORMAT);
+      opening.putField(type, 0, type.length);
+      opening.putVarint(owners.size());
+      var layout =
+          new SealedLayout(
+              erased,
+              header.toArray(),
+              opening.toArray(),
+              owners.stream().mapToInt(Integer::intValue).toArray(),
+              Arrays.stream(program.holes())
+                  .mapToInt(hole -> owners.indexOf(hole.owner()))
+                  .toArray(),
+              stored.size(),
+              stencil(program, owners, stored));
+      slots[slotOf(erased)] = layout;
+      return layout;
+    }
+
+    private static int slotOf(long erased) {
+      return erased == 0 ? 0 : 1 + Math.floorMod(erased, SLOTS_FOR_ERASED);
+    }
+
+    private Stencil stencil(EventProgram program, List<Integer> owners, List<Hole> stored) {
+      List<Stencil.Gap> clear = clearGaps(program);
+      boolean keyIsSealed =
+          Arrays.stream(program.holes()).anyMatch(hole -> hole.kind() == Kind.KEY);
+      var sources = new ArrayList<Stencil.Owner>();
+      for (int owner : owners) {
+        IdPlace id = program.ids()[owner];
+        int gap =
+            id.start() == EventProgram.IN_KEY && !keyIsSealed ? Stencil.IN_KEY : Stencil.SEALED;
+        for (int nth = 0; nth < clear.size(); nth++) {
+          gap = clear.get(nth).landmark() == id.start() ? nth : gap;
+        }
+        sources.add(new Stencil.Owner(gap, id.prefix()));
+      }
+      int loose = (int) stored.stream().filter(hole -> hole.kind() != Kind.JSON_VALUE).count();
+      return new Stencil(
+          clear.toArray(Stencil.Gap[]::new), sources.toArray(Stencil.Owner[]::new), loose);
+    }
+
+    /** Landmarks rise through a document, and two of one piece differ by the bytes between them. */
+    private List<Stencil.Gap> clearGaps(EventProgram program) {
+      List<Hole> holes =
+          Arrays.stream(program.holes()).filter(hole -> hole.kind() == Kind.JSON_VALUE).toList();
+      var clear = new ArrayList<Stencil.Gap>();
+      int passed = 0;
+      int fixedBytes = 0;
+      int next = 0;
+      for (int gap : gaps) {
+        for (; next < holes.size() && holes.get(next).start() <= gap; next++) {
+          fixedBytes += holes.get(next).start() - passed + "null".length();
+          passed = holes.get(next).end();
+        }
+        if (gap >= passed) {
+          clear.add(new Stencil.Gap(gap, fixedBytes + gap - passed));
+          fixedBytes = 0;
+          passed = Skeletons.afterScalar(gap);
+        }
+      }
+      return clear;
+    }
+  }
+}
