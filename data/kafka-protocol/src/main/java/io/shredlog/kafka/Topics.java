@@ -39,7 +39,11 @@ public final class Topics {
 
   /** Whether the stream exists and has that partition. */
   public static boolean hasPartition(Rows rows, String name, int partition) {
-    StreamInfo stream = rows.get(StreamInfo.TABLE, name);
+    return hasPartition(rows.get(StreamInfo.TABLE, name), partition);
+  }
+
+  /** The same, for a stream that has been looked up. */
+  public static boolean hasPartition(@Nullable StreamInfo stream, int partition) {
     return stream != null && partition >= 0 && partition < stream.partitions();
   }
 }

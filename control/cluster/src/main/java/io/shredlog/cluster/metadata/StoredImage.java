@@ -1,5 +1,6 @@
 package io.shredlog.cluster.metadata;
 
+import java.util.HashMap;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Table;
@@ -67,9 +68,13 @@ final class StoredImage implements Image {
   private final long version;
   private final SortedMap<String, Contents> tables;
 
+  /** The same, for look-ups, of which every append and fetch makes several. */
+  private final Map<String, Contents> byName;
+
   private StoredImage(long version, SortedMap<String, Contents> tables) {
     this.version = version;
     this.tables = tables;
+    byName = new HashMap<>(tables);
   }
 
   static StoredImage of(Whole whole) {
@@ -213,6 +218,6 @@ final class StoredImage implements Image {
   }
 
   private Contents contents(String table) {
-    return tables.getOrDefault(table, NO_ROWS);
+    return byName.getOrDefault(table, NO_ROWS);
   }
 }

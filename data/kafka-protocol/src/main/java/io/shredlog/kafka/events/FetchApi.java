@@ -1,5 +1,7 @@
 package io.shredlog.kafka.events;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shredlog.cluster.Grant;
@@ -90,9 +92,15 @@ public final class FetchApi {
     }
     Image image = metadata.image();
     List<Fetch.Want> wants = new ArrayList<>();
+    // Batches with append times are cut up for each reader, so nothing compressed could be shared.
+    Set<String> recut = new HashSet<>();
     for (var topic : data.topics()) {
+      StreamInfo stream = image.get(StreamInfo.TABLE, topic.topic());
+      if (stream != null && stream.appendTime()) {
+        recut.add(stream.name());
+      }
       for (var partition : topic.partitions()) {
-        if (Topics.hasPartition(image, topic.topic(), partition.partition())) {
+        if (Topics.hasPartition(stream, partition.partition())) {
           var id = new PartitionId(topic.topic(), partition.partition());
           wants.add(
               new Fetch.Want(
@@ -107,11 +115,7 @@ public final class FetchApi {
       return completedFuture(Reply.of(reply(data, List.of(), otherwise)));
     }
     Fetch.Skipping skipping = ClientSkipping.of(request.peer(), request.requestVersion());
-    // Batches with append times are cut up for each reader, so nothing compressed could be shared.
-    boolean recut =
-        wants.stream()
-            .anyMatch(want -> StreamInfo.require(image, want.partition().stream()).appendTime());
-    FetchCodec codec = recut ? FetchCodec.NONE : ClientCodecs.of(request.peer());
+    FetchCodec codec = recut.isEmpty() ? ClientCodecs.of(request.peer()) : FetchCodec.NONE;
     int maxBytes =
         Math.clamp(
             data.maxBytes(), 0, Math.min(MAX_REPLY_BYTES, replies.roomBytes(request.consumer())));
@@ -134,7 +138,7 @@ public final class FetchApi {
                                 data,
                                 fit(
                                     answer.release().stream()
-                                        .map(part -> forClient(part, image))
+                                        .map(part -> forClient(part, recut))
                                         .toList(),
                                     fetch),
                                 otherwise)
@@ -142,14 +146,14 @@ public final class FetchApi {
                     answer::stillValid));
   }
 
-  private Fetch.Part forClient(Fetch.Part part, Image image) {
+  private Fetch.Part forClient(Fetch.Part part, Set<String> recut) {
     if (part.outcome() == Outcome.REFUSED) {
       guard.requireCurrent();
     }
     List<ByteBuffer> batches = part.batches();
     if (part.outcome() == Outcome.OK && part.unwantedFrom() < part.highWatermark()) {
       batches = List.of(FilteredBatches.placeholder(part.unwantedFrom(), part.highWatermark()));
-    } else if (StreamInfo.require(image, part.partition().stream()).appendTime()) {
+    } else if (recut.contains(part.partition().stream())) {
       batches = batches.stream().flatMap(batch -> AppendTime.split(batch).stream()).toList();
     }
     return new Fetch.Part(

@@ -1,5 +1,6 @@
 package io.shredlog.kafka.wire;
 
+import java.util.function.BooleanSupplier;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import io.shredlog.cluster.admin.RequestScopes;
@@ -23,6 +24,7 @@ final class Silences {
   private static final long LONGEST_BACK_OFF_NANOS = Duration.ofSeconds(130).toNanos();
 
   private final Channel channel;
+  private final BooleanSupplier closed;
   private OwnSockets.@Nullable Found socket;
   private long lastReadNanos = System.nanoTime();
   private long lookedNanos = lastReadNanos;
@@ -32,6 +34,7 @@ final class Silences {
 
   Silences(Channel channel) {
     this.channel = channel;
+    closed = () -> !channel.isActive();
   }
 
   /** To be called about once a pulse. A time in which it wasn't may have hidden a cut. */
@@ -60,7 +63,7 @@ final class Silences {
     var waited = Duration.ofNanos(System.nanoTime() - arrivedNanos);
     return last != null && arrivedNanos - endedNanos < RequestScopes.CLOSING_WAIT.toNanos()
         ? new RequestScopes.Sender(waited, last, () -> !channel.isActive() || hasClosedUnread())
-        : new RequestScopes.Sender(waited, () -> !channel.isActive());
+        : new RequestScopes.Sender(waited, closed);
   }
 
   /** While requests are backed up nothing is read, not even the connection's end. */

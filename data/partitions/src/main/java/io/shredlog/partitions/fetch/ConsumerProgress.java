@@ -25,6 +25,7 @@ public final class ConsumerProgress {
     }
   }
 
+  final RecentConsumers audience;
   private final String consumer;
 
   private final Map<String, Sent> delivered = new HashMap<>();
@@ -69,7 +70,8 @@ public final class ConsumerProgress {
   /** Its place in the order in which its audience was asked for them, under that one's lock. */
   long asked;
 
-  ConsumerProgress(String consumer) {
+  ConsumerProgress(RecentConsumers audience, String consumer) {
+    this.audience = audience;
     this.consumer = consumer;
   }
 
@@ -78,7 +80,9 @@ public final class ConsumerProgress {
     if (offset <= began && offset < position && gone.getAsBoolean()) {
       onTrialUntilNanos = nanos + TRIAL_NANOS;
     }
-    gone = connectionGone;
+    if (!connectionGone.equals(gone)) {
+      gone = connectionGone;
+    }
   }
 
   /**
@@ -119,8 +123,16 @@ public final class ConsumerProgress {
     return searchedTo;
   }
 
-  synchronized boolean fetchedSince(long nanos) {
-    return fetchedNanos >= nanos;
+  /** Its position, or -1 unless it has fetched since a time. It takes no lock, so it is a hint. */
+  long positionIfFetchedSince(long nanos) {
+    return fetchedNanos >= nanos ? position : -1;
+  }
+
+  /** Reads all that a fetch will, with no lock to keep the waits for memory from overlapping. */
+  long touch() {
+    Sent last = lastType;
+    ReadSource source = lastSource;
+    return position + asked + unwanted.touch() + (last == null ? 0 : last.events) + (source == null ? 0 : source.generation());
   }
 
   synchronized void sentFrom(ReadSource source, long nanos) {

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FetchPath {
   private static final long SLOW_APPEND_NANOS = 100_000_000;
+  private static final long LOOK_NANOS = 1_000_000;
+  private static final int MOST_VIEWS = 4096;
 
   final NodeContext node;
   final Replicas replicas;
@@ -33,6 +35,7 @@ public final class FetchPath {
   final FetchPacing lanes;
   final Naps naps;
   final AnswerBudget room;
+  final ConsumerPlaces places = new ConsumerPlaces();
 
   /** Apart, so that a replay of history can't push out the tail that everyone else is reading. */
   final PageBudget tailPages;
@@ -42,6 +45,13 @@ public final class FetchPath {
   private final Map<PartitionId, PartitionPages> feeds = new LinkedHashMap<>();
   private final Map<LocalPartition, RecentConsumers> audiences = new ConcurrentHashMap<>();
   private final LongSupplier appendNanos;
+
+  /** One of each, so that a crowd's routes and filters are compared without being read. */
+  private final Map<Consumers.View, Consumers.View> views = new ConcurrentHashMap<>();
+
+  private int feedsMade;
+  private long look;
+  private long lookedNanos;
 
   /** {@code appendNanos} gives the longest that an append has lately taken. */
   public FetchPath(
@@ -95,10 +105,28 @@ public final class FetchPath {
       String name = want.partition().stream();
       StreamInfo stream = routes.containsKey(name) ? null : replicas.stream(name);
       if (stream != null) {
-        routes.put(name, node.consumers().route(fetch.reader().name(), stream));
+        routes.put(name, shared(node.consumers().route(fetch.reader().name(), stream)));
       }
     }
     return routes;
+  }
+
+  private Consumers.Route shared(Consumers.Route route) {
+    return route instanceof Consumers.View view ? views.computeIfAbsent(view, _ -> view) : route;
+  }
+
+  /** Begins another {@link #look}, if this one is a millisecond old. */
+  void lookAgain() {
+    long now = nanos();
+    if (Math.abs(now - lookedNanos) >= LOOK_NANOS) {
+      lookedNanos = now;
+      look++;
+    }
+  }
+
+  /** Numbers the moments in which fetches gather together. */
+  long look() {
+    return look;
   }
 
   long nanos() {
@@ -106,14 +134,14 @@ public final class FetchPath {
   }
 
   /** The partition's feed, if this node leads it. */
-  @Nullable PartitionPages feed(PartitionId id) {
-    LocalPartition partition = replicas.find(id);
+  @Nullable PartitionPages feed(StreamInfo stream, PartitionId id) {
+    LocalPartition partition = replicas.find(stream, id.index());
     if (partition == null || !partition.leads()) {
       return null;
     }
     PartitionPages feed = feeds.get(id);
     if (feed == null || !feed.partition.equals(partition)) {
-      feed = new PartitionPages(this, partition, audience(partition));
+      feed = new PartitionPages(this, partition, audience(partition), feedsMade++);
       feeds.put(id, feed);
     }
     return feed;
@@ -139,6 +167,10 @@ public final class FetchPath {
 
   private void sweep() {
     naps.sweep();
+    places.sweep();
+    if (views.size() > MOST_VIEWS) {
+      views.clear();
+    }
     tailPages.sweep();
     historyPages.sweep();
     feeds.values().removeIf(feed -> isGone(feed.partition));

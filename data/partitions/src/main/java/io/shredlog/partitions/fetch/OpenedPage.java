@@ -46,6 +46,7 @@ final class OpenedPage {
   private final int[] types;
   private final Map<List<String>, PageSlice> cuts = new HashMap<>();
   private long copiedBytes;
+  private long validAtLook = -1;
   private boolean keepsCopies = true;
 
   OpenedPage(ViewPage page, int generation, List<Demand> demands) {
@@ -126,6 +127,21 @@ final class OpenedPage {
   /** Whether the page may be sent now. */
   ErasureGuard.State check() {
     return check(ticket);
+  }
+
+  /**
+   * The same for gathering, which asks once in a {@link FetchPath#look} while all is well. Whatever
+   * is gathered is checked again as it is sent.
+   */
+  ErasureGuard.State checkAt(long look) {
+    if (look == validAtLook) {
+      return ErasureGuard.State.VALID;
+    }
+    ErasureGuard.State state = check();
+    if (state == ErasureGuard.State.VALID) {
+      validAtLook = look;
+    }
+    return state;
   }
 
   static ErasureGuard.State check(@Nullable ErasureGuard ticket) {

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.fetch;
 
+import java.util.function.BooleanSupplier;
 import io.shredlog.cluster.Consumers;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.partitions.Fetch;
@@ -55,15 +56,15 @@ final class PartitionGatherer {
   private long loadedFrom;
 
   PartitionGatherer(
-      Fetch.Want want, PartitionPages feed, Consumers.View route, Fetch fetch, long nanos) {
+      Fetch.Want want, PartitionPages feed, Consumers.View route, ConsumerProgress progress, BooleanSupplier gone, long nanos) {
     this.want = want;
     this.feed = feed;
     this.route = route;
     policies = feed.partition.state().policies().size();
     assignments = feed.partition.assignmentChanges();
     types = policies == 0 ? List.of() : route.types();
-    progress = feed.audience.of(fetch.reader().name());
-    progress.connectedBy(fetch.gone(), want.offset(), nanos);
+    this.progress = progress;
+    progress.connectedBy(gone, want.offset(), nanos);
     firstOffset =
         progress.resume(feed.partition.skipDeleted(want.offset(), types), types, policies, nanos);
     next = firstOffset;
@@ -112,11 +113,15 @@ final class PartitionGatherer {
     }
   }
 
-  /** Takes what the cache has, up to a number of bytes. */
-  void gather(long beat, int room, boolean firstInAnswer) {
+  /**
+   * Takes what the cache has, up to a number of bytes.
+   *
+   * @param informed whether the node holds its lease on the metadata
+   */
+  void gather(long beat, boolean informed, int room, boolean firstInAnswer) {
     starved = false;
     // The consumer may have been limited to the stored form without this node's knowing.
-    boolean mayShowTooMuch = policies > 0 && !route.stored() && feed.partition.mayBeOutdated();
+    boolean mayShowTooMuch = policies > 0 && !route.stored() && !informed;
     boolean serving = feed.partition.serves() && !mayShowTooMuch;
     PartitionState state = feed.partition.state();
     if (!feed.partition.leads()) {
@@ -162,7 +167,7 @@ final class PartitionGatherer {
     } else {
       page = loaded == null ? feed.cached(state, view(state), quick, next) : null;
     }
-    ErasureGuard.State check = page == null ? ErasureGuard.State.STALE : page.check();
+    ErasureGuard.State check = page == null ? ErasureGuard.State.STALE : feed.check(page);
     resting |= check == ErasureGuard.State.NO_LEASE;
     if (check == ErasureGuard.State.VALID
         && page != null

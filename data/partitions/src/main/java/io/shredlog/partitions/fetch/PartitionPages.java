@@ -50,6 +50,10 @@ final class PartitionPages {
 
   final LocalPartition partition;
   final RecentConsumers audience;
+
+  /** A node numbers them as it makes them. */
+  final int number;
+
   final WantedCopies wishes = new WantedCopies();
 
   private final FetchPath path;
@@ -65,10 +69,12 @@ final class PartitionPages {
   private final Deque<Long> recentEnds = new ArrayDeque<>();
   private long tailStart;
 
-  /** Where the recent readers stand, in order. */
-  private long[] readers = {};
+  // Where the hindmost recent reader stands, and the hindmost in the tail; -1 if there is none.
+  private long hindmost = -1;
+  private long hindmostInTail = -1;
 
-  PartitionPages(FetchPath path, LocalPartition partition, RecentConsumers audience) {
+  PartitionPages(FetchPath path, LocalPartition partition, RecentConsumers audience, int number) {
+    this.number = number;
     this.path = path;
     this.partition = partition;
     this.audience = audience;
@@ -93,20 +99,26 @@ final class PartitionPages {
   }
 
   void noteReaders() {
-    if (!pages.isEmpty()) {
-      readers = audience.positionsSince(path.nanos() - PageBudget.MAX_AGE_NANOS);
+    if (pages.isEmpty()) {
+      return;
     }
+    long since = path.nanos() - PageBudget.MAX_AGE_NANOS;
+    hindmost = -1;
+    hindmostInTail = -1;
+    for (ConsumerProgress progress : audience.all()) {
+      long position = progress.positionIfFetchedSince(since);
+      hindmost = lower(hindmost, position);
+      hindmostInTail = lower(hindmostInTail, isHistory(position) ? -1 : position);
+    }
+  }
+
+  private static long lower(long position, long other) {
+    return Long.compareUnsigned(position, other) < 0 ? position : other;
   }
 
   /** A reader of history would not reach a page of the tail while it is cached. */
   private boolean isSpent(OpenedPage page) {
-    long from = isHistory(page.baseOffset) ? Long.MIN_VALUE : tailStart;
-    for (long position : readers) {
-      if (position >= from) {
-        return position >= page.endOffset;
-      }
-    }
-    return false;
+    return (isHistory(page.baseOffset) ? hindmost : hindmostInTail) >= page.endOffset;
   }
 
   /** Whether a reader here is replaying history, which must not slow those who keep up. */
@@ -156,11 +168,15 @@ final class PartitionPages {
     if (floor == null || floor.getValue().endOffset <= offset) {
       return null;
     }
-    if (floor.getValue().check() == ErasureGuard.State.STALE) {
+    if (check(floor.getValue()) == ErasureGuard.State.STALE) {
       forget(series, floor.getValue());
       return null;
     }
     return floor.getValue();
+  }
+
+  ErasureGuard.State check(OpenedPage page) {
+    return page.checkAt(path.look());
   }
 
   private void forget(Series series, OpenedPage page) {

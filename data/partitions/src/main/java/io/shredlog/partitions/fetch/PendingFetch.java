@@ -1,5 +1,6 @@
 package io.shredlog.partitions.fetch;
 
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Consumers;
 import io.shredlog.env.Timer;
 import io.shredlog.partitions.Fetch;
@@ -41,7 +42,7 @@ final class PendingFetch {
   private final long arrivalMark;
 
   /** One for each want; null where this node has no replica. */
-  private final List<@Nullable PartitionGatherer> cursors = new ArrayList<>();
+  private final List<@Nullable PartitionGatherer> cursors;
 
   private final List<Timer> timers = new ArrayList<>(2);
 
@@ -67,6 +68,7 @@ final class PendingFetch {
     this.answer = answer;
     this.path = path;
     this.fetch = fetch;
+    cursors = new ArrayList<>(fetch.wants().size());
   }
 
   void start(long arrivedNanos) {
@@ -84,11 +86,17 @@ final class PendingFetch {
 
   private void start(long arrivedNanos, Map<String, Consumers.Route> routes) {
     long now = path.nanos();
+    @Nullable ConsumerProgress[] places = path.places.of(fetch);
+    String name = fetch.reader().name();
+    StreamInfo stream = null;
     for (Fetch.Want want : fetch.wants()) {
-      PartitionPages feed = path.feed(want.partition());
+      if (stream == null || !stream.name().equals(want.partition().stream())) {
+        stream = path.replicas.stream(want.partition().stream());
+      }
+      PartitionPages feed = stream == null ? null : path.feed(stream, want.partition());
       cursors.add(
           feed != null && routes.get(want.partition().stream()) instanceof Consumers.View view
-              ? new PartitionGatherer(want, feed, view, fetch, now)
+              ? new PartitionGatherer(want, feed, view, ConsumerPlaces.on(feed, places, name), fetch.gone(), now)
               : null);
     }
     enter(path.lanes.enter(fetch));
@@ -218,6 +226,8 @@ final class PendingFetch {
     if (path.node.streams().restoreGuard().hidesStreams()) {
       return 0;
     }
+    path.lookAgain();
+    boolean informed = path.node.metadata().isInformed();
     long bytes = 0;
     for (PartitionGatherer cursor : cursors) {
       bytes += cursor == null ? 0 : cursor.bytes();
@@ -225,7 +235,7 @@ final class PendingFetch {
     for (PartitionGatherer cursor : cursors) {
       if (cursor != null) {
         int before = cursor.bytes();
-        cursor.gather(beats().current(), (int) Math.max(0, maxBytes - bytes), bytes == 0);
+        cursor.gather(beats().current(), informed, (int) Math.max(0, maxBytes - bytes), bytes == 0);
         bytes += cursor.bytes() - before;
         due |= cursor.failed();
       }

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.fetch;
 
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,15 +14,34 @@ public final class RecentConsumers {
 
   private final LinkedHashMap<String, ConsumerProgress> byName = new LinkedHashMap<>();
   private long asked;
+  private long forgottenBefore;
+
+  /** The map's values, or null if it has changed since they were listed. */
+  private @Nullable List<ConsumerProgress> listed;
 
   public synchronized ConsumerProgress of(String consumer) {
-    ConsumerProgress progress = byName.computeIfAbsent(consumer, ConsumerProgress::new);
+    ConsumerProgress progress = byName.get(consumer);
+    if (progress == null) {
+      progress = new ConsumerProgress(this, consumer);
+      byName.put(consumer, progress);
+      listed = null;
+    }
     progress.asked = ++asked;
     if (byName.size() > LIMIT) {
       long[] order = byName.values().stream().mapToLong(each -> each.asked).sorted().toArray();
-      byName.values().removeIf(each -> each.asked < order[FORGOTTEN_TOGETHER]);
+      forgottenBefore = order[FORGOTTEN_TOGETHER];
+      byName.values().removeIf(each -> each.asked < forgottenBefore);
     }
     return progress;
+  }
+
+  /** Whether {@link #of} would give this again. If so, it counts as asked for. */
+  synchronized boolean stillHas(ConsumerProgress progress) {
+    if (!equals(progress.audience) || progress.asked < forgottenBefore) {
+      return false;
+    }
+    progress.asked = ++asked;
+    return true;
   }
 
   /** The furthest offset that a consumer has asked for or been served up to, or -1. */
@@ -30,16 +50,10 @@ public final class RecentConsumers {
     return progress == null ? -1 : progress.reach();
   }
 
-  /** Where those who have fetched since a time stand, in order. */
-  long[] positionsSince(long nanos) {
-    return all().stream()
-        .filter(progress -> progress.fetchedSince(nanos))
-        .mapToLong(ConsumerProgress::position)
-        .sorted()
-        .toArray();
-  }
-
   public synchronized List<ConsumerProgress> all() {
-    return new ArrayList<>(byName.values());
+    if (listed == null) {
+      listed = List.copyOf(byName.values());
+    }
+    return listed;
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.fetch;
 
+import java.util.HashMap;
 import io.shredlog.partitions.FetchCodec;
 import io.shredlog.partitions.View;
 import java.util.ArrayList;
@@ -23,11 +24,14 @@ final class WantedCopies {
   private final Map<Wish, Integer> pacedCounts = new LinkedHashMap<>();
   private final Map<Wish, Integer> quickCounts = new LinkedHashMap<>();
 
+  /** One of each, which stays in the processor's cache. */
+  private final Map<Wish, Wish> shared = new HashMap<>();
+
   void note(ConsumerProgress consumer, Wish wish, long nanos) {
     consumer.wishedNanos = nanos;
     Wish before = consumer.wish;
     if (!wish.equals(before)) {
-      consumer.wish = wish;
+      consumer.wish = shared.computeIfAbsent(wish, _ -> wish);
       counts(wish.quick()).merge(wish, 1, Integer::sum);
       if (before == null) {
         wishers.add(consumer);
@@ -53,6 +57,8 @@ final class WantedCopies {
   }
 
   private void uncount(Wish wish) {
-    counts(wish.quick()).computeIfPresent(wish, (_, count) -> count == 1 ? null : count - 1);
+    if (counts(wish.quick()).computeIfPresent(wish, (_, count) -> count == 1 ? null : count - 1) == null) {
+ shared.remove(wish);
+}
   }
 }

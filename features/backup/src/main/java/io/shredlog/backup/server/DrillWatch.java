@@ -1,5 +1,6 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.RestoreGuard;
@@ -106,9 +107,9 @@ final class DrillWatch implements RestoreGuard {
 
   @Override
   public boolean withholdsQuarantine(String streamId) {
-    Rows rows = node.metadata().image();
+    Image rows = node.metadata().image();
     if (Restoring.find(rows) == null) {
-      return QuarantineInBackups.isWithheld(rows, streamId);
+      return rows.sizeOf(QuarantineInBackups.WITHHELD) > 0 && QuarantineInBackups.isWithheld(rows, streamId);
     }
     Look look = last;
     StreamInfo stream = StreamInfo.withId(rows, streamId);

@@ -37,7 +37,7 @@ final class QuarantineInBackups {
    * history that a takeover lost. Its owner may have been erased, so nothing under such a key is
    * served.
    */
-  private static final Table<String> WITHHELD = new Table<>("withheld-quarantines", String.class);
+  static final Table<String> WITHHELD = new Table<>("withheld-quarantines", String.class);
 
   /**
    * Those of them that came through a backup from before 0.3.0, so the ledger may lack the owners.
