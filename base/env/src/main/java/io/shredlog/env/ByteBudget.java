@@ -1,20 +1,35 @@
 package io.shredlog.env;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Bounds the memory of the tasks under way. They start in call order, and one that is larger than
+ * Bounds the memory of the tasks under way. One {@link Share}'s start in call order, and one that is larger than
  * the whole budget runs alone. Thread-safe.
  */
 public final class ByteBudget {
-  private record Waiting(long bytes, CompletableFuture<Void> admitted) {}
+  /** One client of one budget. While several wait, each starts the same number of bytes. */
+  public static final class Share {
+    private long lastTurn;
+  }
+
+  private record Waiting(long turn, long number, long bytes, CompletableFuture<Void> admitted) {}
 
   private final Workers workers;
   private final long budgetBytes;
-  private final Deque<Waiting> waiting = new ArrayDeque<>();
+  private final Queue<Waiting> waiting =
+      new PriorityQueue<>(Comparator.comparingLong(Waiting::turn).thenComparingLong(Waiting::number));
+  private final Share common = new Share();
+
+  /** The turn of the last task to start. Turns count the bytes that a busy share has had. */
+  private long turn;
+
+  private long tasks;
   private long usedBytes;
 
   public ByteBudget(Workers workers, long budgetBytes) {
@@ -30,15 +45,22 @@ public final class ByteBudget {
   /** The same, but a task that needn't wait starts on other workers. */
   public <T> CompletableFuture<T> run(
       long bytes, Workers atOnce, Supplier<CompletableFuture<T>> task) {
+    return run(common, bytes, atOnce, task);
+  }
+
+  /** The same, for one of several clients. */
+  public <T> CompletableFuture<T> run(
+      Share share, long bytes, Workers atOnce, Supplier<CompletableFuture<T>> task) {
     var admitted = new CompletableFuture<Void>();
-    enqueue(new Waiting(bytes, admitted));
+    enqueue(share, bytes, admitted);
     return admitted
         .thenComposeAsync(_ -> task.get(), admitted.isDone() ? atOnce : workers)
         .whenComplete((_, _) -> release(bytes));
   }
 
-  private synchronized void enqueue(Waiting task) {
-    waiting.add(task);
+  private synchronized void enqueue(Share share, long bytes, CompletableFuture<Void> admitted) {
+    share.lastTurn = Math.max(share.lastTurn, turn) + bytes;
+    waiting.add(new Waiting(share.lastTurn, tasks++, bytes, admitted));
     admit();
   }
 
@@ -49,8 +71,9 @@ public final class ByteBudget {
 
   private void admit() {
     while (!waiting.isEmpty()
-        && (usedBytes == 0 || usedBytes + waiting.getFirst().bytes() <= budgetBytes)) {
-      Waiting next = waiting.removeFirst();
+        && (usedBytes == 0 || usedBytes + waiting.element().bytes() <= budgetBytes)) {
+      Waiting next = waiting.remove();
+      turn = next.turn();
       usedBytes += next.bytes();
       next.admitted().complete(null);
     }

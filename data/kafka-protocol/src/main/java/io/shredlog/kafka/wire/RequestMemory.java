@@ -1,5 +1,6 @@
 package io.shredlog.kafka.wire;
 
+import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -9,8 +10,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The bytes that all connections' large requests may hold. They are granted in order, except that
- * no owner gets more than half, and one that is waiting for its own half holds up nobody else.
+ * The bytes that all connections' large requests may hold. Owners that hold least go first, and otherwise they are granted in order.
+ * No owner gets more than half, and one that is waiting for its own half holds up nobody else.
  * Thread-safe.
  */
 final class RequestMemory {
@@ -77,7 +78,9 @@ final class RequestMemory {
   private synchronized List<Claim> takeTurns() {
     List<Claim> served = new ArrayList<>();
     Set<Object> overShare = new LinkedHashSet<>();
-    for (Claim claim : waiting) {
+    List<Claim> inTurn = new ArrayList<>(waiting);
+    inTurn.sort(Comparator.comparing(claim -> heldByOwner.getOrDefault(claim.owner, 0L)));
+    for (Claim claim : inTurn) {
       long held = heldByOwner.getOrDefault(claim.owner, 0L);
       if (overShare.contains(claim.owner) || (held > 0 && held + claim.bytes > shareBytes)) {
         overShare.add(claim.owner);

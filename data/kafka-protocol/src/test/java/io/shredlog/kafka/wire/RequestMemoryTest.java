@@ -1,5 +1,6 @@
 package io.shredlog.kafka.wire;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -17,6 +18,17 @@ class RequestMemoryTest {
 
     held.close();
     assertThat(more.granted()).isDone();
+  }
+
+  @Test
+  void oneThatHoldsNothingGoesBeforeACrowdThatHasFilledTheMemory() {
+    RequestMemory.Claim first = memory.claim("a", 40_000);
+    List.of("a", "b", "c", "d", "b", "c", "d").forEach(owner -> memory.claim(owner, 40_000));
+    RequestMemory.Claim quiet = memory.claim("quiet", 40_000);
+
+    first.close();
+
+    assertThat(quiet.granted()).isDone();
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.shredlog.partitions.append;
 
+import java.util.ArrayList;
+import java.util.function.Supplier;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Env;
@@ -23,6 +25,7 @@ public final class AppendPath {
   final Keys keys;
   final Replicas replicas;
   final OutagePacing outagePacing;
+  final TakenBatches taken;
   final RecentWorst latency = new RecentWorst();
   final Renumberings renumberings = new Renumberings();
 
@@ -31,11 +34,16 @@ public final class AppendPath {
   /** Counts decoded bytes. Sealing and encoding them takes about three times as much. */
   private final ByteBudget memory;
 
+  /** Large requests queue here first, by connection, so that small ones never wait behind them. */
+  private final ByteBudget memoryOfLarge;
+
   public AppendPath(NodeContext node, Keys keys, Replicas replicas) {
     env = node.env();
     this.keys = keys;
     outagePacing = new OutagePacing(env.threads().sharedLoop(), keys);
     memory = new ByteBudget(env.threads().live(), node.memoryBytes() / 32);
+    memoryOfLarge = new ByteBudget(env.threads().live(), node.memoryBytes() / 40);
+    taken = new TakenBatches(env.clock());
     var quarantines = new Quarantines(node, keys);
     this.replicas = replicas;
     var drafts = new Pool<>(256, 256 << 10, Preparer.Draft::new);
@@ -53,13 +61,13 @@ public final class AppendPath {
   }
 
   /** Prepares batches on the live workers. Anything but a refusal stops the node. */
-  CompletableFuture<Void> prepare(List<Submission> batches) {
+  CompletableFuture<Void> prepare(ByteBudget.Share share, List<Submission> batches) {
     long sentBytes = 0;
     for (Submission batch : batches) {
       sentBytes += batch.bytes.remaining();
     }
     return prepare(
-            batches, Math.clamp(GROWTH * sentBytes, LEAST_ROOM_BYTES, Preparer.MAX_DECODED_BYTES))
+            share, batches, Math.clamp(GROWTH * sentBytes, LEAST_ROOM_BYTES, Preparer.MAX_DECODED_BYTES))
         .exceptionally(
             error -> {
               if (!(Futures.cause(error) instanceof Refusal refusal)) {
@@ -74,20 +82,24 @@ public final class AppendPath {
    * Nothing says how far a request will decompress or grow when sealed, so one that outgrows its
    * room asks for more.
    */
-  private CompletableFuture<Void> prepare(List<Submission> batches, long wantedBytes) {
+  private CompletableFuture<Void> prepare(ByteBudget.Share share, List<Submission> batches, long wantedBytes) {
     int room = (int) wantedBytes;
-    return memory
-        .run(
-            room,
-            room == LEAST_ROOM_BYTES ? env.threads().nearby() : env.threads().live(),
-            () -> {
-              Preparer preparer = preparers.take();
-              return preparer
-                  .prepare(batches, room)
-                  .whenComplete((_, _) -> preparers.giveBack(preparer, preparer.heldBytes()));
-            })
-        .thenCompose(
-            fit -> fit == Preparer.Fit.FITS ? Futures.done() : prepare(batches, moreThan(room)));
+    Supplier<CompletableFuture<Preparer.Fit>> work = () -> prepareWithin(room, batches);
+    CompletableFuture<Preparer.Fit> tried =
+        room == LEAST_ROOM_BYTES
+            ? memory.run(room, env.threads().nearby(), work)
+            : memoryOfLarge.run(share, room, env.threads().live(), () -> memory.run(room, Runnable::run, work));
+    return tried.thenCompose(
+            fit -> fit == Preparer.Fit.FITS ? Futures.done() : prepare(share, batches, moreThan(room)));
+  }
+
+  private CompletableFuture<Preparer.Fit> prepareWithin(int room, List<Submission> batches) {
+    List<Submission> fresh = new ArrayList<>(batches);
+    fresh.removeIf(taken::spares);
+    Preparer preparer = preparers.take();
+    return preparer
+        .prepare(fresh, room)
+        .whenComplete((_, _) -> preparers.giveBack(preparer, preparer.heldBytes()));
   }
 
   private static long moreThan(int room) {

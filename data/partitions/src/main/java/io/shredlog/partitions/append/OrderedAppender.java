@@ -1,5 +1,6 @@
 package io.shredlog.partitions.append;
 
+import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Futures;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
@@ -34,6 +35,7 @@ final class OrderedAppender implements Appender {
   private final AppendPath path;
   private final ProducerTrails trails;
   private final long connection;
+  private final ByteBudget.Share share = new ByteBudget.Share();
 
   /** Completes once every earlier request is in its logs, or refused. */
   private CompletableFuture<Void> turn = Futures.done();
@@ -102,7 +104,7 @@ final class OrderedAppender implements Appender {
     // Leases tell a leader that no successor seals by now, and that the sender may still write.
     CompletableFuture<Boolean> awake = path.replicas.permit.confirm();
     turn =
-        CompletableFuture.allOf(turn, path.prepare(wanted), awake)
+        CompletableFuture.allOf(turn, path.prepare(share, wanted), awake)
             .thenCompose(
                 _ -> {
                   if (!awake.resultNow()) {
@@ -146,7 +148,7 @@ final class OrderedAppender implements Appender {
                       batch.leftBehind |= partly && batch.offer().origin() instanceof Sequence);
               return again.isEmpty()
                   ? Futures.done()
-                  : path.prepare(again).thenCompose(_ -> admit(again));
+                  : path.prepare(share, again).thenCompose(_ -> admit(again));
             });
   }
 
@@ -205,6 +207,7 @@ final class OrderedAppender implements Appender {
           && pending.resultNow().outcome() == Outcome.OUT_OF_ORDER) {
         path.renumberings.told(Producer.of(batch), connection);
       }
+      path.taken.note(batch, pending);
       CompletableFuture<Result> checked =
           repeat && batch.sequence().mayBeReused()
               ? pending.thenCompose(new RepeatCheck(partition, batch, path)::confirm)

@@ -73,6 +73,10 @@ final class Submission {
     return offer;
   }
 
+  boolean isLoad() {
+    return offer.origin() instanceof Origin.Stretch;
+  }
+
   Sequence sequence() {
     return offer.origin() instanceof Sequence sequence ? sequence : Sequence.NONE;
   }
