@@ -3,14 +3,12 @@ package io.shredlog.env;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
-import java.util.ArrayDeque;
-import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Bounds the memory of the tasks under way. One {@link Share}'s start in call order, and one that is larger than
- * the whole budget runs alone. Thread-safe.
+ * Bounds the memory of the tasks under way. One {@link Share}'s start in call order, and one that
+ * is larger than the whole budget runs alone. Thread-safe.
  */
 public final class ByteBudget {
   /** One client of one budget. While several wait, each starts the same number of bytes. */
@@ -23,7 +21,8 @@ public final class ByteBudget {
   private final Workers workers;
   private final long budgetBytes;
   private final Queue<Waiting> waiting =
-      new PriorityQueue<>(Comparator.comparingLong(Waiting::turn).thenComparingLong(Waiting::number));
+      new PriorityQueue<>(
+          Comparator.comparingLong(Waiting::turn).thenComparingLong(Waiting::number));
   private final Share common = new Share();
 
   /** The turn of the last task to start. Turns count the bytes that a busy share has had. */

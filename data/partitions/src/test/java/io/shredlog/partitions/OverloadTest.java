@@ -1,20 +1,21 @@
 package io.shredlog.partitions;
 
-import io.shredlog.keyshards.Keys;
-import io.shredlog.keeper.KeyInspector;
-import java.util.Collections;
-import io.shredlog.env.Futures;
-import org.junit.jupiter.params.provider.ValueSource;
-import io.shredlog.sealing.KeyBatch;
-import java.nio.ByteBuffer;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.shredlog.sealing.PersonId;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import static io.shredlog.partitions.LogWorld.batch;
 import static io.shredlog.partitions.LogWorld.order;
 import static io.shredlog.partitions.LogWorld.send;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.env.Futures;
+import io.shredlog.keeper.KeyInspector;
+import io.shredlog.keyshards.Keys;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.PersonId;
+import java.nio.ByteBuffer;
+import java.util.Collections;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** More appends than a node can seal at once. */
 class OverloadTest {
@@ -55,7 +56,10 @@ class OverloadTest {
   void aQuietProducerDoesNotWaitForAFloodThatCameFirst(int events) {
     log.append(order("ada"));
     Appender flooding = log.appender();
-    var flood = IntStream.range(0, 60).mapToObj(n -> send(flooding, orders(100 + n, "ada", LARGE))).toList();
+    var flood =
+        IntStream.range(0, 60)
+            .mapToObj(n -> send(flooding, orders(100 + n, "ada", LARGE)))
+            .toList();
 
     Appender.Result quiet = log.offer(orders(7, "ada", events));
 

@@ -1,6 +1,5 @@
 package io.shredlog.cluster.metadata;
 
-import java.util.HashMap;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Table;
@@ -10,6 +9,7 @@ import io.shredlog.raft.core.Terms;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;

@@ -1,7 +1,7 @@
 package io.shredlog.kafka.wire;
 
-import java.util.Comparator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -10,9 +10,9 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The bytes that all connections' large requests may hold. Owners that hold least go first, and otherwise they are granted in order.
- * No owner gets more than half, and one that is waiting for its own half holds up nobody else.
- * Thread-safe.
+ * The bytes that all connections' large requests may hold. Owners that hold least go first, and
+ * otherwise they are granted in order. No owner gets more than half, and one that is waiting for
+ * its own half holds up nobody else. Thread-safe.
  */
 final class RequestMemory {
   /** One request's claim. It must be closed, whether or not it was granted. */

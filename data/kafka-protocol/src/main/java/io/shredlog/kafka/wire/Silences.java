@@ -1,11 +1,11 @@
 package io.shredlog.kafka.wire;
 
-import java.util.function.BooleanSupplier;
 import io.netty.channel.Channel;
 import io.netty.channel.socket.SocketChannel;
 import io.shredlog.cluster.admin.RequestScopes;
 import io.shredlog.envos.OwnSockets;
 import java.time.Duration;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**

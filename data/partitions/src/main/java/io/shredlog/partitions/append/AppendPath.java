@@ -1,7 +1,5 @@
 package io.shredlog.partitions.append;
 
-import java.util.ArrayList;
-import java.util.function.Supplier;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Env;
@@ -12,8 +10,10 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.partitions.replica.Replicas;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** What all of a node's appenders share. Thread-safe. */
 public final class AppendPath {
@@ -67,7 +67,9 @@ public final class AppendPath {
       sentBytes += batch.bytes.remaining();
     }
     return prepare(
-            share, batches, Math.clamp(GROWTH * sentBytes, LEAST_ROOM_BYTES, Preparer.MAX_DECODED_BYTES))
+            share,
+            batches,
+            Math.clamp(GROWTH * sentBytes, LEAST_ROOM_BYTES, Preparer.MAX_DECODED_BYTES))
         .exceptionally(
             error -> {
               if (!(Futures.cause(error) instanceof Refusal refusal)) {
@@ -82,15 +84,17 @@ public final class AppendPath {
    * Nothing says how far a request will decompress or grow when sealed, so one that outgrows its
    * room asks for more.
    */
-  private CompletableFuture<Void> prepare(ByteBudget.Share share, List<Submission> batches, long wantedBytes) {
+  private CompletableFuture<Void> prepare(
+      ByteBudget.Share share, List<Submission> batches, long wantedBytes) {
     int room = (int) wantedBytes;
     Supplier<CompletableFuture<Preparer.Fit>> work = () -> prepareWithin(room, batches);
     CompletableFuture<Preparer.Fit> tried =
         room == LEAST_ROOM_BYTES
             ? memory.run(room, env.threads().nearby(), work)
-            : memoryOfLarge.run(share, room, env.threads().live(), () -> memory.run(room, Runnable::run, work));
+            : memoryOfLarge.run(
+                share, room, env.threads().live(), () -> memory.run(room, Runnable::run, work));
     return tried.thenCompose(
-            fit -> fit == Preparer.Fit.FITS ? Futures.done() : prepare(share, batches, moreThan(room)));
+        fit -> fit == Preparer.Fit.FITS ? Futures.done() : prepare(share, batches, moreThan(room)));
   }
 
   private CompletableFuture<Preparer.Fit> prepareWithin(int room, List<Submission> batches) {

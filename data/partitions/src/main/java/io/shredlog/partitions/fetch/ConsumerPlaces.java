@@ -6,9 +6,9 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Each recent consumer's progress on the partitions of its last fetches. Between two
- * fetches all of it leaves the processor's cache, and from an array it comes back side by side. It
- * belongs to the loop.
+ * Each recent consumer's progress on the partitions of its last fetches. Between two fetches all of
+ * it leaves the processor's cache, and from an array it comes back side by side. It belongs to the
+ * loop.
  */
 final class ConsumerPlaces {
   private static final int MOST_SLOTS = 256;
@@ -37,7 +37,8 @@ final class ConsumerPlaces {
   }
 
   /** The consumer's progress on one partition, from its table if that has it. */
-  static ConsumerProgress on(PartitionPages feed, @Nullable ConsumerProgress[] places, String name) {
+  static ConsumerProgress on(
+      PartitionPages feed, @Nullable ConsumerProgress[] places, String name) {
     int slot = feed.number & (places.length - 1);
     ConsumerProgress progress = places[slot];
     if (progress == null || !feed.audience.stillHas(progress)) {

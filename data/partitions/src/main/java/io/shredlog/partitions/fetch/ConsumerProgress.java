@@ -132,7 +132,11 @@ public final class ConsumerProgress {
   long touch() {
     Sent last = lastType;
     ReadSource source = lastSource;
-    return position + asked + unwanted.touch() + (last == null ? 0 : last.events) + (source == null ? 0 : source.generation());
+    return position
+        + asked
+        + unwanted.touch()
+        + (last == null ? 0 : last.events)
+        + (source == null ? 0 : source.generation());
   }
 
   synchronized void sentFrom(ReadSource source, long nanos) {

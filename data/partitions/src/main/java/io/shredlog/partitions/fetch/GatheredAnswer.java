@@ -33,8 +33,14 @@ final class GatheredAnswer implements Fetch.Answer {
     this.portions = portions;
   }
 
+  /** Written only so that the compiler keeps the reads which fill this thread's cache. */
+  long touched;
+
   @Override
   public List<Fetch.Part> release() {
+    for (PartitionAnswer portion : portions) {
+      touched += portion == null ? 0 : portion.progress().touch();
+    }
     Map<String, Consumers.Route> routes = path.routes(fetch);
     // Some clients drop the healthy partitions' events when one partition is refused.
     boolean refused = anyRefused(routes);

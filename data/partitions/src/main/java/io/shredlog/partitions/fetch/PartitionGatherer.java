@@ -1,6 +1,5 @@
 package io.shredlog.partitions.fetch;
 
-import java.util.function.BooleanSupplier;
 import io.shredlog.cluster.Consumers;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.partitions.Fetch;
@@ -11,6 +10,7 @@ import io.shredlog.partitions.View;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one partition's part of a fetch. It belongs to the loop. */
@@ -56,7 +56,12 @@ final class PartitionGatherer {
   private long loadedFrom;
 
   PartitionGatherer(
-      Fetch.Want want, PartitionPages feed, Consumers.View route, ConsumerProgress progress, BooleanSupplier gone, long nanos) {
+      Fetch.Want want,
+      PartitionPages feed,
+      Consumers.View route,
+      ConsumerProgress progress,
+      BooleanSupplier gone,
+      long nanos) {
     this.want = want;
     this.feed = feed;
     this.route = route;

@@ -1,7 +1,7 @@
 package io.shredlog.partitions.fetch;
 
-import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Consumers;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Timer;
 import io.shredlog.partitions.Fetch;
 import java.time.Duration;
@@ -96,7 +96,8 @@ final class PendingFetch {
       PartitionPages feed = stream == null ? null : path.feed(stream, want.partition());
       cursors.add(
           feed != null && routes.get(want.partition().stream()) instanceof Consumers.View view
-              ? new PartitionGatherer(want, feed, view, ConsumerPlaces.on(feed, places, name), fetch.gone(), now)
+              ? new PartitionGatherer(
+                  want, feed, view, ConsumerPlaces.on(feed, places, name), fetch.gone(), now)
               : null);
     }
     enter(path.lanes.enter(fetch));

@@ -1,9 +1,8 @@
 package io.shredlog.partitions.fetch;
 
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The consumers that have lately fetched one partition. Thread-safe. */
 public final class RecentConsumers {

@@ -1,9 +1,9 @@
 package io.shredlog.partitions.fetch;
 
-import java.util.HashMap;
 import io.shredlog.partitions.FetchCodec;
 import io.shredlog.partitions.View;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,8 +57,9 @@ final class WantedCopies {
   }
 
   private void uncount(Wish wish) {
-    if (counts(wish.quick()).computeIfPresent(wish, (_, count) -> count == 1 ? null : count - 1) == null) {
- shared.remove(wish);
-}
+    if (counts(wish.quick()).computeIfPresent(wish, (_, count) -> count == 1 ? null : count - 1)
+        == null) {
+      shared.remove(wish);
+    }
   }
 }

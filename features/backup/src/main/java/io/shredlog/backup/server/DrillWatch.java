@@ -1,7 +1,7 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.RestoreGuard;
 import io.shredlog.cluster.Rows;
@@ -109,7 +109,8 @@ final class DrillWatch implements RestoreGuard {
   public boolean withholdsQuarantine(String streamId) {
     Image rows = node.metadata().image();
     if (Restoring.find(rows) == null) {
-      return rows.sizeOf(QuarantineInBackups.WITHHELD) > 0 && QuarantineInBackups.isWithheld(rows, streamId);
+      return rows.sizeOf(QuarantineInBackups.WITHHELD) > 0
+          && QuarantineInBackups.isWithheld(rows, streamId);
     }
     Look look = last;
     StreamInfo stream = StreamInfo.withId(rows, streamId);
