@@ -14,7 +14,9 @@ public enum Grant {
   /** Seeing a stream in the metrics, and nothing else. */
   MONITOR,
   /** Making, changing, purging and deleting a stream that a {@link StreamRule} covers. */
-  MANAGE;
+  MANAGE,
+  /** Looking at streams and groups through Kafka's calls, without reading or changing anything. */
+  DESCRIBE;
 
   /** The oldest release that can read it, of those that this build runs beside. */
   public Release firstRelease() {

@@ -96,6 +96,16 @@ public final class Guard implements Passwords {
     return sender(request, user -> user.mayUseGroup(group));
   }
 
+  /** Whether the sender may see a consumer group's members and offsets. */
+  public boolean maySeeGroup(Request<?> request, String group) {
+    return sender(request, user -> user.maySeeGroup(group));
+  }
+
+  /** Whether the sender may see what concerns the whole cluster, such as everyone's grants. */
+  public boolean maySeeCluster(Request<?> request) {
+    return allows(request, Grant.ADMIN, null) || allows(request, Grant.DESCRIBE, null);
+  }
+
   private boolean sender(Request<?> request, Predicate<User> test) {
     Peer.Login login = request.peer().login();
     if (login == null) {

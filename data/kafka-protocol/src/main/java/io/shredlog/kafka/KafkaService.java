@@ -1,5 +1,6 @@
 package io.shredlog.kafka;
 
+import io.shredlog.kafka.topics.LogDirsApi;
 import io.netty.handler.ssl.SslContext;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
@@ -100,7 +101,9 @@ public final class KafkaService implements AutoCloseable {
     shared.addAll(new TopicAdminApi(node, guard).apis());
 
     shared.addAll(new TopicAlterApi(node, guard).apis());
-    var readers = new GroupReaders(node, coordinator);
+    shared.add(new LogDirsApi(node, guard, partitions).api());
+shared.add(new AclsApi(node, guard).api());
+var readers = new GroupReaders(node, coordinator);
     shared.addAll(new GroupAdminApi(node, gate, readers).apis());
     shared.addAll(new MembershipApi(node, gate, readers).apis());
     var late = new LateChanges(node, guard, coordinator, offsets, partitions::confirmAwake);

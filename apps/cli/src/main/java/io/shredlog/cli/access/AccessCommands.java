@@ -113,7 +113,7 @@ public final class AccessCommands {
         split = ",",
         paramLabel = "GRANT",
         description =
-            "On streams: write, read, open, quarantine, monitor, manage. On the cluster: export, erase, admin.")
+            "On streams: write, read, open, quarantine, monitor, describe, manage. On the cluster: export, erase, admin.")
     List<Grant> grants = new ArrayList<>();
 
     @Option(

@@ -1,5 +1,7 @@
 package io.shredlog.node.admin;
 
+import java.util.Objects;
+import io.shredlog.cluster.admin.OffsetRoutes;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -51,13 +53,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Prometheus metrics. {@code /metrics} is this node's, and cheap. {@code /metrics/cluster} is the
- * whole cluster's, so scrape it from a few nodes only. No label names a person, partition or
- * consumer.
+ * whole cluster's, so scrape it from a few nodes only. No label names a person or a partition.
  */
 public final class MetricsHandler implements HttpHandler {
   public static final String PATH = "/metrics";
 
-  private static final int MOST_STREAMS = 100;
+  /** Consumers' lags cost a read of events, so only so many streams have them. */
+private static final int MOST_STREAMS = 100;
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private static final Duration[] APPEND_BUCKETS =
@@ -169,7 +171,17 @@ public final class MetricsHandler implements HttpHandler {
                       user != null
                           && (user.has(Grant.MONITOR, stream.name()) || user.maySee(stream.name())))
               .toList();
-      seen.stream().limit(MOST_STREAMS).forEach(this::stream);
+      var groups = new GroupLags(call(OffsetRoutes.LIST, Nothing.NOTHING));
+      for (StreamInfo stream : seen) {
+        var stats = call(LogRoutes.STATS, new LogRoutes.OfStream(stream.name()));
+        ask(stats, answer -> stream(stream, answer));
+        ask(groups.on(stream.name(), stats, Objects.requireNonNull(user)), lags -> lags.forEach((group, lag) ->
+            gauge("group_lag", "Offsets past a group's commits", lag, "stream", stream.name(), "group", group)));
+        if (stream.migrating()) {
+          ask(call(MigrationRoutes.STATUS, new MigrationRoutes.Of(stream.name())), this::migration);
+        }
+      }
+      seen.stream().limit(MOST_STREAMS).forEach(this::consumers);
       String help = "1 if the scrape's user lacks the monitor grant on some stream";
       gauge("streams_hidden", help, seen.size() < all.size() ? 1 : 0);
     }
@@ -224,11 +236,8 @@ public final class MetricsHandler implements HttpHandler {
           .forEach((kind, count) -> gauge("alarms", "Alarms", count, "kind", kind));
     }
 
-    private void stream(StreamInfo stream) {
-      String[] named = {"stream", stream.name()};
-      ask(
-          call(LogRoutes.STATS, new LogRoutes.OfStream(stream.name())),
-          stats -> {
+private void stream(StreamInfo stream, LogRoutes.StreamStats stats) {
+String[] named = {"stream", stream.name()};
             // A sum that lacks a partition would look like a counter's reset.
             if (stats.unreachable().isEmpty()) {
               counter("stream_offsets", "Offsets given out", sum(stats, p -> p.endOffset()), named);
@@ -248,15 +257,13 @@ public final class MetricsHandler implements HttpHandler {
                   sum(stats, p -> p.logBytes()),
                   named);
             }
-          });
-      ask(
-          ConsumerInfo.of(node.metadata().image(), stream).isEmpty()
+          }
+
+private void consumers(StreamInfo stream) {
+ask(ConsumerInfo.of(node.metadata().image(), stream).isEmpty()
               ? CompletableFuture.completedFuture(LogRoutes.Lags.NONE)
               : call(LogRoutes.LAG, new LogRoutes.OfConsumers(stream.name(), null)),
-          lags -> lag(lags, named));
-      if (stream.migrating()) {
-        ask(call(MigrationRoutes.STATUS, new MigrationRoutes.Of(stream.name())), this::migration);
-      }
+          lags -> lag(lags, "stream", stream.name()));
     }
 
     private void lag(LogRoutes.Lags lags, String... named) {

@@ -14,11 +14,14 @@ public record Right(Grant grant, String stream) {
   /** The pattern for the whole cluster. */
   public static final String EVERYTHING = "*";
 
+  /** Starts the pattern of a {@code describe} grant that is on groups. No stream's name does. */
+  public static final String GROUPS = "group:";
+
   private static final Pattern PATTERN = Pattern.compile("[^*]{1,249}\\*?|\\*");
 
   /** Whether this gives the grant on a stream or, with none named, on the whole cluster. */
   public boolean covers(Grant wanted, @Nullable String name) {
-    return grant == wanted && (name == null ? stream.equals(EVERYTHING) : matches(stream, name));
+    return grant == wanted && (stream.equals(EVERYTHING) || (name != null && matches(stream, name) && name.startsWith(GROUPS) == stream.startsWith(GROUPS)));
   }
 
   /** The pattern, or a refusal if it is none. */

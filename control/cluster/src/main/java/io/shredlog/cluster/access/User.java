@@ -43,7 +43,7 @@ public record User(
   public boolean maySee(String stream) {
     return has(Grant.READ, stream)
         || has(Grant.WRITE, stream)
-        || has(Grant.MANAGE, stream)
+        || has(Grant.MANAGE, stream) || has(Grant.DESCRIBE, stream)
         || has(Grant.ADMIN, null);
   }
 
@@ -51,6 +51,11 @@ public record User(
   public boolean mayManageAny() {
     return has(Grant.ADMIN, null)
         || rights.stream().anyMatch(right -> right.grant() == Grant.MANAGE);
+  }
+
+  /** Whether it may see a consumer group's members and offsets. */
+  public boolean maySeeGroup(String group) {
+    return mayUseGroup(group) || has(Grant.DESCRIBE, Right.GROUPS + group);
   }
 
   /** Whether it may join a consumer group, look at it and move its offsets. */

@@ -232,7 +232,16 @@ public final class UserAdmin {
     if (grants.isEmpty() && change.group() == null) {
       throw Refusal.invalid("Name at least one grant, or a consumer group with --group.");
     }
+    if (onlyDescribesGroups(change)) {
+      return Stream.concat(Stream.ofNullable(change.stream()), Stream.of(Right.GROUPS + change.group()))
+          .map(pattern -> new Right(Grant.DESCRIBE, Right.requirePattern(pattern))).toList();
+    }
     return grants.stream().map(grant -> new Right(grant, scopeOf(grant, change))).toList();
+  }
+
+  /** Beside {@code describe} alone, a group is to be looked at and not used. */
+  private static boolean onlyDescribesGroups(Change change) {
+    return change.group() != null && List.of(Grant.DESCRIBE).equals(change.grants());
   }
 
   private static String scopeOf(Grant grant, Change change) {
@@ -252,7 +261,7 @@ public final class UserAdmin {
   }
 
   private static List<String> groupsIn(Change change) {
-    return change.group() == null ? List.of() : List.of(Right.requirePattern(change.group()));
+    return change.group() == null || onlyDescribesGroups(change) ? List.of() : List.of(Right.requirePattern(change.group()));
   }
 
   /**

@@ -65,7 +65,7 @@ public final class GroupAdminApi {
                     ? request.refuse(GroupGate.errorFor(error))
                     : found.setGroups(
                         found.groups().stream()
-                            .filter(group -> gate.guard().mayUseGroup(request, group.groupId()))
+                            .filter(group -> gate.guard().maySeeGroup(request, group.groupId()))
                             .toList()));
   }
 

@@ -1,5 +1,6 @@
 package io.shredlog.kafka.groups;
 
+import java.util.Set;
 import io.shredlog.cluster.Streams;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -17,7 +18,10 @@ import org.apache.kafka.common.protocol.Errors;
 public record GroupGate(
     EmbeddedCoordinator coordinator, Guard guard, Voucher voucher, Streams streams) {
 
-  /** Brings positions up to date from imports' sources. */
+  /** The requests that change nothing in a group. */
+private static final Set<ApiKeys> LOOKS = Set.of(ApiKeys.DESCRIBE_GROUPS, ApiKeys.CONSUMER_GROUP_DESCRIBE, ApiKeys.OFFSET_FETCH);
+
+/** Brings positions up to date from imports' sources. */
   public interface Voucher {
     /**
      * Whether a consumer may resume from what the group now has here on the stream. It never fails.
@@ -34,7 +38,8 @@ public record GroupGate(
       String group,
       Supplier<CompletableFuture<? extends T>> call,
       Function<Errors, T> refuse) {
-    if (!guard.mayUseGroup(request, group)) {
+    boolean looks = LOOKS.contains(request.header().apiKey());
+if (!(looks ? guard.maySeeGroup(request, group) : guard.mayUseGroup(request, group))) {
       return CompletableFuture.completedFuture(
           refuse.apply(guard.denial(Errors.GROUP_AUTHORIZATION_FAILED)));
     }

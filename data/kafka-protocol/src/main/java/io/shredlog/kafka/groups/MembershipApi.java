@@ -108,7 +108,7 @@ public final class MembershipApi {
           .setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code())
           .setErrorMessage("Shredlog has no transactions. Remove transactional.id.");
     }
-    if (!gate.guard().mayUseGroup(request, key)) {
+    if (!gate.guard().maySeeGroup(request, key)) {
       return found.setErrorCode(gate.guard().denial(Errors.GROUP_AUTHORIZATION_FAILED).code());
     }
     Leaders.Leader leader = leaders.get(shardOf(key));

@@ -222,8 +222,8 @@ public final class LocalPartition implements Partition {
     return machine.applied().tally();
   }
 
-  /** The size of the log's files. */
-  public long logBytes() {
+  @Override
+public long logBytes() {
     return log.spans().stream().mapToLong(Span::bytes).sum();
   }
 

@@ -1,5 +1,6 @@
 package io.shredlog.acceptance.clients;
 
+import org.apache.kafka.common.errors.SecurityDisabledException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -65,8 +66,7 @@ class JavaClientTest extends SharedCluster {
     assertRefused(topic("shredlog-mine", 1), InvalidRequestException.class);
     assertThatThrownBy(admin.deleteTopics(List.of("shredlog-erasures")).all()::get)
         .hasCauseInstanceOf(InvalidRequestException.class);
-    assertThatThrownBy(admin.describeAcls(AclBindingFilter.ANY).values()::get)
-        .hasCauseInstanceOf(UnsupportedVersionException.class);
+    assertThatThrownBy(admin.describeAcls(AclBindingFilter.ANY).values()::get).hasCauseInstanceOf(SecurityDisabledException.class);
     try (var producer = account.producer("transactional.id=t")) {
       assertThatThrownBy(producer::initTransactions)
           .isInstanceOf(TransactionalIdAuthorizationException.class);

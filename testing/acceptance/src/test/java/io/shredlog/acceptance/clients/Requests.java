@@ -1,5 +1,9 @@
 package io.shredlog.acceptance.clients;
 
+import org.apache.kafka.common.message.DescribeClusterRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.requests.DescribeAclsRequest;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -49,6 +53,9 @@ record Requests(String topic, String group) {
     return switch (key) {
       case PRODUCE -> produce(batch(Compression.NONE));
       case FETCH -> fetch();
+case DESCRIBE_CLUSTER -> new DescribeClusterRequestData();
+case DESCRIBE_LOG_DIRS -> new DescribeLogDirsRequestData().setTopics(null);
+case DESCRIBE_ACLS -> new DescribeAclsRequest.Builder(AclBindingFilter.ANY).build().data();
       case LIST_OFFSETS -> listOffsets();
       case METADATA ->
           new MetadataRequestData()
