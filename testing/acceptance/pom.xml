@@ -19,6 +19,7 @@
     <!-- The libraries above ask for a Jackson 2 parser that is too old for their data binding. -->
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId><version>2.23.0</version><scope>test</scope></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-env-sim</artifactId><version>${project.version}</version><scope>test</scope></dependency>
+    <dependency><groupId>org.bitbucket.b_c</groupId><artifactId>jose4j</artifactId><version>0.9.6</version><scope>test</scope></dependency>
   </dependencies>
 
   <build>

@@ -158,9 +158,7 @@ public final class Server {
     }
     if (admin != null) {
       FollowAdmin.serve(node.context());
-      var listener =
-          new KafkaService.Listener(
-              listening(self.kafkaPort()), tls == null ? null : tls::forClients);
+      var listener = new KafkaService.Listener(listening(self.kafkaPort()), tls);
       Partitions partitions = Objects.requireNonNull(node.partitions());
       KafkaService.start(
           node.context(),

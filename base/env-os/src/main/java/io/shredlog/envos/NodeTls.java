@@ -17,7 +17,10 @@ import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +41,7 @@ public final class NodeTls {
 
   private final File authority;
   private final File identity;
+  private volatile @Nullable X509TrustManager clientTrust;
   private volatile Loaded loaded;
 
   public NodeTls(Path authority, Path identity) {
@@ -51,9 +55,13 @@ public final class NodeTls {
     return "CN=shredlog-node-" + node;
   }
 
-  /** For the Kafka port, whose clients show no certificate. */
-  public SslContext forClients() {
-    return loaded.clients();
+  /**
+   * For the Kafka port. The trust judges a client's certificate, where a connection asks for one.
+   */
+  public Supplier<SslContext> forClients(X509TrustManager trust) {
+    clientTrust = trust;
+    loaded = load();
+    return () -> loaded.clients();
   }
 
   /** For the admin port. */
@@ -109,7 +117,7 @@ public final class NodeTls {
               .trustManager(authority)
               .endpointIdentificationAlgorithm(null)
               .build(),
-          server().build(),
+          (clientTrust == null ? server() : server().trustManager(clientTrust)).build(),
           ((JdkSslContext) server().sslProvider(SslProvider.JDK).build()).context());
     } catch (IOException | CertificateException | IllegalArgumentException e) {
       throw Refusal.invalid(

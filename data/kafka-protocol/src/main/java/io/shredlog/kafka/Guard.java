@@ -2,16 +2,21 @@ package io.shredlog.kafka;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
+import io.shredlog.env.Clock;
 import io.shredlog.grantlease.GrantLease;
+import io.shredlog.kafka.logins.TrustedIssuers;
 import io.shredlog.kafka.wire.Passwords;
 import io.shredlog.kafka.wire.Peer;
 import io.shredlog.kafka.wire.Request;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.security.scram.ScramCredential;
 import org.apache.kafka.common.security.scram.internals.ScramMechanism;
@@ -25,16 +30,29 @@ import org.jspecify.annotations.Nullable;
 public final class Guard implements Passwords {
   private final Metadata metadata;
   private final GrantLease grants;
+  private final Clock clock;
+  private final TrustedIssuers issuers;
 
-  Guard(Metadata metadata, GrantLease grants) {
+  Guard(NodeContext node, GrantLease grants) {
     this.grants = grants;
-    this.metadata = metadata;
+    this.metadata = node.metadata();
+    this.clock = node.env().clock();
+    this.issuers = new TrustedIssuers(node);
   }
 
   @Override
   public Optional<ScramCredential> find(String name, ScramMechanism mechanism) {
-    return Optional.ofNullable(metadata.image().get(User.TABLE, name))
-        .map(User::verifiers)
+    return credentialsOf(name, mechanism).findFirst();
+  }
+
+  @Override
+  public List<ScramCredential> former(String name, ScramMechanism mechanism) {
+    return credentialsOf(name, mechanism).skip(1).toList();
+  }
+
+  private Stream<ScramCredential> credentialsOf(String name, ScramMechanism mechanism) {
+    return Stream.ofNullable(metadata.image().get(User.TABLE, name))
+        .flatMap(user -> user.verifiers().validAt(clock.epochMillis()))
         .map(
             all -> {
               Secrets.Scram keys =
@@ -42,6 +60,11 @@ public final class Guard implements Passwords {
               return new ScramCredential(
                   all.salt(), keys.storedKey(), keys.serverKey(), all.iterations());
             });
+  }
+
+  @Override
+  public TrustedIssuers issuers() {
+    return issuers;
   }
 
   /** Refuses, retriably, unless this node {@link #isCurrent}. */
@@ -113,6 +136,22 @@ public final class Guard implements Passwords {
     }
     grants.require(login.user());
     User user = metadata.image().get(User.TABLE, login.user());
-    return user != null && Arrays.equals(user.verifiers().salt(), login.salt()) && test.test(user);
+    return user != null && stillHolds(login.proof(), user) && test.test(user);
+  }
+
+  private boolean stillHolds(Peer.Proof proof, User user) {
+    return switch (proof) {
+      case Peer.Password(byte[] key) ->
+          hasKey(user.verifiers(), key)
+              || user.verifiers()
+                  .validAt(clock.epochMillis())
+                  .anyMatch(valid -> hasKey(valid, key));
+      case Peer.Vouched vouched -> issuers.stillHolds(vouched, user);
+    };
+  }
+
+  private static boolean hasKey(Secrets.Verifiers verifiers, byte[] key) {
+    return Arrays.equals(verifiers.sha256().storedKey(), key)
+        || Arrays.equals(verifiers.sha512().storedKey(), key);
   }
 }

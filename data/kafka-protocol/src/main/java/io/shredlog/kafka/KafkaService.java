@@ -1,10 +1,9 @@
 package io.shredlog.kafka;
 
-import io.shredlog.kafka.topics.LogDirsApi;
-import io.netty.handler.ssl.SslContext;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Timer;
+import io.shredlog.envos.NodeTls;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.events.FetchApi;
 import io.shredlog.kafka.events.ProduceApi;
@@ -15,6 +14,7 @@ import io.shredlog.kafka.groups.GroupGate;
 import io.shredlog.kafka.groups.GroupReaders;
 import io.shredlog.kafka.groups.MembershipApi;
 import io.shredlog.kafka.groups.OffsetsApi;
+import io.shredlog.kafka.topics.LogDirsApi;
 import io.shredlog.kafka.topics.MetadataApi;
 import io.shredlog.kafka.topics.TopicAdminApi;
 import io.shredlog.kafka.topics.TopicAlterApi;
@@ -28,7 +28,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A log node's Kafka listener, and its share of the consumer groups. */
@@ -41,10 +40,10 @@ public final class KafkaService implements AutoCloseable {
   /**
    * Where and how to listen.
    *
-   * @param tls gives the present certificate. With it, clients must log in by SASL/SCRAM and need
-   *     grants; without it, the address must be on loopback.
+   * @param tls gives the present certificate. With it, clients must log in and need grants; without
+   *     it, the address must be on loopback.
    */
-  public record Listener(InetSocketAddress address, @Nullable Supplier<SslContext> tls) {}
+  public record Listener(InetSocketAddress address, @Nullable NodeTls tls) {}
 
   /** What copies topics and their groups' positions from other clusters. */
   public interface Imports extends AutoCloseable {
@@ -91,7 +90,8 @@ public final class KafkaService implements AutoCloseable {
     if (node.settings().secure() && listener.tls() == null) {
       throw new IllegalArgumentException("a secure cluster's listener needs TLS");
     }
-    var guard = new Guard(node.metadata(), grants);
+    var guard = new Guard(node, grants);
+    guard.issuers().start();
     var coordinator = new EmbeddedCoordinator(node, guard, partitions::confirmAwake);
     var offsets = new CommittedOffsets(node, coordinator);
     Imports imports = startImports.apply(offsets);
@@ -102,8 +102,8 @@ public final class KafkaService implements AutoCloseable {
 
     shared.addAll(new TopicAlterApi(node, guard).apis());
     shared.add(new LogDirsApi(node, guard, partitions).api());
-shared.add(new AclsApi(node, guard).api());
-var readers = new GroupReaders(node, coordinator);
+    shared.add(new AclsApi(node, guard).api());
+    var readers = new GroupReaders(node, coordinator);
     shared.addAll(new GroupAdminApi(node, gate, readers).apis());
     shared.addAll(new MembershipApi(node, gate, readers).apis());
     var late = new LateChanges(node, guard, coordinator, offsets, partitions::confirmAwake);
@@ -116,8 +116,11 @@ var readers = new GroupReaders(node, coordinator);
           apis.replaceAll(late::guard);
           return apis;
         };
+    NodeTls tls = listener.tls();
     KafkaServer.Security security =
-        listener.tls() == null ? null : new KafkaServer.Security(listener.tls(), guard);
+        tls == null
+            ? null
+            : new KafkaServer.Security(tls.forClients(guard.issuers().trust()), guard);
     try {
       return new KafkaService(
           node,

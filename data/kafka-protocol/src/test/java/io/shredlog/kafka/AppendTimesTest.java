@@ -130,6 +130,6 @@ class AppendTimesTest {
       KeeperService.start(node);
       return null;
     }
-    return new Guard(node.metadata(), GrantLease.start(node));
+    return new Guard(node, GrantLease.start(node));
   }
 }

@@ -92,6 +92,6 @@ class MetadataApiTest {
       return null;
     }
     new Tallies(node);
-    return new MetadataApi(node, new Guard(node.metadata(), GrantLease.start(node)));
+    return new MetadataApi(node, new Guard(node, GrantLease.start(node)));
   }
 }

@@ -97,7 +97,10 @@ class OldImageTest {
   private Errors describeConfigs(int id, String stream) {
     NodeContext node = cluster.context(id);
     User user = node.metadata().image().get(User.TABLE, ClusterSettings.ADMINISTRATOR);
-    var login = new Peer.Login(ClusterSettings.ADMINISTRATOR, user.verifiers().salt());
+    var login =
+        new Peer.Login(
+            ClusterSettings.ADMINISTRATOR,
+            new Peer.Password(user.verifiers().sha256().storedKey()));
     var resource =
         new DescribeConfigsResource()
             .setResourceType(ConfigResource.Type.TOPIC.id())
@@ -130,6 +133,6 @@ class OldImageTest {
       KeeperService.start(node);
       return null;
     }
-    return new Guard(node.metadata(), GrantLease.start(node));
+    return new Guard(node, GrantLease.start(node));
   }
 }

@@ -25,8 +25,8 @@ public interface Partition {
   /** The partition's folder on this disk. It is deleted with the replica. */
   String folder();
 
-/** The size of its log, without its {@link #history}. */
-long logBytes();
+  /** The size of its log, without its {@link #history}. */
+  long logBytes();
 
   /**
    * Whether it leads, and its log has passed the offsets that deleted streams of its name used.

@@ -54,7 +54,7 @@ class GrantLeaseTest {
   void twoUsersMayOpen() {
     world.runFor(Duration.ofSeconds(5));
     for (String user : List.of("ada", "ben")) {
-      call(UserRoutes.ADD, new Named(user));
+      call(UserRoutes.ADD, new UserRoutes.Wanted(user));
       call(UserRoutes.GRANT, open(user));
     }
     world.runFor(Duration.ofSeconds(1));
@@ -145,15 +145,15 @@ class GrantLeaseTest {
     Stream.of("ada", "ben")
         .forEach(
             user -> call(UserRoutes.GRANT, new Change(user, List.of(Grant.ADMIN), null, null)));
-    String old = call(UserRoutes.RESET, new Named("ada")).token();
+    String old = call(UserRoutes.RESET, new UserRoutes.Wanted("ada")).token();
     loseEveryLeaderAfter(
         () -> {
-          call(UserRoutes.RESET, new Named("ada"));
+          call(UserRoutes.RESET, new UserRoutes.Wanted("ada"));
           call(UserRoutes.REVOKE, open("ben"));
         });
 
     assertThat(standsIn("ada")).isTrue();
-    assertThat(Users.principalOfToken(cluster.context(3).metadata().image(), old)).isEmpty();
+    assertThat(Users.principalOfToken(cluster.context(3).metadata().image(), old, 0)).isEmpty();
     assertThat(standsIn("ben")).isTrue();
     assertThat(standsIn(ClusterSettings.ADMINISTRATOR)).isTrue();
   }
@@ -228,7 +228,7 @@ class GrantLeaseTest {
 
     assertThatThrownBy(() -> call(UserRoutes.REMOVE, new Named("ada")))
         .hasMessageContaining("may not enforce it");
-    assertThat(call(UserRoutes.RESET, new Named("ben")).enforced()).isFalse();
+    assertThat(call(UserRoutes.RESET, new UserRoutes.Wanted("ben")).enforced()).isFalse();
     assertThat(serves(4, "ada")).as("the warning is true").isTrue();
 
     world.network().heal();
@@ -262,7 +262,7 @@ class GrantLeaseTest {
     loseTheControllerAfter(
         () -> {
           call(UserRoutes.REVOKE, open("ada"));
-          issued.set(call(UserRoutes.RESET, new Named("ben")));
+          issued.set(call(UserRoutes.RESET, new UserRoutes.Wanted("ben")));
         });
     // They are in reach for the recovery, which needs them, but their ledger is not.
     world
@@ -284,7 +284,8 @@ class GrantLeaseTest {
     world.network().heal();
     world.runUntil("ben is served", () -> serves(3, "ben"));
     assertThat(serves(3, "ada")).isFalse();
-    assertThat(Users.principalOfToken(cluster.context(3).metadata().image(), issued.get().token()))
+    assertThat(
+            Users.principalOfToken(cluster.context(3).metadata().image(), issued.get().token(), 0))
         .contains("ben");
   }
 
@@ -302,11 +303,11 @@ class GrantLeaseTest {
 
   @Test
   void aRecoveryBringsNoPasswordBackHoweverManyResetsTheKeepersHaveMissed() {
-    String old = call(UserRoutes.RESET, new Named("ben")).token();
+    String old = call(UserRoutes.RESET, new UserRoutes.Wanted("ben")).token();
     KEEPERS.forEach(keeper -> cluster.machine(keeper.value()).kill());
     String latest = old;
     for (int reset = 0; reset < 33; reset++) {
-      latest = call(UserRoutes.RESET, new Named("ben")).token();
+      latest = call(UserRoutes.RESET, new UserRoutes.Wanted("ben")).token();
     }
     world.runFor(Duration.ofSeconds(30));
     cluster.startAll();
@@ -318,8 +319,8 @@ class GrantLeaseTest {
     world.runFor(Duration.ofSeconds(10));
     assertThat(serves(3, "ben")).isTrue();
     var image = cluster.context(3).metadata().image();
-    assertThat(Users.principalOfToken(image, old)).isEmpty();
-    assertThat(Users.principalOfToken(image, latest)).contains("ben");
+    assertThat(Users.principalOfToken(image, old, 0)).isEmpty();
+    assertThat(Users.principalOfToken(image, latest, 0)).contains("ben");
   }
 
   @Test
@@ -337,15 +338,16 @@ class GrantLeaseTest {
   @Test
   void anAdministratorWhoseResetNoSurvivorHasIsKnownByTheNewTokenAlone() {
     var admin = new Named(ClusterSettings.ADMINISTRATOR);
-    String old = call(UserRoutes.RESET, admin).token();
+    String old = call(UserRoutes.RESET, new UserRoutes.Wanted(admin.user())).token();
     var issued = new AtomicReference<UserRoutes.Issued>();
-    loseTheControllerAfterReported(() -> issued.set(call(UserRoutes.RESET, admin)));
+    loseTheControllerAfterReported(
+        () -> issued.set(call(UserRoutes.RESET, new UserRoutes.Wanted(admin.user()))));
 
     world.await(cluster.context(3).metadata().hearKeepers());
 
     var image = cluster.context(3).metadata().image();
-    assertThat(Users.principalOfToken(image, issued.get().token())).contains(admin.user());
-    assertThat(Users.principalOfToken(image, old)).isEmpty();
+    assertThat(Users.principalOfToken(image, issued.get().token(), 0)).contains(admin.user());
+    assertThat(Users.principalOfToken(image, old, 0)).isEmpty();
   }
 
   @Test

@@ -1,8 +1,11 @@
 package io.shredlog.cli.access;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
+import io.shredlog.cli.Durations;
 import io.shredlog.cli.Text;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.access.UserRoutes;
@@ -10,9 +13,14 @@ import io.shredlog.cluster.access.UserRoutes.Change;
 import io.shredlog.cluster.access.UserRoutes.Issued;
 import io.shredlog.cluster.access.UserRoutes.Named;
 import io.shredlog.cluster.access.UserRoutes.Shown;
+import io.shredlog.cluster.access.UserRoutes.Wanted;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +39,7 @@ public final class AccessCommands {
         "Manage who can log in to a secure cluster.",
         List.of(Add.class, ListAll.class, Reset.class, Remove.class));
     tree.add(List.of(Give.class, Take.class));
+    AuthCommands.addTo(tree);
   }
 
   private static String describe(Shown... users) {
@@ -48,9 +57,36 @@ public final class AccessCommands {
   abstract static class AboutUser extends ClusterCommand {
     @Parameters(index = "0", paramLabel = "USER", description = "The user.")
     String user = "";
+  }
 
-    void issue(Route<Named, Issued> route) {
-      Issued issued = client().call(route, new Named(user));
+  /** A command that gives a user new secrets. */
+  abstract static class Issuing extends AboutUser {
+    @Option(
+        names = "--password-stdin",
+        description = "Read the password from standard input, in place of drawing one.")
+    boolean passwordGiven;
+
+    private static String readPassword() throws IOException {
+      try {
+        return UTF_8
+            .newDecoder()
+            .decode(ByteBuffer.wrap(System.in.readNBytes(1 << 16)))
+            .toString()
+            .replaceFirst("\\r?\\n\\z", "");
+      } catch (CharacterCodingException _) {
+        throw Refusal.invalid("The password is not UTF-8 text.");
+      }
+    }
+
+    void issue(Route<Wanted, Issued> route, @Nullable Duration overlap) throws IOException {
+      Issued issued =
+          client()
+              .call(
+                  route,
+                  new Wanted(
+                      user,
+                      passwordGiven ? readPassword() : null,
+                      overlap == null ? null : overlap.toMillis()));
       print(
           issued,
           () ->
@@ -58,7 +94,7 @@ public final class AccessCommands {
               Kafka password (SCRAM-SHA-256 or -512): %s
               Admin API token:                        %s
               Keep them now: they can't be shown again."""
-                  .formatted(issued.password(), issued.token()));
+                  .formatted(passwordGiven ? "as given" : issued.password(), issued.token()));
       if (!issued.enforced()) {
         throw Refusal.timedOut(
             "The keepers are out of reach, so a node that is cut off may still take the old secrets. Start the keepers, and reset the user again.");
@@ -67,22 +103,29 @@ public final class AccessCommands {
   }
 
   @Command(name = "add", description = "Add a user with no grants, and show its secrets once.")
-  static final class Add extends AboutUser {
+  static final class Add extends Issuing {
     @Override
-    protected void run() {
-      issue(UserRoutes.ADD);
+    protected void run() throws IOException {
+      issue(UserRoutes.ADD, null);
     }
   }
 
   @Command(name = "reset", description = "Replace a user's password and token.")
-  static final class Reset extends AboutUser {
+  static final class Reset extends Issuing {
     @Mixin Confirmation confirmation = new Confirmation();
 
+    @Option(
+        names = "--overlap",
+        paramLabel = "TIME",
+        description = "Let the present secrets work for this long, such as 24h.")
+    @Nullable Duration overlap;
+
     @Override
-    protected void run() {
+    protected void run() throws IOException {
       confirmation.require(
-          "The present secrets of '" + user + "' will stop working, on open connections too.");
-      issue(UserRoutes.RESET);
+          "The present secrets of '%s' will stop working%s, on open connections too."
+              .formatted(user, overlap == null ? "" : " in " + Durations.show(overlap)));
+      issue(UserRoutes.RESET, overlap);
     }
   }
 

@@ -65,7 +65,7 @@ public final class ApiHandler implements HttpHandler {
   public ApiHandler(NodeContext context, GrantLease grants, Partitions partitions) {
     this.partitions = partitions;
     this.grants = grants;
-    this.tokens = new Tokens(context.metadata(), grants);
+    this.tokens = new Tokens(context.metadata(), grants, context.env().clock());
     this.context = context;
     this.requestScopes = new RequestScopes(context);
   }

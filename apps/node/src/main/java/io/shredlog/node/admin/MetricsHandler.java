@@ -1,7 +1,5 @@
 package io.shredlog.node.admin;
 
-import java.util.Objects;
-import io.shredlog.cluster.admin.OffsetRoutes;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -18,6 +16,7 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
@@ -42,6 +41,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -59,7 +59,8 @@ public final class MetricsHandler implements HttpHandler {
   public static final String PATH = "/metrics";
 
   /** Consumers' lags cost a read of events, so only so many streams have them. */
-private static final int MOST_STREAMS = 100;
+  private static final int MOST_STREAMS = 100;
+
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
   private static final Duration[] APPEND_BUCKETS =
@@ -78,7 +79,7 @@ private static final int MOST_STREAMS = 100;
   private final LedgerClient ledger;
 
   public MetricsHandler(NodeContext node, GrantLease grants, Keys keys, Partitions partitions) {
-    this.tokens = new Tokens(node.metadata(), grants);
+    this.tokens = new Tokens(node.metadata(), grants, node.env().clock());
     this.partitions = partitions;
     this.node = node;
     this.keys = keys;
@@ -175,8 +176,19 @@ private static final int MOST_STREAMS = 100;
       for (StreamInfo stream : seen) {
         var stats = call(LogRoutes.STATS, new LogRoutes.OfStream(stream.name()));
         ask(stats, answer -> stream(stream, answer));
-        ask(groups.on(stream.name(), stats, Objects.requireNonNull(user)), lags -> lags.forEach((group, lag) ->
-            gauge("group_lag", "Offsets past a group's commits", lag, "stream", stream.name(), "group", group)));
+        ask(
+            groups.on(stream.name(), stats, Objects.requireNonNull(user)),
+            lags ->
+                lags.forEach(
+                    (group, lag) ->
+                        gauge(
+                            "group_lag",
+                            "Offsets past a group's commits",
+                            lag,
+                            "stream",
+                            stream.name(),
+                            "group",
+                            group)));
         if (stream.migrating()) {
           ask(call(MigrationRoutes.STATUS, new MigrationRoutes.Of(stream.name())), this::migration);
         }
@@ -236,31 +248,29 @@ private static final int MOST_STREAMS = 100;
           .forEach((kind, count) -> gauge("alarms", "Alarms", count, "kind", kind));
     }
 
-private void stream(StreamInfo stream, LogRoutes.StreamStats stats) {
-String[] named = {"stream", stream.name()};
-            // A sum that lacks a partition would look like a counter's reset.
-            if (stats.unreachable().isEmpty()) {
-              counter("stream_offsets", "Offsets given out", sum(stats, p -> p.endOffset()), named);
-              counter(
-                  "stream_late_writes",
-                  "Events about people already erased",
-                  sum(stats, p -> p.lateWrites()),
-                  named);
-              counter(
-                  "stream_drifted",
-                  "Events with undeclared fields",
-                  sum(stats, p -> p.drifted()),
-                  named);
-              gauge(
-                  "stream_log_bytes",
-                  "The size of one replica's events, migrated history included",
-                  sum(stats, p -> p.logBytes()),
-                  named);
-            }
-          }
+    private void stream(StreamInfo stream, LogRoutes.StreamStats stats) {
+      String[] named = {"stream", stream.name()};
+      // A sum that lacks a partition would look like a counter's reset.
+      if (stats.unreachable().isEmpty()) {
+        counter("stream_offsets", "Offsets given out", sum(stats, p -> p.endOffset()), named);
+        counter(
+            "stream_late_writes",
+            "Events about people already erased",
+            sum(stats, p -> p.lateWrites()),
+            named);
+        counter(
+            "stream_drifted", "Events with undeclared fields", sum(stats, p -> p.drifted()), named);
+        gauge(
+            "stream_log_bytes",
+            "The size of one replica's events, migrated history included",
+            sum(stats, p -> p.logBytes()),
+            named);
+      }
+    }
 
-private void consumers(StreamInfo stream) {
-ask(ConsumerInfo.of(node.metadata().image(), stream).isEmpty()
+    private void consumers(StreamInfo stream) {
+      ask(
+          ConsumerInfo.of(node.metadata().image(), stream).isEmpty()
               ? CompletableFuture.completedFuture(LogRoutes.Lags.NONE)
               : call(LogRoutes.LAG, new LogRoutes.OfConsumers(stream.name(), null)),
           lags -> lag(lags, "stream", stream.name()));

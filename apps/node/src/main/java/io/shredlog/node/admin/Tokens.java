@@ -5,6 +5,7 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
+import io.shredlog.env.Clock;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.grantlease.GrantLease;
@@ -12,7 +13,7 @@ import java.io.IOException;
 import java.util.Optional;
 
 /** Tells who holds a request's bearer token, as this node's rights are at the moment of asking. */
-record Tokens(Metadata metadata, GrantLease grants) {
+record Tokens(Metadata metadata, GrantLease grants, Clock clock) {
   private static final String SCHEME = "Bearer ";
 
   /** The request has no valid token. */
@@ -27,7 +28,7 @@ record Tokens(Metadata metadata, GrantLease grants) {
     boolean current = grants.isCurrent();
     String principal =
         tokenOf(exchange)
-            .flatMap(token -> Users.principalOfToken(metadata.image(), token))
+            .flatMap(token -> Users.principalOfToken(metadata.image(), token, clock.epochMillis()))
             .orElseThrow(() -> current ? new Unknown() : GrantLease.outOfTouch());
     if (grants.lacksRevocationOf(principal)) {
       throw GrantLease.outOfTouch();
@@ -39,7 +40,7 @@ record Tokens(Metadata metadata, GrantLease grants) {
   void hearKeepersIfInDoubt(HttpExchange exchange) {
     boolean known =
         tokenOf(exchange)
-            .flatMap(token -> Users.principalOfToken(metadata.image(), token))
+            .flatMap(token -> Users.principalOfToken(metadata.image(), token, clock.epochMillis()))
             .map(name -> metadata.image().get(User.TABLE, name))
             .filter(user -> user.has(Grant.ADMIN, null))
             .isPresent();

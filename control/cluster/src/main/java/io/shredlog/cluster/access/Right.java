@@ -21,7 +21,11 @@ public record Right(Grant grant, String stream) {
 
   /** Whether this gives the grant on a stream or, with none named, on the whole cluster. */
   public boolean covers(Grant wanted, @Nullable String name) {
-    return grant == wanted && (stream.equals(EVERYTHING) || (name != null && matches(stream, name) && name.startsWith(GROUPS) == stream.startsWith(GROUPS)));
+    return grant == wanted
+        && (stream.equals(EVERYTHING)
+            || (name != null
+                && matches(stream, name)
+                && name.startsWith(GROUPS) == stream.startsWith(GROUPS)));
   }
 
   /** The pattern, or a refusal if it is none. */

@@ -2,10 +2,14 @@ package io.shredlog.cluster.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.env.Entropy;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
@@ -13,7 +17,7 @@ import javax.crypto.spec.SecretKeySpec;
 
 /**
  * What a user proves themselves with: a password for Kafka, and a token for the admin API. Both are
- * drawn at random, so neither can be guessed from its verifier. The cluster keeps only {@link
+ * drawn at random, unless an operator gives the password. The cluster keeps only {@link
  * #verifiers}.
  */
 public record Secrets(String password, String token) {
@@ -26,9 +30,53 @@ public record Secrets(String password, String token) {
   /** RFC 5802's two keys, for one hash function. */
   public record Scram(byte[] storedKey, byte[] serverKey) {}
 
-  /** What secrets are checked against. */
+  /** Secrets that were replaced, and still hold until a time. */
+  public record Former(Verifiers verifiers, long untilMillis) {}
+
+  /**
+   * What secrets are checked against.
+   *
+   * @param former all have this salt, since SCRAM names one before it knows which password comes
+   */
   public record Verifiers(
-      byte[] salt, int iterations, Scram sha256, Scram sha512, String tokenHash) {}
+      byte[] salt,
+      int iterations,
+      Scram sha256,
+      Scram sha512,
+      String tokenHash,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Former> former) {
+    public Verifiers {
+      former = Objects.requireNonNullElse(former, List.of());
+    }
+
+    public Verifiers(byte[] salt, int iterations, Scram sha256, Scram sha512, String tokenHash) {
+      this(salt, iterations, sha256, sha512, tokenHash, List.of());
+    }
+
+    /** These, and then the former ones that hold at that time. */
+    public Stream<Verifiers> validAt(long nowMillis) {
+      return Stream.concat(Stream.of(this), formerAt(nowMillis).map(Former::verifiers));
+    }
+
+    /** The same, beside which the replaced ones hold for a while, and none of theirs for longer. */
+    Verifiers overlapping(Verifiers replaced, long nowMillis, long untilMillis) {
+      Stream<Former> older =
+          replaced
+              .formerAt(nowMillis)
+              .map(one -> new Former(one.verifiers, Math.min(one.untilMillis, untilMillis)));
+      return with(
+          Stream.concat(older, Stream.of(new Former(replaced.with(List.of()), untilMillis)))
+              .toList());
+    }
+
+    private Stream<Former> formerAt(long nowMillis) {
+      return former.stream().filter(one -> nowMillis < one.untilMillis);
+    }
+
+    private Verifiers with(List<Former> others) {
+      return new Verifiers(salt, iterations, sha256, sha512, tokenHash, others);
+    }
+  }
 
   public static Secrets random(Entropy entropy) {
     return new Secrets(entropy.hex(SECRET_BYTES), entropy.hex(SECRET_BYTES));
@@ -36,8 +84,16 @@ public record Secrets(String password, String token) {
 
   /** Takes some milliseconds. */
   public Verifiers verifiers(Entropy entropy) {
-    byte[] salt = entropy.bytes(SALT_BYTES);
+    return verifiers(entropy.bytes(SALT_BYTES));
+  }
+
+  Verifiers verifiers(byte[] salt) {
     return new Verifiers(salt, ITERATIONS, scram(256, salt), scram(512, salt), hash(token));
+  }
+
+  /** What {@link Verifiers#sha256} stores for a password. Takes a millisecond or two. */
+  public static byte[] storedKeyOf(String password, byte[] salt) {
+    return new Secrets(password, "").scram(256, salt).storedKey();
   }
 
   static String hash(String token) {

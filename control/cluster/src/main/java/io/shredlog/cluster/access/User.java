@@ -43,7 +43,8 @@ public record User(
   public boolean maySee(String stream) {
     return has(Grant.READ, stream)
         || has(Grant.WRITE, stream)
-        || has(Grant.MANAGE, stream) || has(Grant.DESCRIBE, stream)
+        || has(Grant.MANAGE, stream)
+        || has(Grant.DESCRIBE, stream)
         || has(Grant.ADMIN, null);
   }
 

@@ -12,6 +12,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.access.UserRoutes.Change;
 import io.shredlog.cluster.access.UserRoutes.Issued;
 import io.shredlog.cluster.access.UserRoutes.Shown;
+import io.shredlog.cluster.access.UserRoutes.Wanted;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.env.Env;
 import io.shredlog.env.Nothing;
@@ -63,8 +64,8 @@ public final class UserAdmin {
 
   public static void serve(AdminApi api, Env env, Metadata metadata, Enforcer enforcer) {
     Function<String, UserAdmin> users = by -> new UserAdmin(env, metadata, enforcer, by);
-    api.serve(UserRoutes.ADD, (by, named) -> users.apply(by).add(named.user()));
-    api.serve(UserRoutes.RESET, (by, named) -> users.apply(by).reset(named.user()));
+    api.serve(UserRoutes.ADD, (by, wanted) -> users.apply(by).add(wanted));
+    api.serve(UserRoutes.RESET, (by, wanted) -> users.apply(by).reset(wanted));
     api.serve(UserRoutes.REMOVE, (by, named) -> users.apply(by).remove(named.user()));
     api.serve(UserRoutes.LIST, (by, _) -> users.apply(by).list());
     api.serve(UserRoutes.GRANT, (by, change) -> users.apply(by).grant(change));
@@ -77,10 +78,14 @@ public final class UserAdmin {
     }
   }
 
-  private CompletableFuture<Issued> add(String name) {
+  private CompletableFuture<Issued> add(Wanted wanted) {
+    String name = wanted.user();
     requireName(name);
+    if (wanted.overlapMillis() != null) {
+      throw Refusal.invalid("A new user has no secrets to overlap with.");
+    }
     return issue(
-        name,
+        new NewSecrets(env, metadata.image(), wanted),
         (rows, verifiers) -> {
           User present = rows.get(User.TABLE, name);
           // A transaction that is run again finds its own user.
@@ -96,14 +101,20 @@ public final class UserAdmin {
   /**
    * The new secrets are given even if the old may linger, or an administrator could be shut out.
    */
-  private CompletableFuture<Issued> reset(String name) {
+  private CompletableFuture<Issued> reset(Wanted wanted) {
+    String name = wanted.user();
+    var secrets = new NewSecrets(env, metadata.image(), wanted);
     String id = env.entropy().hex(8);
     return issue(
-            name,
+            secrets,
             (tx, verifiers) -> {
               Revocations.record(tx, name, id);
               User user = require(tx, name);
-              return new User(name, verifiers, user.rights(), user.groups());
+              return new User(
+                  name,
+                  secrets.replacing(user.verifiers(), verifiers),
+                  user.rights(),
+                  user.groups());
             })
         .thenCompose(
             issued ->
@@ -112,13 +123,13 @@ public final class UserAdmin {
   }
 
   private CompletableFuture<Issued> issue(
-      String name, BiFunction<MetadataEdit, Secrets.Verifiers, User> withVerifiers) {
-    Secrets secrets = Secrets.random(env.entropy());
+      NewSecrets secrets, BiFunction<MetadataEdit, Secrets.Verifiers, User> withVerifiers) {
+    String name = secrets.issued().user();
     return env.threads()
         .live()
-        .submit(() -> secrets.verifiers(env.entropy()))
+        .submit(secrets::verifiers)
         .thenCompose(verifiers -> commit(name, tx -> store(tx, withVerifiers.apply(tx, verifiers))))
-        .thenApply(_ -> new Issued(name, secrets.password(), secrets.token(), true));
+        .thenApply(_ -> secrets.issued());
   }
 
   private CompletableFuture<Nothing> remove(String name) {
@@ -233,8 +244,10 @@ public final class UserAdmin {
       throw Refusal.invalid("Name at least one grant, or a consumer group with --group.");
     }
     if (onlyDescribesGroups(change)) {
-      return Stream.concat(Stream.ofNullable(change.stream()), Stream.of(Right.GROUPS + change.group()))
-          .map(pattern -> new Right(Grant.DESCRIBE, Right.requirePattern(pattern))).toList();
+      return Stream.concat(
+              Stream.ofNullable(change.stream()), Stream.of(Right.GROUPS + change.group()))
+          .map(pattern -> new Right(Grant.DESCRIBE, Right.requirePattern(pattern)))
+          .toList();
     }
     return grants.stream().map(grant -> new Right(grant, scopeOf(grant, change))).toList();
   }
@@ -261,7 +274,9 @@ public final class UserAdmin {
   }
 
   private static List<String> groupsIn(Change change) {
-    return change.group() == null || onlyDescribesGroups(change) ? List.of() : List.of(Right.requirePattern(change.group()));
+    return change.group() == null || onlyDescribesGroups(change)
+        ? List.of()
+        : List.of(Right.requirePattern(change.group()));
   }
 
   /**

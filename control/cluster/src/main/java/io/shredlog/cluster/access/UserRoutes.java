@@ -8,11 +8,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The admin operations on users and their grants. */
 public final class UserRoutes {
-  public static final Route<Named, Issued> ADD =
-      Route.action("user/add", "Add a user with no grants", Grant.ADMIN, Named.class, Issued.class);
-  public static final Route<Named, Issued> RESET =
+  public static final Route<Wanted, Issued> ADD =
       Route.action(
-          "user/reset", "Replace a password and token", Grant.ADMIN, Named.class, Issued.class);
+          "user/add", "Add a user with no grants", Grant.ADMIN, Wanted.class, Issued.class);
+  public static final Route<Wanted, Issued> RESET =
+      Route.action(
+          "user/reset", "Replace a password and token", Grant.ADMIN, Wanted.class, Issued.class);
   public static final Route<Named, Nothing> REMOVE =
       Route.action("user/remove", "Remove a user", Grant.ADMIN, Named.class, Nothing.class);
   public static final Route<Nothing, Shown[]> LIST =
@@ -28,8 +29,26 @@ public final class UserRoutes {
   public record Named(String user) {}
 
   /**
+   * A user who is to have new secrets.
+   *
+   * @param password one that its applications already have, in place of a random one
+   * @param overlapMillis in a reset, how long the present secrets go on working
+   */
+  public record Wanted(String user, @Nullable String password, @Nullable Long overlapMillis) {
+    public Wanted(String user) {
+      this(user, null, null);
+    }
+
+    @Override
+    public String toString() {
+      return "Wanted[" + user + "]";
+    }
+  }
+
+  /**
    * New secrets. They are shown this once.
    *
+   * @param password empty if it was given
    * @param enforced false if a node that is cut off may still take the secrets that these replace
    */
   public record Issued(String user, String password, String token, boolean enforced) {

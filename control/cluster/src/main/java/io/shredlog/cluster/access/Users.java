@@ -22,13 +22,19 @@ public final class Users {
   }
 
   /** The user whose admin token this is. */
-  public static Optional<String> principalOfToken(Rows rows, String token) {
-    return rows.all(User.TABLE).stream().filter(holding(token)).map(User::name).findAny();
+  public static Optional<String> principalOfToken(Rows rows, String token, long nowMillis) {
+    return rows.all(User.TABLE).stream()
+        .filter(holding(token, nowMillis))
+        .map(User::name)
+        .findAny();
   }
 
   /** Tests whether a user has this admin token. */
-  private static Predicate<User> holding(String token) {
+  private static Predicate<User> holding(String token, long nowMillis) {
     byte[] hash = Secrets.hash(token).getBytes(US_ASCII);
-    return user -> MessageDigest.isEqual(hash, user.verifiers().tokenHash().getBytes(US_ASCII));
+    return user ->
+        user.verifiers()
+            .validAt(nowMillis)
+            .anyMatch(valid -> MessageDigest.isEqual(hash, valid.tokenHash().getBytes(US_ASCII)));
   }
 }

@@ -37,6 +37,7 @@ public final class AuditedCall {
   private static final Set<String> SHOWN =
       Set.of(
           "all",
+          "audience",
           "consumer",
           "consumers",
           "contents",
@@ -45,6 +46,7 @@ public final class AuditedCall {
           "group",
           "groups",
           "host",
+          "issuer",
           "keeper",
           "match",
           "name",
@@ -66,6 +68,8 @@ public final class AuditedCall {
           "types",
           "until",
           "user",
+          "user_claim",
+          "users",
           "with",
           "zone");
 

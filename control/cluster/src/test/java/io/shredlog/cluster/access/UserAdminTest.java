@@ -100,13 +100,41 @@ class UserAdminTest {
   }
 
   @Test
+  void anOverlapOutlastsARepeatOfItsResetAndThenEnds() {
+    Issued first = add("ada");
+    var overlapping = new UserRoutes.Wanted("ada", null, 60_000L);
+    call(UserRoutes.RESET, overlapping);
+    Issued last = call(UserRoutes.RESET, overlapping);
+    assertThat(ownerOf(first.token())).contains("ada");
+
+    world.runFor(Duration.ofSeconds(61));
+
+    assertThat(ownerOf(first.token())).isEmpty();
+    assertThat(ownerOf(last.token())).contains("ada");
+  }
+
+  @Test
+  void anUnusablePasswordOrOverlapChangesNothing() {
+    Issued first = add("ada");
+
+    for (String password : List.of("", "two\nlines", "x".repeat(1025))) {
+      assertThatThrownBy(() -> call(UserRoutes.RESET, new UserRoutes.Wanted("ada", password, null)))
+          .hasMessageContaining("one line");
+    }
+    assertThatThrownBy(
+            () -> call(UserRoutes.RESET, new UserRoutes.Wanted("ada", null, Long.MAX_VALUE)))
+        .hasMessageContaining("90 days");
+    assertThat(ownerOf(first.token())).contains("ada");
+  }
+
+  @Test
   void aTokenWorksUntilItIsResetOrItsUserIsRemoved() {
     Issued first = add("ada");
     assertThat(ownerOf(first.token())).contains("ada");
     assertThat(ownerOf(first.password())).isEmpty();
     assertThatThrownBy(() -> add("ada")).hasMessageContaining("already");
 
-    Issued second = call(UserRoutes.RESET, new Named("ada"));
+    Issued second = call(UserRoutes.RESET, new UserRoutes.Wanted("ada"));
     assertThat(ownerOf(first.token())).isEmpty();
     assertThat(ownerOf(second.token())).contains("ada");
 
@@ -131,7 +159,7 @@ class UserAdminTest {
   @Test
   void secretsAreGivenThoughTheControllerIsLostJustAfterTheCommit() {
     cluster.machine(3).cutPower();
-    var issued = cluster.services(1).call("test", UserRoutes.ADD, new Named("ada"));
+    var issued = cluster.services(1).call("test", UserRoutes.ADD, new UserRoutes.Wanted("ada"));
     world.runUntil(
         "it is committed",
         () -> cluster.context(1).metadata().image().get(User.TABLE, "ada") != null);
@@ -237,7 +265,7 @@ class UserAdminTest {
   }
 
   private Issued add(String name) {
-    return call(UserRoutes.ADD, new Named(name));
+    return call(UserRoutes.ADD, new UserRoutes.Wanted(name));
   }
 
   private static Change change(Grant grant, String stream) {
@@ -249,7 +277,10 @@ class UserAdminTest {
   }
 
   private Optional<String> ownerOf(String token) {
-    return Users.principalOfToken(cluster.context(2).metadata().image(), token);
+    return Users.principalOfToken(
+        cluster.context(2).metadata().image(),
+        token,
+        cluster.context(2).env().clock().epochMillis());
   }
 
   private <Q, R> R call(Route<Q, R> route, Q request) {

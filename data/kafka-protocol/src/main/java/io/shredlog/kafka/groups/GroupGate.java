@@ -1,12 +1,12 @@
 package io.shredlog.kafka.groups;
 
-import java.util.Set;
 import io.shredlog.cluster.Streams;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.wire.Request;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -19,9 +19,10 @@ public record GroupGate(
     EmbeddedCoordinator coordinator, Guard guard, Voucher voucher, Streams streams) {
 
   /** The requests that change nothing in a group. */
-private static final Set<ApiKeys> LOOKS = Set.of(ApiKeys.DESCRIBE_GROUPS, ApiKeys.CONSUMER_GROUP_DESCRIBE, ApiKeys.OFFSET_FETCH);
+  private static final Set<ApiKeys> LOOKS =
+      Set.of(ApiKeys.DESCRIBE_GROUPS, ApiKeys.CONSUMER_GROUP_DESCRIBE, ApiKeys.OFFSET_FETCH);
 
-/** Brings positions up to date from imports' sources. */
+  /** Brings positions up to date from imports' sources. */
   public interface Voucher {
     /**
      * Whether a consumer may resume from what the group now has here on the stream. It never fails.
@@ -39,7 +40,7 @@ private static final Set<ApiKeys> LOOKS = Set.of(ApiKeys.DESCRIBE_GROUPS, ApiKey
       Supplier<CompletableFuture<? extends T>> call,
       Function<Errors, T> refuse) {
     boolean looks = LOOKS.contains(request.header().apiKey());
-if (!(looks ? guard.maySeeGroup(request, group) : guard.mayUseGroup(request, group))) {
+    if (!(looks ? guard.maySeeGroup(request, group) : guard.mayUseGroup(request, group))) {
       return CompletableFuture.completedFuture(
           refuse.apply(guard.denial(Errors.GROUP_AUTHORIZATION_FAILED)));
     }

@@ -319,7 +319,8 @@ public final class OffsetsApi {
       Request<?> request, OffsetFetchResponseGroup found) {
     return after(
         found.topics().stream()
-            .filter(_ -> guard.mayUseGroup(request, found.groupId())).filter(topic -> guard.allows(request, Grant.READ, topic.name()))
+            .filter(_ -> guard.mayUseGroup(request, found.groupId()))
+            .filter(topic -> guard.allows(request, Grant.READ, topic.name()))
             .<CompletableFuture<?>>map(
                 topic ->
                     starts

@@ -1,11 +1,6 @@
 package io.shredlog.kafka.topics;
 
 import io.shredlog.cluster.Grant;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.requests.DescribeClusterRequest;
-import org.apache.kafka.common.message.DescribeClusterResponseData;
-import org.apache.kafka.clients.admin.EndpointType;
-import org.apache.kafka.common.acl.AclOperation;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.NodeContext;
@@ -32,13 +27,18 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.clients.admin.EndpointType;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.message.DescribeClusterResponseData;
 import org.apache.kafka.common.message.MetadataRequestData.MetadataRequestTopic;
 import org.apache.kafka.common.message.MetadataResponseData;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseBroker;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponsePartition;
 import org.apache.kafka.common.message.MetadataResponseData.MetadataResponseTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.requests.DescribeClusterRequest;
 import org.apache.kafka.common.requests.MetadataRequest;
 
 /**
@@ -61,8 +61,10 @@ public final class MetadataApi {
   }
 
   public List<Api<?>> apis() {
-    return List.of(new Api<>(ApiKeys.METADATA, 0, 12, MetadataRequest.class, this::metadata),
-Api.of(ApiKeys.DESCRIBE_CLUSTER, 0, 2, DescribeClusterRequest.class, this::describeCluster).whenRecent(node.metadata()));
+    return List.of(
+        new Api<>(ApiKeys.METADATA, 0, 12, MetadataRequest.class, this::metadata),
+        Api.of(ApiKeys.DESCRIBE_CLUSTER, 0, 2, DescribeClusterRequest.class, this::describeCluster)
+            .whenRecent(node.metadata()));
   }
 
   private CompletableFuture<Reply> metadata(Request<MetadataRequest> request) {
@@ -86,24 +88,36 @@ Api.of(ApiKeys.DESCRIBE_CLUSTER, 0, 2, DescribeClusterRequest.class, this::descr
     if (asked.endpointType() != EndpointType.BROKER.id()) {
       return CompletableFuture.completedFuture(request.refuse(Errors.MISMATCHED_ENDPOINT_TYPE));
     }
-    var response = new DescribeClusterResponseData().setClusterId(node.settings().clusterId()).setControllerId(node.self().id().value());
+    var response =
+        new DescribeClusterResponseData()
+            .setClusterId(node.settings().clusterId())
+            .setControllerId(node.self().id().value());
     if (asked.includeClusterAuthorizedOperations()) {
       response.setClusterAuthorizedOperations(operationsOf(request));
     }
-    return deadNodes(silentNodes.get()).thenApply(dead -> {
-      NodeInfo.withRole(node.metadata().image(), Role.LOG).stream()
-          .filter(broker -> asked.includeFencedBrokers() || !dead.contains(broker.id()))
-          .map(broker -> new DescribeClusterResponseData.DescribeClusterBroker().setBrokerId(broker.id().value())
-              .setHost(broker.forClients().getHostString()).setPort(broker.forClients().getPort()).setRack(broker.zone()).setIsFenced(dead.contains(broker.id())))
-          .forEach(response.brokers()::add);
-      return response;
-    });
+    return deadNodes(silentNodes.get())
+        .thenApply(
+            dead -> {
+              NodeInfo.withRole(node.metadata().image(), Role.LOG).stream()
+                  .filter(broker -> asked.includeFencedBrokers() || !dead.contains(broker.id()))
+                  .map(
+                      broker ->
+                          new DescribeClusterResponseData.DescribeClusterBroker()
+                              .setBrokerId(broker.id().value())
+                              .setHost(broker.forClients().getHostString())
+                              .setPort(broker.forClients().getPort())
+                              .setRack(broker.zone())
+                              .setIsFenced(dead.contains(broker.id())))
+                  .forEach(response.brokers()::add);
+              return response;
+            });
   }
 
   /** A bit for each operation that the sender may do to the cluster. */
   private int operationsOf(Request<?> request) {
     int describing = 1 << AclOperation.DESCRIBE.code() | 1 << AclOperation.DESCRIBE_CONFIGS.code();
-    return (guard.maySeeCluster(request) ? describing : 0) | (guard.allows(request, Grant.ADMIN, null) ? 1 << AclOperation.CREATE.code() : 0);
+    return (guard.maySeeCluster(request) ? describing : 0)
+        | (guard.allows(request, Grant.ADMIN, null) ? 1 << AclOperation.CREATE.code() : 0);
   }
 
   private static boolean isKnown(Image image, MetadataRequestTopic topic) {

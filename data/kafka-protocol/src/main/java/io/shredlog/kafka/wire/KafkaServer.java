@@ -128,18 +128,21 @@ public final class KafkaServer implements AutoCloseable {
       return;
     }
     clients.add(channel);
+    LoginState login = null;
     if (security != null) {
       SslHandler tls = security.tls().get().newHandler(channel.alloc());
       tls.setHandshakeTimeoutMillis(limits.login().toMillis());
       // Closing must drop an unsent reply at once, not wait for a slow client to take it.
       tls.setCloseNotifyFlushTimeoutMillis(1);
+      login = new LoginState(security.passwords());
+      login.takeCertificateFrom(tls);
       channel.pipeline().addLast(tls);
     }
     var conversation =
         new RequestDispatcher(
             apis.apply(resources.replies()),
             channel.remoteAddress().getAddress(),
-            security == null ? null : security.passwords(),
+            login,
             cutOff,
             closedWhenIdle);
     channel.pipeline().addLast(new Connection(channel, conversation, resources, producerThreads));

@@ -1,21 +1,31 @@
 package io.shredlog.kafka.wire;
 
 import java.net.InetAddress;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The other end of a connection.
  *
- * @param login who proved their password; null only on an open loopback cluster
+ * @param login who has logged in; null only on an open loopback cluster
  * @param library the name that the client gave its software, or empty
  */
 public record Peer(InetAddress address, @Nullable Login login, String library) {
+  /** A proven identity. It says how, so that each request can check that the proof still holds. */
+  public record Login(String user, Proof proof) {}
+
+  /** How a client proved who it is. */
+  public sealed interface Proof {}
+
+  /** By the password that has this SCRAM key, of either hash function. */
+  public record Password(byte[] storedKey) implements Proof {}
+
   /**
-   * A proven identity.
+   * By an outside issuer's certificate or token.
    *
-   * @param salt that of the password which was proved, so that a new password ends the login
+   * @param restsOn what the issuer may yet withdraw: certificates, or a signing key
    */
-  public record Login(String user, byte[] salt) {}
+  public record Vouched(String issuer, List<String> restsOn, long untilMillis) implements Proof {}
 
   /** Whether the client is Apache Kafka's own. */
   public boolean isJava() {

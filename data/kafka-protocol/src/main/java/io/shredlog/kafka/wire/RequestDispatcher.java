@@ -59,7 +59,7 @@ final class RequestDispatcher {
   private final InetAddress address;
   private final Supplier<CompletableFuture<Boolean>> cutOff;
   private final IdleRule closedWhenIdle;
-  private final @Nullable ScramLogin login;
+  private final @Nullable LoginState login;
   private @Nullable String clientId;
   private String library = "";
   private boolean producesOrConsumes;
@@ -68,14 +68,14 @@ final class RequestDispatcher {
   RequestDispatcher(
       List<Api<?>> served,
       InetAddress address,
-      @Nullable Passwords passwords,
+      @Nullable LoginState login,
       Supplier<CompletableFuture<Boolean>> cutOff,
       IdleRule closedWhenIdle) {
     this.cutOff = cutOff;
     this.closedWhenIdle = closedWhenIdle;
     served.forEach(api -> apis.put(api.key(), api));
     this.address = address;
-    this.login = passwords == null ? null : new ScramLogin(passwords);
+    this.login = login;
   }
 
   boolean loggedIn() {

@@ -29,8 +29,8 @@ class ScramLoginTest {
 
   @Test
   void theRightPasswordLogsInAndAWrongOneDoesNot() throws Exception {
-    ScramLogin right = begin();
-    ScramLogin wrong = begin();
+    LoginState right = begin();
+    LoginState wrong = begin();
 
     assertThat(right.challenge(answer(right, secrets.password(), nonce -> nonce))).isPresent();
     assertThat(wrong.challenge(answer(wrong, secrets.token(), nonce -> nonce))).isEmpty();
@@ -41,8 +41,8 @@ class ScramLoginTest {
 
   @Test
   void oldLibrdkafkasDoubledNonceIsTheOnlyOtherOneAccepted() throws Exception {
-    ScramLogin doubled = begin();
-    ScramLogin other = begin();
+    LoginState doubled = begin();
+    LoginState other = begin();
 
     assertThat(doubled.challenge(answer(doubled, secrets.password(), n -> "mine" + n))).isPresent();
     assertThat(other.challenge(answer(other, secrets.password(), _ -> "mine"))).isEmpty();
@@ -51,7 +51,7 @@ class ScramLoginTest {
   @Test
   void aNodeThatCatchesUpJustAfterMissingAUserDoesNotDenyThem() {
     var login =
-        new ScramLogin(
+        new LoginState(
             new Passwords() {
               private boolean current;
 
@@ -74,7 +74,7 @@ class ScramLoginTest {
   @Test
   void aNodeThatHearsFromNobodyClosesTheConnectionBeforeTheExchange() {
     var login =
-        new ScramLogin(
+        new LoginState(
             new Passwords() {
               @Override
               public Optional<ScramCredential> find(String user, ScramMechanism mechanism) {
@@ -94,7 +94,7 @@ class ScramLoginTest {
   @Test
   void aRecordedLoginCannotBeReplayed() throws Exception {
     byte[] recorded = answer(begin(), secrets.password(), nonce -> nonce);
-    ScramLogin replay = begin();
+    LoginState replay = begin();
     replay.challenge(HELLO);
 
     assertThat(replay.challenge(recorded)).isEmpty();
@@ -110,7 +110,7 @@ class ScramLoginTest {
     var random = new Random(1);
     byte[] proof = answer(begin(), secrets.password(), nonce -> nonce);
     for (int round = 0; round < 2000; round++) {
-      ScramLogin login = begin();
+      LoginState login = begin();
       for (byte[] token : new byte[][] {HELLO.clone(), proof.clone()}) {
         token[random.nextInt(token.length)] = (byte) random.nextInt(128);
         login.challenge(token);
@@ -119,7 +119,7 @@ class ScramLoginTest {
     }
   }
 
-  private ScramLogin begin() {
+  private LoginState begin() {
     var credential =
         new ScramCredential(
             stored.salt(),
@@ -127,13 +127,13 @@ class ScramLoginTest {
             stored.sha512().serverKey(),
             stored.iterations());
     var login =
-        new ScramLogin((user, _) -> Optional.of(credential).filter(_ -> user.equals("ada")));
+        new LoginState((user, _) -> Optional.of(credential).filter(_ -> user.equals("ada")));
     login.handshake(new SaslHandshakeRequestData().setMechanism("SCRAM-SHA-512"), (short) 1);
     return login;
   }
 
   /** Plays the client's first round, and returns its final token. */
-  private static byte[] answer(ScramLogin login, String password, UnaryOperator<String> nonce)
+  private static byte[] answer(LoginState login, String password, UnaryOperator<String> nonce)
       throws Exception {
     var scram = new ScramFormatter(ScramMechanism.SCRAM_SHA_512);
     var challenge = new ServerFirstMessage(login.challenge(HELLO).orElseThrow());

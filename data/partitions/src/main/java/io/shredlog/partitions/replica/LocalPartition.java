@@ -223,7 +223,7 @@ public final class LocalPartition implements Partition {
   }
 
   @Override
-public long logBytes() {
+  public long logBytes() {
     return log.spans().stream().mapToLong(Span::bytes).sum();
   }
 

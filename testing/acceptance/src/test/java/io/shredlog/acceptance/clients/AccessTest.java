@@ -50,7 +50,10 @@ class AccessTest {
       List.of("write", "read", "open", "quarantine", "export", "erase", "admin");
   private static final String GROUP = "group";
   private static final Set<Errors> DENIALS =
-      EnumSet.of(Errors.CLUSTER_AUTHORIZATION_FAILED, Errors.TOPIC_AUTHORIZATION_FAILED, Errors.GROUP_AUTHORIZATION_FAILED);
+      EnumSet.of(
+          Errors.CLUSTER_AUTHORIZATION_FAILED,
+          Errors.TOPIC_AUTHORIZATION_FAILED,
+          Errors.GROUP_AUTHORIZATION_FAILED);
 
   private static LocalCluster cluster;
 
@@ -101,7 +104,8 @@ class AccessTest {
           CREATE_PARTITIONS,
           ALTER_CONFIGS,
           INCREMENTAL_ALTER_CONFIGS,
-          DELETE_RECORDS, DESCRIBE_ACLS ->
+          DELETE_RECORDS,
+          DESCRIBE_ACLS ->
           Set.of("none", "only-group", "no-admin");
       case OFFSET_COMMIT, OFFSET_FETCH, OFFSET_DELETE, CONSUMER_GROUP_HEARTBEAT ->
           Set.of("none", "only-group", "no-group");

@@ -1,6 +1,5 @@
 package io.shredlog.acceptance.clients;
 
-import org.apache.kafka.common.errors.SecurityDisabledException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -23,10 +22,10 @@ import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.InvalidReplicationFactorException;
 import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.InvalidTopicException;
+import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.TopicExistsException;
 import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -66,7 +65,8 @@ class JavaClientTest extends SharedCluster {
     assertRefused(topic("shredlog-mine", 1), InvalidRequestException.class);
     assertThatThrownBy(admin.deleteTopics(List.of("shredlog-erasures")).all()::get)
         .hasCauseInstanceOf(InvalidRequestException.class);
-    assertThatThrownBy(admin.describeAcls(AclBindingFilter.ANY).values()::get).hasCauseInstanceOf(SecurityDisabledException.class);
+    assertThatThrownBy(admin.describeAcls(AclBindingFilter.ANY).values()::get)
+        .hasCauseInstanceOf(SecurityDisabledException.class);
     try (var producer = account.producer("transactional.id=t")) {
       assertThatThrownBy(producer::initTransactions)
           .isInstanceOf(TransactionalIdAuthorizationException.class);

@@ -1,27 +1,28 @@
 package io.shredlog.acceptance.clients;
 
-import org.apache.kafka.common.acl.AclBindingFilter;
-import org.apache.kafka.common.TopicPartition;
-import tools.jackson.databind.JsonNode;
-import io.shredlog.benchmark.operator.LocalCluster;
-import io.shredlog.acceptance.Clusters;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import java.util.Map;
-import java.util.HashMap;
-import java.time.Duration;
-import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.BeforeAll;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.apache.kafka.common.acl.AclOperation;
+
+import io.shredlog.acceptance.Clusters;
+import io.shredlog.benchmark.operator.LocalCluster;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.JsonNode;
 
 /** Kafka's own tools and the metrics, for users who may look and do nothing else. */
 class MonitoringTest {
@@ -57,38 +58,72 @@ class MonitoringTest {
 
   @Test
   void kafkasToolsShowLagSizesAndAcls() {
-    assertThat(tool("consumer.group.ConsumerGroupCommand", "--describe --all-groups")).containsPattern("billing +orders +0 +3 +10 +7");
-    assertThat(tool("LogDirsCommand", "--describe --topic-list orders")).containsPattern("\"orders-0\",\"size\":[1-9]").contains("/node-3").doesNotContain("payroll");
+    assertThat(tool("consumer.group.ConsumerGroupCommand", "--describe --all-groups"))
+        .containsPattern("billing +orders +0 +3 +10 +7");
+    assertThat(tool("LogDirsCommand", "--describe --topic-list orders"))
+        .containsPattern("\"orders-0\",\"size\":[1-9]")
+        .contains("/node-3")
+        .doesNotContain("payroll");
     assertThat(tool("AclCommand", "--list --principal User:tenant"))
-        .contains("resourceType=TOPIC, name=ord, patternType=PREFIXED", "resourceType=GROUP, name=bill,", "operation=DESCRIBE,")
+        .contains(
+            "resourceType=TOPIC, name=ord, patternType=PREFIXED",
+            "resourceType=GROUP, name=bill,",
+            "operation=DESCRIBE,")
         .doesNotContain("WRITE", "User:billing");
   }
 
   @Test
   void theGrantReadsNothingAndChangesNothing() throws Exception {
-    try (var admin = account("exporter").admin(); var consumer = account("exporter").consumer();
+    try (var admin = account("exporter").admin();
+        var consumer = account("exporter").consumer();
         var member = account("exporter").consumer("group.id=billing")) {
-      var described = admin.describeCluster(new DescribeClusterOptions().includeAuthorizedOperations(true));
+      var described =
+          admin.describeCluster(new DescribeClusterOptions().includeAuthorizedOperations(true));
       assertThat(described.nodes().get()).hasSize(3);
-      assertThat(described.authorizedOperations().get()).containsOnly(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS);
+      assertThat(described.authorizedOperations().get())
+          .containsOnly(AclOperation.DESCRIBE, AclOperation.DESCRIBE_CONFIGS);
 
-      assertThatThrownBy(admin.alterConsumerGroupOffsets("billing", Map.of(ORDERS, new OffsetAndMetadata(0))).all()::get).hasCauseInstanceOf(GroupAuthorizationException.class);
-      assertThatThrownBy(admin.deleteConsumerGroups(List.of("billing")).all()::get).hasCauseInstanceOf(GroupAuthorizationException.class);
-      assertThatThrownBy(admin.deleteTopics(List.of("orders")).all()::get).hasCauseInstanceOf(TopicAuthorizationException.class);
+      assertThatThrownBy(
+              admin
+                      .alterConsumerGroupOffsets(
+                          "billing", Map.of(ORDERS, new OffsetAndMetadata(0)))
+                      .all()
+                  ::get)
+          .hasCauseInstanceOf(GroupAuthorizationException.class);
+      assertThatThrownBy(admin.deleteConsumerGroups(List.of("billing")).all()::get)
+          .hasCauseInstanceOf(GroupAuthorizationException.class);
+      assertThatThrownBy(admin.deleteTopics(List.of("orders")).all()::get)
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
       member.subscribe(List.of("orders"));
-      assertThatThrownBy(() -> member.poll(Duration.ofSeconds(30))).isInstanceOf(GroupAuthorizationException.class);
+      assertThatThrownBy(() -> member.poll(Duration.ofSeconds(30)))
+          .isInstanceOf(GroupAuthorizationException.class);
       consumer.assign(List.of(ORDERS));
-      assertThatThrownBy(() -> consumer.poll(Duration.ofSeconds(30))).isInstanceOf(TopicAuthorizationException.class);
+      assertThatThrownBy(() -> consumer.poll(Duration.ofSeconds(30)))
+          .isInstanceOf(TopicAuthorizationException.class);
     }
   }
 
   @Test
   void aTenantSeesOnlyItsOwnStreamsAndGroups() throws Exception {
     try (var admin = account("tenant").admin()) {
-      assertThat(admin.listGroups().all().get()).map(group -> group.groupId()).containsExactly("billing");
-      assertThat(admin.describeLogDirs(List.of(1)).allDescriptions().get().get(1).get("/node-1").replicaInfos().keySet()).map(TopicPartition::topic).containsOnly("orders");
-      assertThatThrownBy(admin.deleteConsumerGroups(List.of("billing")).all()::get).hasCauseInstanceOf(GroupAuthorizationException.class);
-      assertThatThrownBy(admin.describeAcls(AclBindingFilter.ANY).values()::get).hasCauseInstanceOf(ClusterAuthorizationException.class);
+      assertThat(admin.listGroups().all().get())
+          .map(group -> group.groupId())
+          .containsExactly("billing");
+      assertThat(
+              admin
+                  .describeLogDirs(List.of(1))
+                  .allDescriptions()
+                  .get()
+                  .get(1)
+                  .get("/node-1")
+                  .replicaInfos()
+                  .keySet())
+          .map(TopicPartition::topic)
+          .containsOnly("orders");
+      assertThatThrownBy(admin.deleteConsumerGroups(List.of("billing")).all()::get)
+          .hasCauseInstanceOf(GroupAuthorizationException.class);
+      assertThatThrownBy(admin.describeAcls(AclBindingFilter.ANY).values()::get)
+          .hasCauseInstanceOf(ClusterAuthorizationException.class);
     }
   }
 
@@ -99,7 +134,8 @@ class MonitoringTest {
     assertThat(http.get(secrets.get("exporter").get("token").asString(), "/metrics/cluster"))
         .contains("shredlog_group_lag{group=\"orders-audit\",stream=\"orders\"} 7.0");
     assertThat(http.get(secrets.get("tenant").get("token").asString(), "/metrics/cluster"))
-        .contains("shredlog_group_lag{group=\"billing\",stream=\"orders\"} 7.0").doesNotContain("orders-audit", "payroll");
+        .contains("shredlog_group_lag{group=\"billing\",stream=\"orders\"} 7.0")
+        .doesNotContain("orders-audit", "payroll");
   }
 
   private static void add(String user, String... grant) {
@@ -108,11 +144,18 @@ class MonitoringTest {
   }
 
   private static Account account(String user) {
-    return Account.on(cluster, user).withPassword(secrets.get(user).get("password").asString(), cluster.folder().resolve("config/authority.pem"));
+    return Account.on(cluster, user)
+        .withPassword(
+            secrets.get(user).get("password").asString(),
+            cluster.folder().resolve("config/authority.pem"));
   }
 
   private static String tool(String name, String arguments) {
     Account exporter = account("exporter");
-    return Program.tool(cluster.scratch(), name, "%s --bootstrap-server %s --command-config %s".formatted(arguments, cluster.bootstrap(), exporter.file(exporter.java())));
+    return Program.tool(
+        cluster.scratch(),
+        name,
+        "%s --bootstrap-server %s --command-config %s"
+            .formatted(arguments, cluster.bootstrap(), exporter.file(exporter.java())));
   }
 }

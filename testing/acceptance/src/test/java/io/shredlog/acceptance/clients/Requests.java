@@ -1,9 +1,5 @@
 package io.shredlog.acceptance.clients;
 
-import org.apache.kafka.common.message.DescribeClusterRequestData;
-import org.apache.kafka.common.message.DescribeLogDirsRequestData;
-import org.apache.kafka.common.requests.DescribeAclsRequest;
-import org.apache.kafka.common.acl.AclBindingFilter;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -12,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -23,8 +20,10 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
+import org.apache.kafka.common.message.DescribeLogDirsRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -44,6 +43,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.DescribeAclsRequest;
 
 /** A well-formed request of every kind that the cluster offers after login, in any version. */
 record Requests(String topic, String group) {
@@ -53,9 +53,9 @@ record Requests(String topic, String group) {
     return switch (key) {
       case PRODUCE -> produce(batch(Compression.NONE));
       case FETCH -> fetch();
-case DESCRIBE_CLUSTER -> new DescribeClusterRequestData();
-case DESCRIBE_LOG_DIRS -> new DescribeLogDirsRequestData().setTopics(null);
-case DESCRIBE_ACLS -> new DescribeAclsRequest.Builder(AclBindingFilter.ANY).build().data();
+      case DESCRIBE_CLUSTER -> new DescribeClusterRequestData();
+      case DESCRIBE_LOG_DIRS -> new DescribeLogDirsRequestData().setTopics(null);
+      case DESCRIBE_ACLS -> new DescribeAclsRequest.Builder(AclBindingFilter.ANY).build().data();
       case LIST_OFFSETS -> listOffsets();
       case METADATA ->
           new MetadataRequestData()

@@ -1,0 +1,64 @@
+package io.shredlog.cluster.access;
+
+import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.env.Nothing;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The admin operations on the outside parties whose certificates or tokens log Kafka clients in.
+ */
+public final class IssuerRoutes {
+  public static final Route<Mtls, Shown> ADD_MTLS =
+      Route.action(
+          "auth/add-mtls",
+          "Take an authority's client certificates",
+          Grant.ADMIN,
+          Mtls.class,
+          Shown.class);
+  public static final Route<Oidc, Shown> ADD_OIDC =
+      Route.action(
+          "auth/add-oidc", "Take an OIDC issuer's tokens", Grant.ADMIN, Oidc.class, Shown.class);
+  public static final Route<Nothing, Shown[]> LIST =
+      Route.query(
+          "auth/list", "List authorities and issuers", Grant.ADMIN, Nothing.class, Shown[].class);
+  public static final Route<Named, Nothing> REMOVE =
+      Route.action(
+          "auth/remove",
+          "Stop taking an authority's or issuer's word",
+          Grant.ADMIN,
+          Named.class,
+          Nothing.class);
+
+  private IssuerRoutes() {}
+
+  /**
+   * A certificate authority.
+   *
+   * @param ca its certificates, in PEM
+   * @param crl its lists of revoked certificates, in PEM
+   * @param users patterns of the users that it may name; by default as before, or else all
+   */
+  public record Mtls(String ca, @Nullable String crl, @Nullable List<String> users) {}
+
+  /**
+   * An OpenID Connect issuer.
+   *
+   * @param userClaim the claim that names the user; by default as before, or else {@code sub}
+   * @param ca the authority of its HTTPS certificate, in PEM, if the JDK doesn't trust that
+   * @param users as for {@link Mtls}
+   */
+  public record Oidc(
+      String issuer,
+      String audience,
+      @Nullable String userClaim,
+      @Nullable String ca,
+      @Nullable List<String> users) {}
+
+  /** One of either kind. */
+  public record Named(String name) {}
+
+  /** The same, with what an operator knows it by. */
+  public record Shown(String name, String description, List<String> users) {}
+}

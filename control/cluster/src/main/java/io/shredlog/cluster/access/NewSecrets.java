@@ -1,0 +1,83 @@
+package io.shredlog.cluster.access;
+
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Rows;
+import io.shredlog.env.Env;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import java.time.Duration;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The secrets that one request gives a user, and what becomes of those that they replace. */
+final class NewSecrets {
+  private static final int LONGEST_PASSWORD = 1024;
+  private static final Duration LONGEST_OVERLAP = Duration.ofDays(90);
+  private static final int MOST_OVERLAPPING = 8;
+
+  private final Env env;
+  private final UserRoutes.Wanted wanted;
+  private final Secrets secrets;
+  private final @Nullable User before;
+
+  /** Refuses a request that can't be met. */
+  NewSecrets(Env env, Rows rows, UserRoutes.Wanted wanted) {
+    String given = wanted.password();
+    Long overlap = wanted.overlapMillis();
+    if (given != null || overlap != null) {
+      Releases.require(rows, Release.V0_4, "A given password, or an overlap,");
+    }
+    if (given != null
+        && (given.isEmpty()
+            || given.length() > LONGEST_PASSWORD
+            || given.chars().anyMatch(Character::isISOControl))) {
+      throw Refusal.invalid(
+          "A password is one line of 1 to %d characters.".formatted(LONGEST_PASSWORD));
+    }
+    if (overlap != null && (overlap <= 0 || overlap > LONGEST_OVERLAP.toMillis())) {
+      throw Refusal.invalid(
+          "An overlap is more than nothing, and %d days at most."
+              .formatted(LONGEST_OVERLAP.toDays()));
+    }
+    Secrets random = Secrets.random(env.entropy());
+    this.env = env;
+    this.wanted = wanted;
+    this.secrets = given == null ? random : new Secrets(given, random.token());
+    this.before = given == null && overlap == null ? null : rows.get(User.TABLE, wanted.user());
+  }
+
+  /** Takes some milliseconds. A password that is given again keeps its open connections. */
+  Secrets.Verifiers verifiers() {
+    return before == null
+        ? secrets.verifiers(env.entropy())
+        : secrets.verifiers(before.verifiers().salt());
+  }
+
+  /** What a reset stores. */
+  Secrets.Verifiers replacing(Secrets.Verifiers present, Secrets.Verifiers fresh) {
+    Long overlap = wanted.overlapMillis();
+    if (overlap == null) {
+      return fresh;
+    }
+    // An edit that is run again finds its own secrets.
+    if (present.tokenHash().equals(fresh.tokenHash())) {
+      return present;
+    }
+    if (!Arrays.equals(present.salt(), fresh.salt())) {
+      throw Refusal.unavailable("The user was reset meanwhile. Try again.");
+    }
+    long now = env.clock().epochMillis();
+    Secrets.Verifiers both = fresh.overlapping(present, now, now + overlap);
+    if (both.former().size() > MOST_OVERLAPPING) {
+      throw Refusal.conflict(
+          "%d earlier passwords still work. Wait for one to end, or reset with no overlap."
+              .formatted(MOST_OVERLAPPING));
+    }
+    return both;
+  }
+
+  UserRoutes.Issued issued() {
+    return new UserRoutes.Issued(
+        wanted.user(), wanted.password() == null ? secrets.password() : "", secrets.token(), true);
+  }
+}

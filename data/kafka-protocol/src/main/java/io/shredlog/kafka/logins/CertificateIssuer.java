@@ -1,0 +1,29 @@
+package io.shredlog.kafka.logins;
+
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.Table;
+import java.util.List;
+
+/**
+ * An authority whose client certificates log in the user that their common name gives.
+ *
+ * @param ca its certificates, in PEM
+ */
+record CertificateIssuer(String name, String ca, List<String> users) implements Issuer {
+  /** By name. */
+  static final Table<CertificateIssuer> TABLE =
+      Table.lasting("certificate-issuers", CertificateIssuer.class);
+
+  /** By {@link Certificates#idOf}. A row stays for good, so no older list can undo it. */
+  static final Table<Boolean> REVOKED = Table.lasting("revoked-certificates", Boolean.class);
+
+  @Override
+  public String description() {
+    return "certificates from " + Certificates.parse(ca).getFirst().getSubjectX500Principal();
+  }
+
+  @Override
+  public boolean upholds(Rows rows, List<String> restsOn) {
+    return restsOn.stream().allMatch(id -> rows.get(REVOKED, id) == null);
+  }
+}

@@ -1,0 +1,142 @@
+package io.shredlog.kafka.logins;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.access.IssuerRoutes;
+import io.shredlog.cluster.access.Right;
+import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import io.shredlog.env.Sha256;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves {@link IssuerRoutes}. Any change may end logins, so it is answered once it binds every
+ * node.
+ */
+record IssuerAdmin(NodeContext node, SigningKeys keys) {
+  /** Every node holds them all in memory. */
+  private static final int MOST_REVOKED = 10_000;
+
+  void serve() {
+    node.admin().serve(IssuerRoutes.ADD_MTLS, (_, asked) -> add(asked));
+    node.admin().serve(IssuerRoutes.ADD_OIDC, (_, asked) -> add(asked));
+    node.admin().serve(IssuerRoutes.REMOVE, (_, asked) -> remove(asked.name()));
+    node.admin()
+        .serve(IssuerRoutes.LIST, (_, _) -> node.metadata().latest().thenApply(IssuerAdmin::list));
+  }
+
+  private static IssuerRoutes.Shown[] list(Rows rows) {
+    return Stream.<Issuer>concat(
+            rows.all(CertificateIssuer.TABLE).stream(), rows.all(TokenIssuer.TABLE).stream())
+        .map(Issuer::shown)
+        .toArray(IssuerRoutes.Shown[]::new);
+  }
+
+  private CompletableFuture<IssuerRoutes.Shown> add(IssuerRoutes.Mtls asked) {
+    requireLogins();
+    List<X509Certificate> authorities = Certificates.parse(asked.ca());
+    List<String> revoked =
+        asked.crl() == null ? List.of() : Certificates.revokedIn(asked.crl(), authorities);
+    if (revoked.size() > MOST_REVOKED) {
+      throw Refusal.invalid(
+          "That list has over %d certificates. Give Kafka's clients an authority of their own."
+              .formatted(MOST_REVOKED));
+    }
+    String name = nameOf("mtls", authorities.getFirst().getPublicKey().getEncoded());
+    return enforce(
+        tx -> {
+          var issuer = new CertificateIssuer(name, asked.ca(), usersOf(tx, name, asked.users()));
+          tx.put(CertificateIssuer.TABLE, name, issuer);
+          revoked.forEach(id -> tx.put(CertificateIssuer.REVOKED, id, true));
+          return issuer.shown();
+        });
+  }
+
+  private CompletableFuture<IssuerRoutes.Shown> add(IssuerRoutes.Oidc asked) {
+    requireLogins();
+    if (asked.audience().isBlank() || "".equals(asked.userClaim())) {
+      throw Refusal.invalid("Neither the audience nor the user's claim can be empty.");
+    }
+    String name = nameOf("oidc", (asked.issuer() + " " + asked.audience()).getBytes(UTF_8));
+    return keys.fetch(asked.issuer(), asked.ca())
+        .thenCompose(
+            published ->
+                enforce(
+                    tx -> {
+                      TokenIssuer before = tx.get(TokenIssuer.TABLE, name);
+                      String claim =
+                          Objects.requireNonNullElse(
+                              asked.userClaim(), before == null ? "sub" : before.userClaim());
+                      var issuer =
+                          new TokenIssuer(
+                              name,
+                              asked.issuer(),
+                              asked.audience(),
+                              claim,
+                              asked.ca(),
+                              usersOf(tx, name, asked.users()),
+                              published);
+                      tx.put(TokenIssuer.TABLE, name, issuer);
+                      return issuer.shown();
+                    }));
+  }
+
+  /** One that is already gone may have been removed by a call that failed to enforce it. */
+  private CompletableFuture<Nothing> remove(String name) {
+    return node.metadata()
+        .latest()
+        .thenCompose(
+            before ->
+                enforce(
+                    tx -> {
+                      tx.delete(CertificateIssuer.TABLE, name);
+                      tx.delete(TokenIssuer.TABLE, name);
+                      return before;
+                    }))
+        .thenApply(
+            before -> {
+              if (Issuer.find(before, name) == null) {
+                throw Refusal.notFound(
+                    "There is no '%s'. See `shredlog auth list`.".formatted(name));
+              }
+              return Nothing.NOTHING;
+            });
+  }
+
+  private void requireLogins() {
+    if (!node.settings().secure()) {
+      throw Refusal.conflict("Nobody logs in to an open cluster. Start one with --secure.");
+    }
+    Releases.require(node.metadata().image(), Release.V0_4, "A login by certificate or token");
+  }
+
+  private static String nameOf(String kind, byte[] identity) {
+    return kind + "-" + Sha256.hex(identity).substring(0, 12);
+  }
+
+  /** Adding one again, as for a new list of revocations, must not widen it unasked. */
+  private static List<String> usersOf(Rows rows, String name, @Nullable List<String> asked) {
+    if (asked != null) {
+      return asked.stream().map(Right::requirePattern).toList();
+    }
+    Issuer before = Issuer.find(rows, name);
+    return before == null ? List.of(Right.EVERYTHING) : before.users();
+  }
+
+  private <T> CompletableFuture<T> enforce(Function<MetadataEdit, T> change) {
+    return node.metadata()
+        .transact(change)
+        .thenCompose(result -> node.metadata().awaitEnforced().thenApply(_ -> result));
+  }
+}

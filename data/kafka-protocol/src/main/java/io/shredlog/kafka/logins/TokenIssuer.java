@@ -1,0 +1,98 @@
+package io.shredlog.kafka.logins;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.jwk.JWK;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
+import com.nimbusds.jose.proc.BadJOSEException;
+import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
+import com.nimbusds.jose.proc.JWSVerificationKeySelector;
+import com.nimbusds.jose.proc.SecurityContext;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.jwt.proc.BadJWTException;
+import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
+import com.nimbusds.jwt.proc.DefaultJWTProcessor;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.Table;
+import io.shredlog.kafka.wire.Peer;
+import java.text.ParseException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An OpenID Connect issuer, whose signed tokens for one audience log in the user that a claim
+ * gives.
+ *
+ * @param ca the authority of its HTTPS certificate, in PEM, if that is a private one
+ * @param keys its public keys as JWKs, by thumbprint and id, so that logins go on while it is away
+ */
+record TokenIssuer(
+    String name,
+    String url,
+    String audience,
+    String userClaim,
+    @Nullable String ca,
+    List<String> users,
+    SortedMap<String, String> keys)
+    implements Issuer {
+  /** By name. */
+  static final Table<TokenIssuer> TABLE = Table.lasting("token-issuers", TokenIssuer.class);
+
+  private static final Set<JWSAlgorithm> ALGORITHMS =
+      Stream.of(JWSAlgorithm.Family.RSA, JWSAlgorithm.Family.EC)
+          .flatMap(Set::stream)
+          .collect(Collectors.toUnmodifiableSet());
+
+  @Override
+  public String description() {
+    return "tokens from %s for %s, by %s".formatted(url, audience, userClaim);
+  }
+
+  /** A login rests on the key that signed its token, and on the claim that named its user. */
+  @Override
+  public boolean upholds(Rows rows, List<String> restsOn) {
+    return keys.containsKey(restsOn.getFirst()) && userClaim.equals(restsOn.getLast());
+  }
+
+  TokenIssuer withKeys(SortedMap<String, String> latest) {
+    return new TokenIssuer(name, url, audience, userClaim, ca, users, latest);
+  }
+
+  /**
+   * Gives nothing if none of its keys signed the token, and throws if one did but it is not valid.
+   */
+  Optional<Peer.Vouched> vouch(SignedJWT token) throws ParseException, BadJWTException {
+    var processor = new DefaultJWTProcessor<SecurityContext>();
+    processor.setJWSTypeVerifier(
+        new DefaultJOSEObjectTypeVerifier<>(
+            JOSEObjectType.JWT,
+            new JOSEObjectType("at+jwt"),
+            new JOSEObjectType("application/at+jwt"),
+            null));
+    processor.setJWTClaimsSetVerifier(
+        new DefaultJWTClaimsVerifier<>(
+            audience, new JWTClaimsSet.Builder().issuer(url).build(), Set.of("exp")));
+    for (var key : keys.entrySet()) {
+      processor.setJWSKeySelector(
+          new JWSVerificationKeySelector<>(
+              ALGORITHMS, new ImmutableJWKSet<>(new JWKSet(JWK.parse(key.getValue())))));
+      try {
+        long until = processor.process(token, null).getExpirationTime().toInstant().toEpochMilli();
+        return Optional.of(new Peer.Vouched(name, List.of(key.getKey(), userClaim), until));
+      } catch (BadJWTException wrongClaims) {
+        throw wrongClaims;
+      } catch (BadJOSEException | JOSEException _) {
+        // Another key may have signed it.
+      }
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,131 @@
+package io.shredlog.kafka.logins;
+
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import com.nimbusds.jwt.proc.BadJWTException;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.access.User;
+import io.shredlog.env.Refusal;
+import io.shredlog.kafka.wire.Issuers;
+import io.shredlog.kafka.wire.Peer;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.text.ParseException;
+import java.util.List;
+import java.util.Optional;
+import javax.net.ssl.X509TrustManager;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs clients in by the issuers in this node's metadata, and says if a login lasts. Thread-safe.
+ */
+public final class TrustedIssuers implements Issuers {
+  private static final Logger LOG = LoggerFactory.getLogger(TrustedIssuers.class);
+
+  private final NodeContext node;
+  private final ClientTrust trust;
+  private final SigningKeys keys;
+
+  public TrustedIssuers(NodeContext node) {
+    this.node = node;
+    this.trust = new ClientTrust(node.metadata());
+    this.keys = new SigningKeys(node);
+  }
+
+  /** Serves the admin routes, and follows the issuers' keys. */
+  public void start() {
+    new IssuerAdmin(node, keys).serve();
+    keys.start();
+  }
+
+  /** For the TLS handshake, in which a client learns that its certificate is refused. */
+  public X509TrustManager trust() {
+    return trust;
+  }
+
+  @Override
+  public boolean takesCertificates() {
+    return node.metadata().image().sizeOf(CertificateIssuer.TABLE) > 0;
+  }
+
+  @Override
+  public boolean takesTokens() {
+    return node.metadata().image().sizeOf(TokenIssuer.TABLE) > 0;
+  }
+
+  /** It checks the chain again, since a resumed TLS session has not. */
+  @Override
+  public Optional<Peer.Login> byCertificate(X509Certificate[] chain) {
+    try {
+      return logIn(Certificates.commonName(chain[0]).orElse(null), trust.vouch(chain));
+    } catch (CertificateException _) {
+      return Optional.empty();
+    }
+  }
+
+  @Override
+  public Optional<Peer.Login> byToken(String text) {
+    try {
+      SignedJWT token = SignedJWT.parse(text);
+      JWTClaimsSet claims = token.getJWTClaimsSet();
+      for (TokenIssuer issuer : node.metadata().image().all(TokenIssuer.TABLE)) {
+        if (issuer.url().equals(claims.getIssuer())
+            && claims.getAudience().contains(issuer.audience())) {
+          Optional<Peer.Vouched> proof = issuer.vouch(token);
+          if (proof.isPresent()) {
+            return logIn(claims.getStringClaim(issuer.userClaim()), List.of(proof.get()));
+          }
+          keys.requireAskedFor(issuer, String.valueOf(token.getHeader().getKeyID()));
+        }
+      }
+      logFailure("no trusted issuer signed its token for this audience");
+    } catch (ParseException _) {
+      logFailure("its token is not a signed JWT with text for a user");
+    } catch (BadJWTException _) {
+      logFailure("its token has expired, is not yet valid, or has no expiry");
+    }
+    return Optional.empty();
+  }
+
+  private Optional<Peer.Login> logIn(@Nullable String name, List<Peer.Vouched> proofs) {
+    User user = name == null ? null : node.metadata().image().get(User.TABLE, name);
+    if (user == null) {
+      logFailure("its certificate or token names nobody in `shredlog user list`");
+      return Optional.empty();
+    }
+    Optional<Peer.Vouched> proof =
+        proofs.stream().filter(one -> !hasExpired(one) && isUpheld(one, user)).findFirst();
+    if (proof.isEmpty()) {
+      logFailure("its token has expired, or its issuer may not name " + name);
+    }
+    return proof.map(one -> new Peer.Login(user.name(), one));
+  }
+
+  /**
+   * Whether a login has not been revoked. One that has only expired is refused, which ends the
+   * connection: its client may come back with a newer proof, and a denial would stop it for good.
+   */
+  public boolean stillHolds(Peer.Vouched proof, User user) {
+    if (!node.metadata().isInformed() || hasExpired(proof)) {
+      throw Refusal.unavailable("The client's certificate or token may no longer hold.");
+    }
+    return isUpheld(proof, user);
+  }
+
+  private boolean hasExpired(Peer.Vouched proof) {
+    return node.env().clock().epochMillis() >= proof.untilMillis();
+  }
+
+  private boolean isUpheld(Peer.Vouched proof, User user) {
+    Image image = node.metadata().image();
+    Issuer issuer = Issuer.find(image, proof.issuer());
+    return issuer != null && issuer.mayName(user) && issuer.upholds(image, proof.restsOn());
+  }
+
+  static void logFailure(String why) {
+    LOG.info("A login failed: {}.", why);
+  }
+}

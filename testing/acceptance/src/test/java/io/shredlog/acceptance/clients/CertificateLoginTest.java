@@ -1,0 +1,163 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Client certificates, which OpenSSL issues and revokes. */
+class CertificateLoginTest extends LoginCluster {
+  private static final String YEAR = "-days 365";
+
+  @BeforeAll
+  static void trustAnAuthority() {
+    found("ours");
+    found("other");
+    cluster.shredlog().run("auth", "add", "mtls", "--ca", file("ours/ca.pem"));
+    addWriter("ada");
+  }
+
+  @Test
+  void oneLogsInItsUserAndPasswordsStillWork() throws Exception {
+    Path ada = issue("ours", "/O=Quayside/CN=ada", YEAR);
+    String password = cluster.shredlog().json("user", "add", "ben").get("password").asString();
+
+    assertWrites(producer(ada));
+    assertThat(
+            kcat(
+                "security.protocol=SSL",
+                "ssl.certificate.location=" + ada,
+                "ssl.key.location=" + ada))
+        .contains("notes");
+    var both =
+        account("ben", password).java("ssl.keystore.type=PEM", "ssl.keystore.location=" + ada);
+    try (var plain = account("ben", password).admin();
+        var certified = Admin.create(both)) {
+      assertThat(plain.listTopics().names().get()).isEmpty();
+      assertThat(certified.listTopics().names().get()).as("SASL decides").isEmpty();
+    }
+  }
+
+  @Test
+  void oneFromANamesakeOfTheAuthorityOrThatHasExpiredIsRefused() {
+    assertShutOut(producer(issue("other", "/CN=ada", YEAR)));
+    assertShutOut(
+        producer(issue("ours", "/CN=ada", "-startdate 200101000000Z -enddate 200102000000Z")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/CN=admin", "/CN=stranger", "/CN=ada/CN=stranger", "/O=ada"})
+  void oneThatNamesAnAdministratorOrNoOneUserGetsNoAnswer(String subject) {
+    try (var producer = producer(issue("ours", subject, YEAR), "max.block.ms=2000")) {
+      assertThatThrownBy(() -> producer.partitionsFor("notes"))
+          .isInstanceOf(TimeoutException.class);
+    }
+  }
+
+  @Test
+  void aRevocationEndsOpenConnectionsAndOutlastsItsList() throws Exception {
+    Path stolen = issue("ours", "/CN=ada", YEAR);
+    var open = producer(stolen);
+    send(open);
+    shell(
+        "cd ours; openssl ca -config conf -revoke %s; openssl ca -config conf -gencrl -crldays 1 -out crl.pem"
+            .formatted(stolen));
+
+    var forged =
+        cluster
+            .shredlog()
+            .attempt(
+                "auth", "add", "mtls", "--ca", file("other/ca.pem"), "--crl", file("ours/crl.pem"));
+    cluster
+        .shredlog()
+        .run("auth", "add", "mtls", "--ca", file("ours/ca.pem"), "--crl", file("ours/crl.pem"));
+
+    assertThat(forged.err()).contains("No certificate in --ca signed");
+    assertDenied(open);
+    cluster.shredlog().run("auth", "add", "mtls", "--ca", file("ours/ca.pem"));
+    assertShutOut(producer(stolen));
+    assertWrites(producer(issue("ours", "/CN=ada", YEAR)));
+  }
+
+  @Test
+  void anAuthorityThatMayNameTheAdministratorDoesSoUntilItIsRemoved() throws Exception {
+    found("staff");
+    String name =
+        cluster
+            .shredlog()
+            .json("auth", "add", "mtls", "--ca", file("staff/ca.pem"), "--user", "admin")
+            .get("name")
+            .asString();
+    var open = producer(issue("staff", "/CN=admin", YEAR));
+    send(open);
+
+    cluster.shredlog().run("auth", "remove", name, "--yes");
+
+    assertDenied(open);
+    assertShutOut(producer(issue("staff", "/CN=admin", YEAR)));
+    assertThat(cluster.shredlog().run("auth", "list").text())
+        .contains("CN=Clients")
+        .doesNotContain(name);
+  }
+
+  private static Path file(String name) {
+    return cluster.scratch().resolve(name);
+  }
+
+  private static void found(String authority) {
+    shell(
+        """
+        mkdir %s; cd %<s; touch index; cat >conf
+        openssl req -x509 -newkey rsa:2048 -nodes -keyout ca.key -out ca.pem -subj /CN=Clients
+        """
+            .formatted(authority),
+        """
+        [ca]
+        default_ca = ca
+        database = index
+        new_certs_dir = .
+        certificate = ca.pem
+        private_key = ca.key
+        default_md = sha256
+        rand_serial = yes
+        unique_subject = no
+        policy = any
+        [any]
+        organizationName = optional
+        commonName = optional
+        """);
+  }
+
+  /** A file with a new key and its certificate. */
+  private static Path issue(String authority, String subject, String dates) {
+    return Path.of(
+        shell(
+            """
+        cd %s; file=$(mktemp -p "$PWD")
+        openssl req -newkey rsa:2048 -nodes -keyout "$file" -out request -subj %s
+        openssl ca -batch -notext -config conf -in request %s >>"$file"
+        echo "$file"
+        """
+                .formatted(authority, subject, dates)));
+  }
+
+  private static KafkaProducer<String, String> producer(Path identity) {
+    return producer(identity, "acks=all");
+  }
+
+  private static KafkaProducer<String, String> producer(Path identity, String setting) {
+    return account("client", "")
+        .producer(
+            "security.protocol=SSL",
+            "ssl.keystore.type=PEM",
+            "ssl.keystore.location=" + identity,
+            setting);
+  }
+}

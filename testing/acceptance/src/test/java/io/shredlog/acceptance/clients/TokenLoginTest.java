@@ -1,0 +1,195 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jwt.PlainJWT;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import javax.security.auth.callback.Callback;
+import javax.security.auth.login.AppConfigurationEntry;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.security.auth.AuthenticateCallbackHandler;
+import org.apache.kafka.common.security.oauthbearer.OAuthBearerTokenCallback;
+import org.apache.kafka.common.security.oauthbearer.internals.secured.BasicOAuthBearerToken;
+import org.apache.kafka.common.serialization.StringSerializer;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** OAUTHBEARER, with a real issuer and with one that signs anything. */
+class TokenLoginTest extends LoginCluster {
+  private static final int HOUR = 3600;
+  private static final String MODULE =
+      "sasl.jaas.config=" + SECURITY + "oauthbearer.OAuthBearerLoginModule required ";
+
+  /** Gives the Java client a test's token for each login, unchecked. */
+  public static final class Tokens implements AuthenticateCallbackHandler {
+    private Supplier<?> tokens;
+
+    @Override
+    public void configure(
+        Map<String, ?> settings, String mechanism, List<AppConfigurationEntry> jaas) {
+      tokens = (Supplier<?>) settings.get("tokens");
+    }
+
+    @Override
+    public void handle(Callback[] callbacks) {
+      if (callbacks[0] instanceof OAuthBearerTokenCallback wanted) {
+        wanted.token(
+            new BasicOAuthBearerToken(
+                (String) tokens.get(), Set.of(), Long.MAX_VALUE, "client", null));
+      }
+    }
+
+    @Override
+    public void close() {}
+  }
+
+  @BeforeAll
+  static void addUser() {
+    addWriter("billing");
+  }
+
+  @Test
+  void aStockClientGetsItsTokenFromARealIssuer() throws Exception {
+    var command = List.of("node", Program.CLIENTS.resolve("issuer.js").toString());
+    try (var issuer = new Program(cluster.scratch(), command, Map.of(), List.of())) {
+      String url = issuer.awaitLines(1).getFirst();
+      trust(url);
+      System.setProperty("org.apache.kafka.sasl.oauthbearer.allowed.urls", url + "/token");
+
+      assertWrites(
+          account("billing", "")
+              .producer(
+                  "sasl.mechanism=OAUTHBEARER",
+                  "sasl.oauthbearer.token.endpoint.url=" + url + "/token",
+                  "sasl.login.callback.handler.class="
+                      + SECURITY
+                      + "oauthbearer.OAuthBearerLoginCallbackHandler",
+                  MODULE + "clientId=\"billing\" clientSecret=\"secret\";"));
+    }
+  }
+
+  @Test
+  void wrongAndExpiredTokensAreRefused() throws Exception {
+    try (var issuer = new OwnIssuer();
+        var forger = new OwnIssuer()) {
+      trust(issuer.url());
+      assertWrites(producer(() -> issuer.sign(issuer.claims("billing", HOUR))));
+
+      for (String token :
+          List.of(
+              "nonsense",
+              new PlainJWT(issuer.claims("billing", HOUR).build()).serialize(),
+              forger.sign(issuer.claims("billing", HOUR)),
+              forger.sign(forger.claims("billing", HOUR)),
+              issuer.sign(issuer.claims("billing", -1)),
+              issuer.sign(issuer.claims("billing", HOUR).claim("exp", null)),
+              issuer.sign(
+                  issuer
+                      .claims("billing", 2 * HOUR)
+                      .claim("nbf", Instant.now().getEpochSecond() + HOUR)),
+              issuer.sign(issuer.claims("billing", HOUR).audience("mail")),
+              issuer.sign(issuer.claims("stranger", HOUR)),
+              issuer.sign(issuer.claims("admin", HOUR)))) {
+        assertShutOut(producer(() -> token));
+      }
+    }
+  }
+
+  @Test
+  void aConnectionOutlivesItsTokenOnlyByRenewingIt() throws Exception {
+    try (var issuer = new OwnIssuer()) {
+      trust(issuer.url());
+      var only = new ConcurrentHashMap<String, String>();
+      var stale =
+          producer(
+              () -> only.computeIfAbsent("billing", user -> issuer.sign(issuer.claims(user, 8))),
+              Map.of("request.timeout.ms", 4000, "delivery.timeout.ms", 5000));
+      send(stale);
+      try (var renewing = producer(() -> issuer.sign(issuer.claims("billing", 8)))) {
+        send(renewing);
+
+        Thread.sleep(Duration.ofSeconds(8));
+
+        send(renewing);
+        assertThat(renewing.metrics().values())
+            .anyMatch(
+                one ->
+                    one.metricName().name().equals("successful-reauthentication-total")
+                        && (double) one.metricValue() > 0);
+        // A producer that has metadata keeps trying to log in, until its event times out.
+        assertFails(stale, TimeoutException.class);
+      }
+    }
+  }
+
+  @Test
+  void aNewKeyWorksAtOnceAndAWithdrawnKeyOrARemovedIssuerEndsOpenConnections() throws Exception {
+    String name;
+    String fresh;
+    try (var issuer = new OwnIssuer()) {
+      name = trust(issuer.url());
+      String old = issuer.sign(issuer.claims("billing", HOUR));
+      var before = producer(() -> old);
+      send(before);
+
+      issuer.replaceKey();
+      fresh = issuer.sign(issuer.claims("billing", HOUR));
+
+      assertWrites(producer(() -> fresh));
+      trust(issuer.url());
+      assertDenied(before);
+      assertShutOut(producer(() -> old));
+    }
+    var whileItIsAway = producer(() -> fresh);
+    send(whileItIsAway);
+    cluster.shredlog().run("auth", "remove", name, "--yes");
+    assertDenied(whileItIsAway);
+    assertShutOut(producer(() -> fresh));
+  }
+
+  @Test
+  void anIssuerThatIsMisnamedUnencryptedOrAwayIsNotAdded() throws Exception {
+    String url;
+    try (var issuer = new OwnIssuer()) {
+      url = issuer.url();
+      assertThatThrownBy(() -> trust(url + "/")).hasMessageContaining("calls itself");
+      assertThatThrownBy(() -> trust(url.replace("127.0.0.1", "localhost")))
+          .hasMessageContaining("https://");
+    }
+    assertThatThrownBy(() -> trust(url)).hasMessageContaining("can't get the keys");
+  }
+
+  private static String trust(String url) {
+    return cluster
+        .shredlog()
+        .json("auth", "add", "oidc", "--issuer", url, "--audience", "kafka")
+        .get("name")
+        .asString();
+  }
+
+  private static KafkaProducer<String, String> producer(Supplier<String> tokens) {
+    return producer(tokens, Map.of());
+  }
+
+  private static KafkaProducer<String, String> producer(
+      Supplier<String> tokens, Map<String, ?> more) {
+    Properties settings =
+        account("client", "")
+            .java(
+                "sasl.mechanism=OAUTHBEARER",
+                "sasl.client.callback.handler.class=" + Tokens.class.getName(),
+                MODULE + "unsecuredLoginStringClaim_sub=\"unused\";");
+    settings.putAll(more);
+    settings.put("tokens", tokens);
+    return new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer());
+  }
+}
