@@ -8,6 +8,7 @@
   <dependencies>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-env</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-env-os</artifactId><version>${project.version}</version></dependency>
+    <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-raft</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-sealing</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-segment-log</artifactId><version>${project.version}</version></dependency>
     <dependency><groupId>io.shredlog</groupId><artifactId>shredlog-cluster</artifactId><version>${project.version}</version></dependency>
