@@ -3,6 +3,7 @@ package io.shredlog.sealing;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding.Reason;
 import io.shredlog.sealing.PersonalSpans.Kind;
+import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.Skeletons;
 import io.shredlog.sealing.policy.Entity;
@@ -71,8 +72,9 @@ final class Attribution {
   @Nullable SchemaId unknownSchema;
 
   private final StreamRules rules;
-  private final Classifier classifier;
-  private final Walk walk;
+  final Classifier classifier;
+  final Walk walk;
+  private final JsonDocument listOfPaths = new JsonDocument();
   private final EventPeople cast;
   private final PersonalSpans found;
   private boolean namesAnyone;
@@ -93,6 +95,7 @@ final class Attribution {
   void release() {
     classifier.release();
     walk.release();
+    listOfPaths.release();
     recovery = null;
     readings = null;
   }
@@ -186,14 +189,6 @@ final class Attribution {
     int headers = OwnHeaders.producerHeaders(events, event, form);
     int erasedMark = OwnHeaders.find(events, event, headers, OwnHeaders.ERASED);
     int lostMark = OwnHeaders.find(events, event, headers, OwnHeaders.LOST);
-    JsonTape spare = classifier.value.json.tape;
-    ErasedPaths erased = erasedMark < 0 ? null : new ErasedPaths(events, event, erasedMark, spare);
-    ErasedPaths blanked = erased;
-    if (lostMark >= 0) {
-      blanked = new ErasedPaths(events, event, erasedMark, spare);
-      blanked.read(events, event, lostMark, spare);
-    }
-    Entity entity = classifier.classify(events, event, headers, blanked != null);
     drifted = false;
     mayHideSomeone = false;
     lacksOnlyIds = false;
@@ -201,29 +196,54 @@ final class Attribution {
     if (!unlinked.isEmpty()) {
       unlinked.clear();
     }
-    SkeletonPlan shape =
+    boolean isMasked = erasedMark >= 0 || lostMark >= 0;
+    boolean mayHaveProgram =
         usesPrograms
-                && entity.json()
-                && headers == events.headerCount(event)
-                && classifier.unknownSchema == null
+            && headers + (erasedMark < 0 ? 0 : 1) == events.headerCount(event)
+            && (!isMasked || classifier.hasJsonValue(events, event));
+    Entity entity = classifier.classify(events, event, headers, isMasked && !mayHaveProgram);
+    SkeletonPlan shape =
+        mayHaveProgram && entity.json() && classifier.unknownSchema == null
             ? classifier.shape
             : null;
-    EventProgram known = shape == null ? null : shape.programFor(events, event, classifier.fit);
+    EventProgram known =
+        shape == null ? null : shape.programFor(events, event, isMasked, classifier.fit);
     if (known != null && follow(known, entity, events, event, holes)) {
       return;
     }
     program = null;
     int first = holes.size();
-    walk.begin(entity, events, event, erased, blanked);
+    if (isMasked) {
+      beginMasked(
+          mayHaveProgram ? classifier.classify(events, event, headers, true) : entity,
+          events,
+          event,
+          erasedMark,
+          lostMark);
+    } else {
+      walk.begin(entity, events, event, null, null);
+    }
     walk.value(events.valueStart(event), events.valueLength(event));
     walk.finish(events, event, headers);
-    conclude(events, event, form, blanked != null, holes);
+    conclude(events, event, form, isMasked, holes);
     if (shape != null && known == null && reason == null && --eventsUntilRecording < 0) {
       EventProgram recorded =
-          new ProgramRecorder(this, classifier, walk.ids, events, event, holes, first).record();
+          new ProgramRecorder(this, shape, events, event, holes, first).record(headers);
       eventsUntilRecording =
           recorded != null && shape.add(recorded) ? 0 : EVENTS_AFTER_A_FAILED_RECORDING;
     }
+  }
+
+  private void beginMasked(
+      Entity entity, EventBatch events, int event, int erasedMark, int lostMark) {
+    ErasedPaths erased =
+        erasedMark < 0 ? null : new ErasedPaths(events, event, erasedMark, listOfPaths.tape);
+    walk.begin(
+        entity,
+        events,
+        event,
+        erased,
+        lostMark < 0 ? erased : ErasedPaths.goneFrom(events, event, listOfPaths.tape));
   }
 
   /** Returns false, having added no holes, unless the event's ids name as many people. */

@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
  * What {@link Attribution} found in one event, in a form that holds for any other of its skeleton
  * that passes some checks. It knows no rules: see {@link ProgramRecorder}. Threads share it.
  *
+ * @param isMasked whether its last header is our list of what is erased, and not a producer's
  * @param nulls the landmarks of the spots that must be null, and {@code filled} of the others
  * @param ids one for each person, in their order
  */
 record EventProgram(
+    boolean isMasked,
     Presence key,
     Header[] headers,
     int[] nulls,

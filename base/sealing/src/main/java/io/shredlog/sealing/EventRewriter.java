@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Rewrites one event with some of its holes replaced, and marks what was erased. Sealing, masking
@@ -51,6 +52,7 @@ final class EventRewriter {
   private int headers;
   private int firstHole;
   private int valueFieldStart;
+  private byte @Nullable [] erasedHeader;
 
   EventRewriter(PersonalSpans holes) {
     this.holes = holes;
@@ -65,6 +67,7 @@ final class EventRewriter {
     if (!moves.isEmpty()) {
       moves.clear();
     }
+    erasedHeader = null;
     erased.clear();
     lost.clear();
     fills.clear();
@@ -166,6 +169,11 @@ final class EventRewriter {
     lost.set(edits.size() - 1);
   }
 
+  /** Gives the whole {@code shredlog-erased} header, where it is known what the marks will make. */
+  void useErasedHeader(byte[] header) {
+    erasedHeader = header;
+  }
+
   /** Whether {@link #write} will name any hole by its path. */
   boolean marksAny() {
     return !erased.isEmpty() || !lost.isEmpty();
@@ -198,7 +206,9 @@ final class EventRewriter {
     if (marksLost) {
       putHeader(OwnHeaders.LOST, paths(earlierLost, lost), out);
     }
-    if (marksErased) {
+    if (erasedHeader != null) {
+      out.put(erasedHeader);
+    } else if (marksErased) {
       putHeader(OwnHeaders.ERASED, paths(earlierPaths, erased), out);
     }
   }

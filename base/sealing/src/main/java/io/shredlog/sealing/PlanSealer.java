@@ -34,10 +34,11 @@ final class PlanSealer {
     envelopes.bindsNamesAsText = plan.rules().release().covers(Release.V0_3);
     int lost = 0;
     for (int event = 0; event < plan.count(); event++) {
-      EventProgram program = plan.keys().keysWereLost() ? null : plan.programs.of(event);
       boolean anyErased = plan.anyErased(event, true);
-      if (program != null && (!anyErased || program.ids().length <= Long.SIZE)) {
-        run(program, event, anyErased ? erasedIn(event) : 0, out, cuts);
+      SealedLayout layout =
+          plan.keys().keysWereLost() ? null : plan.masker.layoutOf(event, anyErased);
+      if (layout != null) {
+        run(layout, event, out, cuts);
         lost += anyErased ? 1 : 0;
       } else {
         boolean dropsShared =
@@ -49,24 +50,11 @@ final class PlanSealer {
     return lost;
   }
 
-  private long erasedIn(int event) {
-    long erased = 0;
-    for (int person = 0; person < plan.peopleIn(event); person++) {
-      erased |= plan.outcome(plan.firstPerson(event) + person) == Outcome.ERASED ? 1L << person : 0;
-    }
-    return erased;
-  }
-
-  private void run(EventProgram program, int event, long erased, EventBatch out, Cuts cuts) {
-    SealedLayout layout = program.layouts().find(erased);
-    if (layout == null) {
-      layout = program.layouts().make(program, erased, () -> erasedPaths(event));
-    }
+  private void run(SealedLayout layout, int event, EventBatch out, Cuts cuts) {
     EventBatch events = plan.events();
     plan.visit(event);
     writer.begin(plan.editedFrom, plan.firstPerson(event));
-    int ciphertext =
-        writer.write(program.holes(), layout, events, event, plan.keys(), out.beginEvent());
+    int ciphertext = writer.write(layout, events, event, plan.keys(), out.beginEvent());
     out.endEvent(events.offset(event), events.timestamp(event));
     out.markOpaqueTail(ciphertext);
     if (plan.programs.hasFit(event)) {
@@ -75,23 +63,8 @@ final class PlanSealer {
     }
   }
 
-  private String erasedPaths(int event) {
-    blankAll(event, true);
-    return editor.erasedPaths();
-  }
-
-  private void blankAll(int event, boolean anyErased) {
-    plan.beginEditing(event);
-    for (int hole = plan.editedFrom; hole < plan.editedTo; hole++) {
-      editor.blank();
-      if (anyErased && plan.isErased(event, hole)) {
-        editor.markErased();
-      }
-    }
-  }
-
   private void sealEvent(int event, boolean anyErased, EventBatch out) {
-    blankAll(event, anyErased);
+    plan.masker.blankAll(event, anyErased);
     EventBatch events = plan.events();
     boolean marksPart =
         verdicts.partlyQuarantined.get(event)

@@ -14,7 +14,6 @@ import io.shredlog.sealing.schema.Framing;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,17 +41,16 @@ final class ProgramRecorder {
 
   ProgramRecorder(
       Attribution result,
-      Classifier classifier,
-      IdReader reader,
+      SkeletonPlan shape,
       EventBatch events,
       int event,
       PersonalSpans found,
       int firstHole) {
     this.policy = result.rules().policy();
-    this.classifier = classifier;
-    this.shape = Objects.requireNonNull(classifier.shape);
+    this.classifier = result.classifier;
+    this.shape = shape;
     this.entity = shape.entity();
-    this.reader = reader;
+    this.reader = result.walk.ids;
     this.people = result.people();
     this.events = events;
     this.event = event;
@@ -61,7 +59,8 @@ final class ProgramRecorder {
     this.ids = new IdPlace[people.size()];
   }
 
-  @Nullable EventProgram record() {
+  /** Any header after the producer's is the list of what is erased. */
+  @Nullable EventProgram record(int producerHeaders) {
     Place key = entity.key();
     if (entity.keyIsJson() || (policy.compiled().typedBySchema() && key.valueIds().length > 0)) {
       return null;
@@ -83,13 +82,14 @@ final class ProgramRecorder {
       }
     }
     Header[] headers = new Header[events.headerCount(event)];
-    Arrays.setAll(headers, this::takeHeader);
+    Arrays.setAll(headers, header -> takeHeader(header, header >= producerHeaders));
     if (!isRegular
         || firstHole + holes.size() < found.size()
         || Arrays.asList(ids).contains(null)) {
       return null;
     }
     return new EventProgram(
+        producerHeaders < headers.length,
         ofKey,
         headers,
         nulls.build().toArray(),
@@ -99,18 +99,20 @@ final class ProgramRecorder {
         new SealedLayout.Cache(entity.name(), shape.gaps()));
   }
 
-  private Header takeHeader(int header) {
-    int nameStart = events.headerNameStart(event, header);
+  private Header takeHeader(int header, boolean isOurs) {
     byte[] name =
-        Arrays.copyOfRange(
-            events.bytes(), nameStart, nameStart + events.headerNameLength(event, header));
+        copy(events.headerNameStart(event, header), events.headerNameLength(event, header));
     int start = events.headerValueStart(event, header);
     int length = events.headerValueLength(event, header);
+    if (isOurs) {
+      isRegular &= length > 0 && Utf8.isValid(events.bytes(), start, start + length);
+      return new Header(name, Presence.FILLED, copy(start, length));
+    }
     isRegular &=
         Utf8.isValid(name, 0, name.length) && !OwnHeaders.isReserved(events, event, header);
     if (classifier.isTypeHeader(events, event, header)) {
       // Only a listed type is nobody's, and so fit to be kept here.
-      byte[] type = Arrays.copyOfRange(events.bytes(), start, start + Math.max(0, length));
+      byte[] type = copy(start, length);
       isRegular &= policy.compiled().byName().get(type, 0, type.length) != null;
       return new Header(name, Presence.FILLED, type);
     }
@@ -119,6 +121,10 @@ final class ProgramRecorder {
     isRegular &=
         place.name().isClear() && place.valueIds().length == 0 && !Framing.isHeaderName(name);
     return new Header(name, takeField(Kind.HEADER_VALUE, place, start, length, header), null);
+  }
+
+  private byte[] copy(int start, int length) {
+    return Arrays.copyOfRange(events.bytes(), start, start + Math.max(0, length));
   }
 
   private Presence takeField(Kind kind, Place place, int start, int length, int number) {

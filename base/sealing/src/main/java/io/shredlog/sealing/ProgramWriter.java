@@ -56,13 +56,8 @@ final class ProgramWriter {
   }
 
   /** Appends the event's body, and returns the size of the ciphertexts and tags that end it. */
-  int write(
-      Hole[] program,
-      SealedLayout layout,
-      EventBatch events,
-      int event,
-      KeyBatch keys,
-      Bytes body) {
+  int write(SealedLayout layout, EventBatch events, int event, KeyBatch keys, Bytes body) {
+    Hole[] program = layout.holes();
     measure(program, layout, events, event);
     byte[] out =
         body.reserve(

@@ -64,7 +64,7 @@ public final class SealCheck {
     this.plan = plan;
     this.old = event;
     masked.clear();
-    isMasked = plan.maskIfNeeded(event, masked);
+    isMasked = plan.masker.maskIfNeeded(event, masked);
   }
 
   /** Opens an event as a reader of everything gets it, and returns whether it opens. */

@@ -65,7 +65,7 @@ public final class SealPlan {
   private final BitSet drifted = new BitSet();
   final BitSet reordered = new BitSet();
   private final BitSet holesDropped = new BitSet();
-  private final BitSet leftAsStored = new BitSet();
+  final BitSet leftAsStored = new BitSet();
   private final Map<Integer, List<KeyId>> aliases = new HashMap<>();
 
   // In these events someone has a former id, so everyone has two rows, and is sealed under both.
@@ -79,6 +79,7 @@ public final class SealPlan {
   final PersonalSpans holes = new PersonalSpans();
   private final EventRewriter editor = new EventRewriter(holes);
   final ScannedPrograms programs = new ScannedPrograms();
+  final PlanMasker masker = new PlanMasker(this, editor);
   private final Cuts cuts = new Cuts();
   private boolean keepsFits;
   private boolean usesPrograms = true;
@@ -540,23 +541,12 @@ public final class SealPlan {
    * many events lost values.
    */
   public int mask(EventBatch out) {
-    return mask(out, true);
+    return masker.mask(out, true);
   }
 
   /** Appends one event as a reader without the quarantine grant gets one that is quarantined. */
   public void withhold(int event, EventBatch out) {
-    beginEditing(event);
-    for (int hole = editedFrom; hole < editedTo; hole++) {
-      if (!verdicts.partlyQuarantined.get(event) || holes.owner(hole) == peopleIn(event) - 1) {
-        editor.blank();
-      } else {
-        editor.keep();
-      }
-    }
-    Bytes body = out.beginEvent();
-    editor.write(type(event), 1, body);
-    EventRewriter.putHeader(OwnHeaders.QUARANTINED, "true", body);
-    out.endEvent(events.offset(event), events.timestamp(event));
+    masker.withhold(event, out);
   }
 
   /**
@@ -649,17 +639,12 @@ public final class SealPlan {
 
   /** Whether {@link #mask} would give the events as they are. */
   public boolean masksNothing() {
-    for (int event = 0; event < types.size(); event++) {
-      if (anyErased(event, false) || hasHeaderToRename(event)) {
-        return false;
-      }
-    }
-    return true;
+    return masker.masksNothing();
   }
 
   /** As {@link #mask}, but a finding that awaits an amendment keeps its values. For disks. */
   public int scrub(EventBatch out) {
-    return mask(out, false);
+    return masker.mask(out, false);
   }
 
   /**
@@ -673,48 +658,6 @@ public final class SealPlan {
     } finally {
       goneOutcome = Outcome.ERASED;
     }
-  }
-
-  private int mask(EventBatch out, boolean refusedToo) {
-    int lost = 0;
-    for (int event = 0; event < types.size(); event++) {
-      boolean masks =
-          anyErased(event, false)
-              && !leftAsStored.get(event)
-              && (refusedToo || !verdicts.refused.get(event));
-      if (!masks && !hasHeaderToRename(event)) {
-        out.add(events, event);
-        continue;
-      }
-      writeMasked(event, masks, out.beginEvent());
-      out.endEvent(events.offset(event), events.timestamp(event));
-      lost += editor.erasedAny() ? 1 : 0;
-    }
-    return lost;
-  }
-
-  /** Visits one event. If {@link #mask} would change it, writes that body and returns true. */
-  boolean maskIfNeeded(int event, Bytes body) {
-    boolean masks = anyErased(event, false);
-    if (masks || hasHeaderToRename(event)) {
-      writeMasked(event, masks, body);
-      return true;
-    }
-    visit(event);
-    return false;
-  }
-
-  private void writeMasked(int event, boolean masks, Bytes body) {
-    beginEditing(event);
-    for (int hole = editedFrom; hole < editedTo; hole++) {
-      if (masks && isErased(event, hole)) {
-        editor.blank();
-        editor.markErased();
-      } else {
-        editor.keep();
-      }
-    }
-    editor.write(type(event), 0, body);
   }
 
   /** The events last scanned. */
@@ -758,15 +701,6 @@ public final class SealPlan {
   /** Whether release 0.1.0 may have found fewer of the event's people, or fewer of their ids. */
   boolean wasReadDifferently(int event) {
     return paired.get(event) || verdicts.damaged.get(event);
-  }
-
-  private boolean hasHeaderToRename(int event) {
-    for (int header = 0; form == Form.PRODUCED && header < events.headerCount(event); header++) {
-      if (OwnHeaders.isReserved(events, event, header)) {
-        return true;
-      }
-    }
-    return false;
   }
 
   boolean anyErased(int event) {

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * @param envelopes each hole's, or -1 if its owner is erased
  */
 record SealedLayout(
+    Hole[] holes,
     long erased,
     byte[] erasedHeader,
     byte[] opening,
@@ -71,6 +72,7 @@ record SealedLayout(
       opening.putVarint(owners.size());
       var layout =
           new SealedLayout(
+              program.holes(),
               erased,
               header.toArray(),
               opening.toArray(),

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param programs those recorded so far, from the first place on. Threads may lose each other's.
  */
 record SkeletonPlan(Entity entity, Spot[] spots, int[] gaps, @Nullable EventProgram[] programs) {
-  private static final int MOST_PROGRAMS = 8;
+  private static final int MOST_PROGRAMS = 16;
 
   /**
    * A value that is an id, or personal, or both, unless it turns out null or a placeholder.
@@ -28,9 +28,10 @@ record SkeletonPlan(Entity entity, Spot[] spots, int[] gaps, @Nullable EventProg
     this(entity, spots, gaps, new EventProgram[MOST_PROGRAMS]);
   }
 
-  @Nullable EventProgram programFor(EventBatch events, int event, Skeletons.Fit fit) {
+  @Nullable EventProgram programFor(
+      EventBatch events, int event, boolean isMasked, Skeletons.Fit fit) {
     for (EventProgram program : programs) {
-      if (program == null || program.fits(events, event, fit)) {
+      if (program == null || (program.isMasked() == isMasked && program.fits(events, event, fit))) {
         return program;
       }
     }

@@ -42,6 +42,7 @@ class ProgramsTest {
   };
 
   private int followed;
+  private int followedMasked;
   private int followedWithErasures;
 
   @Test
@@ -51,6 +52,7 @@ class ProgramsTest {
       assertAgree(usualPolicy(random), ProgramsTest::usualEvent, random);
     }
     assertThat(followed).isGreaterThan(10_000);
+    assertThat(followedMasked).isGreaterThan(300);
     assertThat(followedWithErasures).isGreaterThan(1_000);
   }
 
@@ -74,10 +76,11 @@ class ProgramsTest {
     String policy = "entities: {e: {clear: [$], people: [{id: $.id, owns: [%s]}]}}";
     var events = Collections.nCopies(8, Event.of(0, null, "{\"id\":1,\"a\":\"x\",\"b\":\"y\"}"));
     var plan = new SealPlan();
-    seal(plan, new Workbench(policy.formatted("$.a")), events);
+    seal(plan, new Workbench(policy.formatted("$.a")), events, Form.PRODUCED);
     assertThat(plan.programs.of(4)).isNotNull();
 
-    EventBatch sealed = seal(plan, new Workbench(policy.formatted("$.a, $.b")), events);
+    EventBatch sealed =
+        seal(plan, new Workbench(policy.formatted("$.a, $.b")), events, Form.PRODUCED);
 
     assertThat(sealed.events())
         .map(Event::valueText)
@@ -88,19 +91,27 @@ class ProgramsTest {
     var bench = new Workbench(policy);
     List<Event> taught = Stream.generate(() -> teachers.apply(random)).limit(3).toList();
     // A new plan learns from its first event.
-    taught.forEach(event -> seal(new SealPlan().refusingNothing(), bench, List.of(event)));
+    taught.forEach(
+        event -> seal(new SealPlan().refusingNothing(), bench, List.of(event), Form.PRODUCED));
     SealPlan compiled = new SealPlan().refusingNothing().forBlocks();
     SealPlan general = new SealPlan().refusingNothing().withoutPrograms();
-    for (int round = 0; round < 3; round++) {
+    for (int round = 0; round < 4; round++) {
       List<Event> events =
           IntStream.range(0, EVENTS)
               .mapToObj(n -> varied(taught.get(random.nextInt(3)), n, random))
               .toList();
+      // In the last round, a producer imitates what was scrubbed in the one before.
+      Form form = round == 2 ? Form.MASKED : Form.PRODUCED;
+      if (round >= 2) {
+        seal(general, bench, events, Form.PRODUCED);
+        events = masked(general);
+        bench.erase("" + random.nextInt(50));
+      }
       bench.assigned = random.nextInt(20) == 0 ? List.of(Workbench.id("9")) : List.of();
       bench.keysWereLost = random.nextInt(20) == 0;
-      EventBatch sealed = seal(compiled, bench, events);
+      EventBatch sealed = seal(compiled, bench, events, form);
 
-      assertThat(sealed.events()).as(policy).isEqualTo(seal(general, bench, events).events());
+      assertThat(sealed.events()).as(policy).isEqualTo(seal(general, bench, events, form).events());
       assertThat(throughABlock(bench, sealed, compiled)).as(policy).isEqualTo(sealed.events());
       assertThat(masked(compiled)).as(policy).isEqualTo(masked(general));
       assertThat(bench.open(sealed.events(), true)).as(policy).isEqualTo(masked(general));
@@ -110,6 +121,7 @@ class ProgramsTest {
         assertThat(factsOf(compiled, event)).as(policy).isEqualTo(factsOf(general, event));
         if (compiled.programs.of(event) != null) {
           followed++;
+          followedMasked += compiled.programs.of(event).isMasked() ? 1 : 0;
           followedWithErasures += compiled.anyErased(event) ? 1 : 0;
         }
       }
@@ -121,10 +133,9 @@ class ProgramsTest {
     return List.of(plan.type(event), plan.named(event), plan.drifted(event), plan.hasValues(event));
   }
 
-  private static EventBatch seal(SealPlan plan, Workbench bench, List<Event> events) {
+  private static EventBatch seal(SealPlan plan, Workbench bench, List<Event> events, Form form) {
     var keys = new KeyBatch();
-    plan.scan(
-        bench.rules.assigning(_ -> bench.assigned), EventBatch.of(events), Form.PRODUCED, keys);
+    plan.scan(bench.rules.assigning(_ -> bench.assigned), EventBatch.of(events), form, keys);
     bench.resolve(keys);
     var sealed = new EventBatch();
     plan.seal(new Random(1), sealed);

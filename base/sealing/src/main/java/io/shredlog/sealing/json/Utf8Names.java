@@ -4,7 +4,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
-import java.util.Arrays;
 
 /** Member and header names as UTF-8 bytes: their hash, and the stand-in for a sealed one. */
 public final class Utf8Names {
@@ -33,11 +32,18 @@ public final class Utf8Names {
 
   /** Whether the name is at that place. For a few bytes this beats the library's comparison. */
   static boolean equal(byte[] name, byte[] bytes, int start) {
-    int differences = 0;
-    for (int i = 0; i < name.length; i++) {
-      differences |= name[i] ^ bytes[start + i];
+    long differences = 0;
+    int last = name.length - Long.BYTES;
+    if (last < 0) {
+      for (int i = 0; i < name.length; i++) {
+        differences |= name[i] ^ bytes[start + i];
+      }
+      return differences == 0;
     }
-    return differences == 0;
+    for (int i = 0; i < last; i += Long.BYTES) {
+      differences |= (long) LONG.get(name, i) ^ (long) LONG.get(bytes, start + i);
+    }
+    return differences == 0 && (long) LONG.get(name, last) == (long) LONG.get(bytes, start + last);
   }
 
   /** Whether a span is that name. */
@@ -57,7 +63,6 @@ public final class Utf8Names {
   }
 
   public static boolean startsWith(byte[] bytes, int start, int length, byte[] prefix) {
-    return length >= prefix.length
-        && Arrays.equals(bytes, start, start + prefix.length, prefix, 0, prefix.length);
+    return length >= prefix.length && equal(prefix, bytes, start);
   }
 }
