@@ -27,7 +27,7 @@
   </build>
 
   <profiles>
-    <!-- MirrorMaker 2, for timing imports. Maven Central has it only up to this release. -->
+    <!-- MirrorMaker 2. Maven Central has it only up to this release. -->
     <profile>
       <id>mirror</id>
       <properties>
@@ -36,6 +36,16 @@
       </properties>
       <dependencies>
         <dependency><groupId>org.apache.kafka</groupId><artifactId>connect-mirror</artifactId><version>${kafka.version}</version></dependency>
+      </dependencies>
+    </profile>
+    <!-- Connect with Debezium's connector for PostgreSQL. -->
+    <profile>
+      <id>debezium</id>
+      <properties>
+        <outputDirectory>target/debezium</outputDirectory>
+      </properties>
+      <dependencies>
+        <dependency><groupId>io.debezium</groupId><artifactId>debezium-connector-postgres</artifactId><version>3.7.1.Final</version></dependency>
       </dependencies>
     </profile>
   </profiles>

@@ -1,4 +1,5 @@
 package io.shredlog.scenarios;
+import io.shredlog.scenarios.system.TableScenario;
 
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.scenarios.raft.RaftScenario;
@@ -14,6 +15,7 @@ import java.util.stream.Stream;
 enum Scenario {
   RAFT,
   SYSTEM,
+  TABLE,
   RECOVERY;
 
   static Optional<Scenario> named(String word) {
@@ -28,6 +30,7 @@ enum Scenario {
     switch (this) {
       case RAFT -> RaftScenario.run(world, coverage);
       case SYSTEM -> SystemScenario.run(world, coverage);
+      case TABLE -> TableScenario.run(world, coverage);
       case RECOVERY -> RecoveryScenario.run(world, coverage);
     }
   }
@@ -38,6 +41,7 @@ enum Scenario {
     return switch (this) {
       case RAFT -> faults.toList();
       case SYSTEM -> Stream.concat(faults, SystemScenario.required()).toList();
+      case TABLE -> TableScenario.required().toList();
       case RECOVERY -> RecoveryScenario.required().toList();
     };
   }

@@ -1,4 +1,5 @@
 package io.shredlog.scenarios;
+import io.shredlog.scenarios.system.TableScenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -38,7 +39,12 @@ class SimulationTest {
   }
 
   @Test
-  void aDisasterInAMigrationCostsOnlyWhatTheManualSays() {
+void aCompactedStreamAlwaysFoldsToItsTable() {
+  assertThat(Main.run(Scenario.TABLE, 10, 6, coverage)).isEmpty();
+  assertThat(coverage.counts().keySet()).containsAll(TableScenario.required().toList());
+}
+
+@Test void aDisasterInAMigrationCostsOnlyWhatTheManualSays() {
     assertThat(Main.run(Scenario.RECOVERY, 0, 24, coverage)).isEmpty();
 
     for (String disaster :

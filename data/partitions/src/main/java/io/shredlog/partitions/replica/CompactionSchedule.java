@@ -1,4 +1,5 @@
 package io.shredlog.partitions.replica;
+import java.util.function.LongSupplier;
 
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.partitions.PartitionState;
@@ -8,14 +9,14 @@ import java.util.OptionalLong;
 
 /** Decides when a partition is due a pass of compaction, and how far that goes. */
 final class CompactionSchedule {
-  private final long fileBytes;
+  private final long fileBytes; private final LongSupplier ledMillis;
 
   /** Since when this leader has seen events past {@link #dirtyFrom}, which no pass has covered. */
   private long dirtySinceMillis;
 
   private long dirtyFrom = -1;
 
-  CompactionSchedule(long fileBytes) {
+  CompactionSchedule(long fileBytes, LongSupplier ledMillis) { this.ledMillis = ledMillis;
     this.fileBytes = fileBytes;
   }
 
@@ -62,7 +63,7 @@ final class CompactionSchedule {
     boolean dirty =
         goal > clean && enough && dirtyBytes >= cleanup.dirtyRatio() * (dirtyBytes + cleanBytes);
     boolean spent =
-        compaction.firstTombstone() < compaction.coveredBy(nowMillis - cleanup.tombstoneMillis());
+        compaction.firstTombstone() < compaction.coveredBy(ledMillis.getAsLong() - cleanup.tombstoneMillis());
     return dirty || spent ? OptionalLong.of(goal) : OptionalLong.empty();
   }
 
@@ -70,7 +71,7 @@ final class CompactionSchedule {
   private long ageOfFirst(long offset, List<Span> files, long nowMillis) {
     if (dirtyFrom != offset) {
       dirtyFrom = offset;
-      dirtySinceMillis = nowMillis;
+      dirtySinceMillis = ledMillis.getAsLong();
     }
     long stamped =
         files.stream()
@@ -79,6 +80,6 @@ final class CompactionSchedule {
             .map(Span::maxTime)
             .filter(time -> time >= 0)
             .orElse(nowMillis);
-    return nowMillis - Math.min(stamped, dirtySinceMillis);
+    return Math.max(nowMillis - stamped, ledMillis.getAsLong() - dirtySinceMillis);
   }
 }

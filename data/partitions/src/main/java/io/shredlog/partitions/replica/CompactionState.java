@@ -10,21 +10,22 @@ import org.jspecify.annotations.Nullable;
 /**
  * How far a partition has been compacted. It is replicated, and says nothing of any key.
  *
- * @param covered when passes first reached some offsets, in order
+ * @param ledMillis the partition's own clock, which counts steady time under a leader
+ * @param covered by that clock, when passes first reached some offsets, in order
  * @param mapFrom no record below this supersedes another that is left
  * @param firstTombstone the first that only its time keeps
  * @param pass the one that has begun, which any leader goes on with
  * @param passes how many have ended
  * @param rewrites how many entries have changed what is left
  */
-record CompactionState(
+record CompactionState(long ledMillis,
     List<Covered> covered,
     long mapFrom,
     long firstTombstone,
     @Nullable Pass pass,
     long passes,
     long rewrites) {
-  static final CompactionState NONE = new CompactionState(List.of(), 0, Long.MAX_VALUE, null, 0, 0);
+  static final CompactionState NONE = new CompactionState(0, List.of(), 0, Long.MAX_VALUE, null, 0, 0);
 
   private static final int MOST_TIMES = 64;
 
@@ -62,8 +63,7 @@ record CompactionState(
 
   CompactionState after(StateChange.Compacted round) {
     Pass next = pass == null || pass.goal <= round.through() ? null : new Pass(pass.goal, 0);
-    return new CompactionState(
-        coveredAfter(round),
+    return new CompactionState(round.atMillis(), coveredAfter(round),
         round.mapFrom(),
         round.firstTombstone(),
         next,
@@ -71,7 +71,9 @@ record CompactionState(
         rewrites);
   }
 
-  private List<Covered> coveredAfter(StateChange.Compacted round) {
+  CompactionState after(StateChange.Led led) { return new CompactionState(led.millis(), covered, mapFrom, firstTombstone, pass, passes, rewrites); }
+
+private List<Covered> coveredAfter(StateChange.Compacted round) {
     var times = new TreeMap<Long, Long>();
     covered.forEach(
         mark -> times.putIfAbsent(Math.min(mark.through, round.timedFrom()), mark.atMillis));
@@ -88,7 +90,7 @@ record CompactionState(
   }
 
   private CompactionState with(@Nullable Pass next, long rewritten) {
-    return new CompactionState(covered, mapFrom, firstTombstone, next, passes, rewritten);
+    return new CompactionState(ledMillis, covered, mapFrom, firstTombstone, next, passes, rewritten);
   }
 
   /**

@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * go whole. Call it on the replica's loop.
  */
 final class Compactor {
-  private static final int PIECE_BYTES = 512 << 10;
-  private static final long OVERDUE_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final int PIECE_BYTES = 512 << 10; private static final int SAVES_PER_TOMBSTONE = 32;
+  private static final long OVERDUE_MILLIS = Duration.ofMinutes(1).toMillis(); private static final long RETRY_MILLIS = Duration.ofSeconds(3).toMillis();
   private static final String IN_BACKUP = "A backup is copying events.";
 
   private final Replicas host;
@@ -52,8 +52,10 @@ final class Compactor {
   private final Workers bulk;
   private final CompactionSchedule schedule;
 
-  private @Nullable String failure;
-  private long failingSinceNanos;
+  private final long electedAtNanos; private final long ledBeforeMillis;
+
+private @Nullable String failure;
+  private long failingSinceMillis; private long retryAtMillis;
 
   Compactor(
       Replicas host, LocalPartition partition, PartitionMachine machine, Sequencer sequencer) {
@@ -64,18 +66,26 @@ final class Compactor {
     node = host.node;
     loop = partition.replica().loop();
     bulk = node.env().threads().bulk();
-    schedule = new CompactionSchedule(host.layout.segmentBytes());
-  }
+    schedule = new CompactionSchedule(host.layout.segmentBytes(), this::ledMillis);
+electedAtNanos = node.env().clock().nanos(); ledBeforeMillis = machine.applied().compaction().ledMillis(); }
+
+/** No clock that is set, and no outage, takes from the time that consumers have to read a tombstone. */
+private long ledMillis() { return ledBeforeMillis + Duration.ofNanos(node.env().clock().nanos() - electedAtNanos).toMillis(); }
+
+private Optional<CompletableFuture<?>> saveTimeIfDue(Cleanup cleanup) {
+  CompactionState state = machine.applied().compaction();
+  return state.firstTombstone() < Long.MAX_VALUE && ledMillis() - state.ledMillis() > cleanup.tombstoneMillis() / SAVES_PER_TOMBSTONE
+     ? Optional.of(sequencer.propose(new StateChange.Led(ledMillis()))) : Optional.empty();
+}
 
   /** Does the pass that has begun or is due, if any. */
   Optional<CompletableFuture<?>> tick(StreamInfo stream, long nowMillis) {
-    if (!stream.compacted() || standsStill(node.metadata().image(), stream, nowMillis)) {
+    if (!stream.compacted() || (failure != null && ledMillis() < retryAtMillis) || standsStill(node.metadata().image(), stream, nowMillis)) {
       return Optional.empty();
     }
     Cleanup cleanup = Cleanup.of(stream.topicSettings());
     boolean begun = machine.applied().compaction().pass() != null;
-    if (!begun && due(cleanup, partition.state().stableEnd(), nowMillis).isEmpty()) {
-      return Optional.empty();
+    if (!begun && due(cleanup, partition.state().stableEnd(), nowMillis).isEmpty()) { return saveTimeIfDue(cleanup);
     }
     CompletableFuture<?> beginning =
         begun
@@ -193,13 +203,12 @@ final class Compactor {
   }
 
   private void report(StreamInfo stream, @Nullable Throwable error) {
-    long nanos = node.env().clock().nanos();
-    failingSinceNanos = failure == null ? nanos : failingSinceNanos;
+    long millis = ledMillis(); retryAtMillis = millis + RETRY_MILLIS; failingSinceMillis = failure == null ? millis : failingSinceMillis;
     failure =
         error == null || standsStill(node.metadata().image(), stream, node.time().bestGuess())
             ? null
             : Refusal.of(error).getMessage();
-    if (failure != null && nanos - failingSinceNanos > OVERDUE_NANOS) {
+    if (failure != null && millis - failingSinceMillis > OVERDUE_MILLIS) {
       node.alarms()
           .raise(
               Alarm.of("compaction-overdue", "The stream is not being compacted. " + failure)
@@ -207,9 +216,7 @@ final class Compactor {
     }
   }
 
-  private static long required(OptionalLong time) {
-    return time.orElseThrow(() -> Refusal.unavailable(AgreedTime.UNKNOWN));
-  }
+  
 
   /** Goes on for as long as the stream's settings and the legal holds are the same. */
   private final class Pass {
@@ -257,7 +264,7 @@ final class Compactor {
         return Repeat.STOP;
       }
       long spentBelow =
-          state.coveredBy(required(node.time().reached()) - cleanup.tombstoneMillis());
+          state.coveredBy(ledMillis() - cleanup.tombstoneMillis());
       return sieve
           .map(mappedTo, begun.goal())
           .thenCompose(
@@ -269,12 +276,9 @@ final class Compactor {
       mappedTo = round.through();
       return sieve
           .sift(round, piece -> propose(() -> sequencer.propose(piece)))
-          .thenCompose(_ -> node.time().awaitKnown())
-          .thenApplyAsync(
-              now ->
+          .thenApplyAsync(_ ->
                   new StateChange.Compacted(
-                      mappedTo,
-                      now,
+                      mappedTo, ledMillis(),
                       partition.log().seekOffset(mappedTo),
                       Math.min(mappedTo, sieve.firstGuard()),
                       sieve.firstTombstone(),
@@ -304,7 +308,7 @@ final class Compactor {
           || Restoring.find(image) != null) {
         throw Refusal.unavailable("The stream has changed.");
       }
-      if (standsStill(image, stream, required(node.time().reached()))) {
+      if (standsStill(image, stream, node.time().bestGuess())) {
         throw Refusal.unavailable(IN_BACKUP);
       }
       if (!partition.serves() || partition.mayBeOutdated()) {

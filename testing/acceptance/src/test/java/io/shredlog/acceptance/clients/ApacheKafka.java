@@ -37,7 +37,8 @@ final class ApacheKafka implements AutoCloseable {
   private final List<String> settings = new ArrayList<>();
   private final List<Program> brokers = new ArrayList<>();
 
-  ApacheKafka(Path scratch, int count) throws IOException {
+  /** With further settings for each broker, as {@code key=value}. */
+ApacheKafka(Path scratch, int count, String... more) throws IOException {
     this.scratch = scratch;
     folder = Files.createTempDirectory(scratch, "kafka");
     keys = folder.resolve("keys.p12");
@@ -46,7 +47,7 @@ final class ApacheKafka implements AutoCloseable {
     keytool(keys, "-exportcert -rfc -file " + certificate);
     String clusterId = Uuid.randomUuid().toString();
     for (int id = 0; id < count; id++) {
-      settings.add(account("broker").file(configure(id)));
+      Properties broker = configure(id); broker.load(new StringReader(String.join("\n", more))); settings.add(account("broker").file(broker));
       var format = List.of("format", "-c", settings.getLast(), "-t", clusterId);
       try (Program storage = run("kafka.tools.StorageTool", format)) {
         storage.succeed();
@@ -134,7 +135,9 @@ final class ApacheKafka implements AutoCloseable {
         () -> "the leaders of " + topic.name());
   }
 
-  String securedAddress() {
+  Duration cpuTime() { return brokers.getLast().cpuTime(); }
+
+String securedAddress() {
     return address(1);
   }
 

@@ -97,7 +97,9 @@ final class Program implements AutoCloseable {
     return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList();
   }
 
-  String errors() {
+  Duration cpuTime() { return process.info().totalCpuDuration().orElseThrow(); }
+
+String errors() {
     return read(err);
   }
 
