@@ -1,9 +1,4 @@
 package io.shredlog.backup;
-import io.shredlog.cluster.StreamInfo;
-import io.shredlog.envsim.SimDisk;
-import io.shredlog.partitions.Partitions;
-import io.shredlog.records.BatchWriter;
-import io.shredlog.partitions.Appender;
 
 import static io.shredlog.backup.Site.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,13 +8,18 @@ import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.client.AdminCalls;
 import io.shredlog.backup.client.BackupJob;
 import io.shredlog.backup.client.Repository;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.envsim.SimDisk;
+import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.compaction.CompactionRoutes;
 import io.shredlog.records.BatchHeader;
+import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
@@ -164,26 +164,40 @@ class CompactedBackupTest {
     assertThat(namesIn(takeOver(owner))).containsExactly("ADA");
   }
 
-@Test
-void aRowWhoseSealedKeyIsLostIsHiddenAndKept() {
-  Site site = table(6, "entities: {visit: {people: [{id: key, owns: [$]}]}, no_value: {people: [{id: key}]}}");
-  List<SimDisk> images = site.images();
-  put(site, "ben", "B");
-  site.sleep(Duration.ofSeconds(2));
-  var lost = ByteBuffer.wrap(BatchWriter.uncompressed(EventBatch.of(site.readSealed()), 0));
-  site.putBack(images);
-  site.sleep(Duration.ofSeconds(10));
-  site.recoverPartitions(0);
-  site.beginKeyRecovery(null).complete();
-  String id = StreamInfo.require(site.node().metadata().image(), STREAM).id();
-  Partitions leader = site.services(site.leader()).partitions();
-  site.eventually("it is loaded", () -> site.world.await(leader.appender().load(new Appender.Load(id, Site.PARTITION, 0, List.of(lost.duplicate()), 1, true))).outcome() == Outcome.OK);
-  put(site, "ben", "C");
-  put(site, "ben", "D");
+  @Test
+  void aRowWhoseSealedKeyIsLostIsHiddenAndKept() {
+    Site site =
+        table(
+            6,
+            "entities: {visit: {people: [{id: key, owns: [$]}]}, no_value: {people: [{id: key}]}}");
+    List<SimDisk> images = site.images();
+    put(site, "ben", "B");
+    site.sleep(Duration.ofSeconds(2));
+    var lost = ByteBuffer.wrap(BatchWriter.uncompressed(EventBatch.of(site.readSealed()), 0));
+    site.putBack(images);
+    site.sleep(Duration.ofSeconds(10));
+    site.recoverPartitions(0);
+    site.beginKeyRecovery(null).complete();
+    String id = StreamInfo.require(site.node().metadata().image(), STREAM).id();
+    Partitions leader = site.services(site.leader()).partitions();
+    site.eventually(
+        "it is loaded",
+        () ->
+            site.world
+                    .await(
+                        leader
+                            .appender()
+                            .load(
+                                new Appender.Load(
+                                    id, Site.PARTITION, 0, List.of(lost.duplicate()), 1, true)))
+                    .outcome()
+                == Outcome.OK);
+    put(site, "ben", "C");
+    put(site, "ben", "D");
 
-  compact(site);
-  assertThat(namesIn(site)).containsExactly("D");
-  var stored = leader.find(Site.PARTITION).orElseThrow().readStored(1, 0, 1, Integer.MAX_VALUE);
-  assertThat(site.world.await(stored).batches().getFirst().baseOffset()).isZero();
-}
+    compact(site);
+    assertThat(namesIn(site)).containsExactly("D");
+    var stored = leader.find(Site.PARTITION).orElseThrow().readStored(1, 0, 1, Integer.MAX_VALUE);
+    assertThat(site.world.await(stored).batches().getFirst().baseOffset()).isZero();
+  }
 }

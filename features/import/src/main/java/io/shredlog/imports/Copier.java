@@ -2,6 +2,7 @@ package io.shredlog.imports;
 
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Clock;
 import io.shredlog.env.Refusal;
 import io.shredlog.imports.Shares.Share;
 import io.shredlog.imports.SourceReader.Run;
@@ -57,6 +58,7 @@ final class Copier implements ImportTask {
   private final Source source;
   private final Shares shares;
   private final CopyPace pace;
+  private final TombstoneWatch tombstones;
   private final Metadata metadata;
   private final Appender appender;
   private final BatchWriter writer = new BatchWriter(Compression.NONE);
@@ -70,7 +72,8 @@ final class Copier implements ImportTask {
   private @Nullable SourceReader reader;
   private volatile boolean catchingUp;
 
-  Copier(Source source, Shares shares, Metadata metadata, CopyPace pace) {
+  Copier(Source source, Shares shares, Metadata metadata, CopyPace pace, Clock clock) {
+    tombstones = new TombstoneWatch(source, metadata, clock);
     this.pace = pace;
     this.metadata = metadata;
     this.source = source;
@@ -97,6 +100,8 @@ final class Copier implements ImportTask {
     reader = reader == null ? new SourceReader(source, this::judge) : reader;
     reader.drop(changes.ended().stream().map(share -> share.row().topic()).toList());
     reader.add(begin(changes.begun(), setbacks));
+    changes.ended().forEach(tombstones::drop);
+    shares.all().forEach(share -> setbacks.attempt(share.row(), () -> tombstones.follow(share)));
     if (pace.isAhead()) {
       catchingUp = false;
       Thread.sleep(20);
@@ -183,6 +188,7 @@ final class Copier implements ImportTask {
 
   private void copy(Import row, Run run, Setbacks setbacks) {
     requireTimestamps(row, run);
+    tombstones.check(row, run);
     EventBatch events = run.events();
     long from = run.from();
     int next = run.first();
@@ -206,7 +212,7 @@ final class Copier implements ImportTask {
 
   /** A stream that keeps events for a time refuses one that has none, where Kafka may not. */
   private void requireTimestamps(Import row, Run run) {
-    if (StreamInfo.require(metadata.image(), row.stream()).retentionMillis() == 0) {
+    if (StreamInfo.require(metadata.image(), row.stream()).keptMillis() == 0) {
       return;
     }
     for (int event = run.first(); event < run.end(); event++) {
@@ -308,6 +314,7 @@ final class Copier implements ImportTask {
 
   @Override
   public void reset() {
+    tombstones.clear();
     catchingUp = false;
     flights.clear();
     flightBytes = 0;

@@ -96,7 +96,7 @@ final class ImportWork {
       int cores = node.env().threads().cores();
       List<Copier> copiers =
           lanes(led, cores / CORES_PER_COPIER)
-              .map(shares -> new Copier(source, shares, node.metadata(), pace))
+              .map(shares -> new Copier(source, shares, node.metadata(), pace, node.env().clock()))
               .toList();
       tasks.addAll(copiers);
       BooleanSupplier copying = () -> copiers.stream().anyMatch(Copier::isCatchingUp);

@@ -12,7 +12,7 @@ import org.apache.kafka.common.config.TopicConfig;
  */
 public enum MissingFeature {
   COMPACTION(
-      "The topic is compacted and its stream is not, so it would keep every old value, and Connect would refuse it."),
+      "The topic is compacted and its stream is not, so it would keep every old value, and Connect would refuse it. See `shredlog stream alter --compact`."),
   TRANSACTIONS(
       "Transactions write to the topic, and there are none here, so its producers must drop their transactional.id.");
 

@@ -2,6 +2,7 @@ package io.shredlog.imports;
 
 import io.shredlog.partitions.Partition;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +54,10 @@ final class Shares {
 
   boolean isEmpty() {
     return byTopic.isEmpty();
+  }
+
+  Collection<Share> all() {
+    return byTopic.values();
   }
 
   Share of(String topic) {

@@ -7,6 +7,7 @@ import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_TYPE_
 import static org.apache.kafka.common.config.TopicConfig.RETENTION_BYTES_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.RETENTION_MS_CONFIG;
 
+import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
@@ -14,6 +15,7 @@ import io.shredlog.kafka.topics.TopicConfigs;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.ConfigEntry.ConfigSource;
@@ -34,7 +36,10 @@ record TopicSettings(@Nullable Config config) {
           RETENTION_BYTES_CONFIG,
           RETENTION_MS_CONFIG);
 
-  /** The stream for a topic with these settings. {@code keepAll} leaves out its retention. */
+  /**
+   * The stream for a topic with these settings. {@code keepAll} leaves out its retention and
+   * compaction.
+   */
   NewStream newStream(
       String name,
       int partitions,
@@ -49,7 +54,14 @@ record TopicSettings(@Nullable Config config) {
         keepAll ? 0 : retentionMillis(),
         keepAll ? 0 : retentionBytes(),
         appendTime(),
-        null);
+        keepAll || !isCompacted() ? null : compaction());
+  }
+
+  private Map<String, String> compaction() {
+    var settings = new TreeMap<>(Cleanup.DEFAULTS);
+    settings.replaceAll(this::value);
+    settings.entrySet().removeAll(Cleanup.DEFAULTS.entrySet());
+    return settings;
   }
 
   long retentionMillis() {

@@ -1,6 +1,4 @@
 package io.shredlog.migration;
-import io.shredlog.partitions.Partitions;
-import java.util.stream.LongStream;
 
 import static io.shredlog.migration.Customers.BY_KEY;
 import static io.shredlog.migration.Customers.CLEAR_KEYS;
@@ -25,6 +23,7 @@ import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.BatchWriter;
@@ -34,6 +33,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.NullSource;
@@ -274,39 +274,59 @@ class CompactionTest {
         .isEqualTo(Outcome.INVALID_RECORD);
   }
 
-@Test
-void aSurvivorIsFoundByItsTime() {
-  var table = new Customers(16, CLEAR_KEYS);
-  table.write(IntStream.range(0, 900).mapToObj(n -> new Event(0, 1000 + n, row(n % 600, n).key(), row(n % 600, n).value(), List.of())).toArray(Event[]::new));
-  table.compact();
-  Partitions leader = table.site.partitions(table.site.leader(0));
-  assertThat(LongStream.of(1100, 1777, 1900).mapToObj(time -> table.site.world.await(leader.offsetAt(new PartitionId(STREAM, 0), time)).offset())).containsExactly(300L, 777L, -1L);
-}
-
-@Test
-void aTombstonesTimeIgnoresTheClocksAndOutlivesItsLeaders() {
-  var table = new Customers(17, null, "delete.retention.ms=100000");
-  table.write(row(1, 0), tombstone(1));
-  table.compact().site.world.machines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(1)));
-  for (int leader = 0; leader < 3; leader++) {
-    table.sleep(25);
-    assertThat(table.read()).hasSize(1);
-    table.site.machine(table.site.leader(0)).kill();
-    table.site.cluster.startAll();
+  @Test
+  void aSurvivorIsFoundByItsTime() {
+    var table = new Customers(16, CLEAR_KEYS);
+    table.write(
+        IntStream.range(0, 900)
+            .mapToObj(
+                n ->
+                    new Event(
+                        0, 1000 + n, row(n % 600, n).key(), row(n % 600, n).value(), List.of()))
+            .toArray(Event[]::new));
+    table.compact();
+    Partitions leader = table.site.partitions(table.site.leader(0));
+    assertThat(
+            LongStream.of(1100, 1777, 1900)
+                .mapToObj(
+                    time ->
+                        table
+                            .site
+                            .world
+                            .await(leader.offsetAt(new PartitionId(STREAM, 0), time))
+                            .offset()))
+        .containsExactly(300L, 777L, -1L);
   }
-  table.sleep(55);
-  assertThat(table.read()).isEmpty();
-}
 
-@Test
-void aPassWaitsForTheKeepers() {
-  var table = new Customers(18, BY_KEY);
-  table.write(row(1, 0), row(1, 1));
-  Quayside.KEEPERS.forEach(keeper -> table.site.machine(keeper).kill());
-  table.beginPass();
-  table.sleep(30);
-  assertThat(table.leader().files().rewrites()).isZero();
-  table.site.cluster.startAll();
-  assertThat(table.awaitPass().read()).isEqualTo(table.last());
-}
+  @Test
+  void aTombstonesTimeIgnoresTheClocksAndOutlivesItsLeaders() {
+    var table = new Customers(17, null, "delete.retention.ms=100000");
+    table.write(row(1, 0), tombstone(1));
+    table
+        .compact()
+        .site
+        .world
+        .machines()
+        .forEach(machine -> machine.jumpWallClock(Duration.ofDays(1)));
+    for (int leader = 0; leader < 3; leader++) {
+      table.sleep(25);
+      assertThat(table.read()).hasSize(1);
+      table.site.machine(table.site.leader(0)).kill();
+      table.site.cluster.startAll();
+    }
+    table.sleep(55);
+    assertThat(table.read()).isEmpty();
+  }
+
+  @Test
+  void aPassWaitsForTheKeepers() {
+    var table = new Customers(18, BY_KEY);
+    table.write(row(1, 0), row(1, 1));
+    Quayside.KEEPERS.forEach(keeper -> table.site.machine(keeper).kill());
+    table.beginPass();
+    table.sleep(30);
+    assertThat(table.leader().files().rewrites()).isZero();
+    table.site.cluster.startAll();
+    assertThat(table.awaitPass().read()).isEqualTo(table.last());
+  }
 }

@@ -64,22 +64,23 @@ class RemainsTest {
   }
 
   @Test
-void soDoesOneThatMissedThePassWhichDroppedASurvivor() {
-  var table = new Customers(142, COURIERS);
-  Quayside quayside = table.site;
-  quayside.load(0, 0, 1, List.of(WRONG), true);
-  table.compact().sleep(10);
-  quayside.machine(3).kill();
-  table.write(delivered(5, 6));
-  table.compact().sleep(10);
-  inherit(quayside);
-  quayside.erase(ErasureState.KEY_DESTROYED, "4");
-  table.sleep(70);
-  assertThat(quayside.disksShowing(Orders.secretOf(4))).containsExactly(3);
-  assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
-}
+  void soDoesOneThatMissedThePassWhichDroppedASurvivor() {
+    var table = new Customers(142, COURIERS);
+    Quayside quayside = table.site;
+    quayside.load(0, 0, 1, List.of(WRONG), true);
+    table.compact().sleep(10);
+    quayside.machine(3).kill();
+    table.write(delivered(5, 6));
+    table.compact().sleep(10);
+    inherit(quayside);
+    quayside.erase(ErasureState.KEY_DESTROYED, "4");
+    table.sleep(70);
+    assertThat(quayside.disksShowing(Orders.secretOf(4))).containsExactly(3);
+    assertThat(quayside.erasure("4").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+  }
 
-@Test void aSoundStreamWaitsOnlyUntilThatNodeIsBack() {
+  @Test
+  void aSoundStreamWaitsOnlyUntilThatNodeIsBack() {
     var quayside = sealed(141, COURIERS);
     quayside.append(0, List.of(delivered(3, 4), delivered(5, 6)));
     quayside.machine(3).kill();

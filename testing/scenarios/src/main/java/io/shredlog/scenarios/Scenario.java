@@ -1,10 +1,10 @@
 package io.shredlog.scenarios;
-import io.shredlog.scenarios.system.TableScenario;
 
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.scenarios.raft.RaftScenario;
 import io.shredlog.scenarios.system.RecoveryScenario;
 import io.shredlog.scenarios.system.SystemScenario;
+import io.shredlog.scenarios.system.TableScenario;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;

@@ -1,9 +1,9 @@
 package io.shredlog.scenarios;
-import io.shredlog.scenarios.system.TableScenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.envsim.SimWorld;
+import io.shredlog.scenarios.system.TableScenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -39,12 +39,13 @@ class SimulationTest {
   }
 
   @Test
-void aCompactedStreamAlwaysFoldsToItsTable() {
-  assertThat(Main.run(Scenario.TABLE, 10, 6, coverage)).isEmpty();
-  assertThat(coverage.counts().keySet()).containsAll(TableScenario.required().toList());
-}
+  void aCompactedStreamAlwaysFoldsToItsTable() {
+    assertThat(Main.run(Scenario.TABLE, 10, 6, coverage)).isEmpty();
+    assertThat(coverage.counts().keySet()).containsAll(TableScenario.required().toList());
+  }
 
-@Test void aDisasterInAMigrationCostsOnlyWhatTheManualSays() {
+  @Test
+  void aDisasterInAMigrationCostsOnlyWhatTheManualSays() {
     assertThat(Main.run(Scenario.RECOVERY, 0, 24, coverage)).isEmpty();
 
     for (String disaster :

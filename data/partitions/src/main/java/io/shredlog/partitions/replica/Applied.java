@@ -155,7 +155,10 @@ record Applied(
               firstNeeded(left, trim.offset() == next.appendedEnd() ? entryIndex : trim.index()));
       owed = false;
     } else if (control instanceof StateChange.Compact begun) {
-      compacted = compaction.after(begun); } else if (control instanceof StateChange.Led led) { compacted = compaction.after(led); } else if (control instanceof StateChange.Compacted round) {
+      compacted = compaction.after(begun);
+    } else if (control instanceof StateChange.Led led) {
+      compacted = compaction.after(led);
+    } else if (control instanceof StateChange.Compacted round) {
       keep = Math.max(keep, firstNeeded(kept, round.index()));
       compacted = compaction.after(round);
     }

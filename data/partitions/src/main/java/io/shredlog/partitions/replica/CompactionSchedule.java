@@ -1,22 +1,24 @@
 package io.shredlog.partitions.replica;
-import java.util.function.LongSupplier;
 
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.segmentlog.Span;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.LongSupplier;
 
 /** Decides when a partition is due a pass of compaction, and how far that goes. */
 final class CompactionSchedule {
-  private final long fileBytes; private final LongSupplier ledMillis;
+  private final long fileBytes;
+  private final LongSupplier ledMillis;
 
   /** Since when this leader has seen events past {@link #dirtyFrom}, which no pass has covered. */
   private long dirtySinceMillis;
 
   private long dirtyFrom = -1;
 
-  CompactionSchedule(long fileBytes, LongSupplier ledMillis) { this.ledMillis = ledMillis;
+  CompactionSchedule(long fileBytes, LongSupplier ledMillis) {
+    this.ledMillis = ledMillis;
     this.fileBytes = fileBytes;
   }
 
@@ -63,7 +65,8 @@ final class CompactionSchedule {
     boolean dirty =
         goal > clean && enough && dirtyBytes >= cleanup.dirtyRatio() * (dirtyBytes + cleanBytes);
     boolean spent =
-        compaction.firstTombstone() < compaction.coveredBy(ledMillis.getAsLong() - cleanup.tombstoneMillis());
+        compaction.firstTombstone()
+            < compaction.coveredBy(ledMillis.getAsLong() - cleanup.tombstoneMillis());
     return dirty || spent ? OptionalLong.of(goal) : OptionalLong.empty();
   }
 

@@ -18,14 +18,16 @@ import org.jspecify.annotations.Nullable;
  * @param passes how many have ended
  * @param rewrites how many entries have changed what is left
  */
-record CompactionState(long ledMillis,
+record CompactionState(
+    long ledMillis,
     List<Covered> covered,
     long mapFrom,
     long firstTombstone,
     @Nullable Pass pass,
     long passes,
     long rewrites) {
-  static final CompactionState NONE = new CompactionState(0, List.of(), 0, Long.MAX_VALUE, null, 0, 0);
+  static final CompactionState NONE =
+      new CompactionState(0, List.of(), 0, Long.MAX_VALUE, null, 0, 0);
 
   private static final int MOST_TIMES = 64;
 
@@ -63,7 +65,9 @@ record CompactionState(long ledMillis,
 
   CompactionState after(StateChange.Compacted round) {
     Pass next = pass == null || pass.goal <= round.through() ? null : new Pass(pass.goal, 0);
-    return new CompactionState(round.atMillis(), coveredAfter(round),
+    return new CompactionState(
+        round.atMillis(),
+        coveredAfter(round),
         round.mapFrom(),
         round.firstTombstone(),
         next,
@@ -71,9 +75,12 @@ record CompactionState(long ledMillis,
         rewrites);
   }
 
-  CompactionState after(StateChange.Led led) { return new CompactionState(led.millis(), covered, mapFrom, firstTombstone, pass, passes, rewrites); }
+  CompactionState after(StateChange.Led led) {
+    return new CompactionState(
+        led.millis(), covered, mapFrom, firstTombstone, pass, passes, rewrites);
+  }
 
-private List<Covered> coveredAfter(StateChange.Compacted round) {
+  private List<Covered> coveredAfter(StateChange.Compacted round) {
     var times = new TreeMap<Long, Long>();
     covered.forEach(
         mark -> times.putIfAbsent(Math.min(mark.through, round.timedFrom()), mark.atMillis));
@@ -90,7 +97,8 @@ private List<Covered> coveredAfter(StateChange.Compacted round) {
   }
 
   private CompactionState with(@Nullable Pass next, long rewritten) {
-    return new CompactionState(ledMillis, covered, mapFrom, firstTombstone, next, passes, rewritten);
+    return new CompactionState(
+        ledMillis, covered, mapFrom, firstTombstone, next, passes, rewritten);
   }
 
   /**

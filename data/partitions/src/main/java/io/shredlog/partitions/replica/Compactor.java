@@ -1,6 +1,5 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.HoldStamp;
@@ -39,8 +38,10 @@ import org.jspecify.annotations.Nullable;
  * go whole. Call it on the replica's loop.
  */
 final class Compactor {
-  private static final int PIECE_BYTES = 512 << 10; private static final int SAVES_PER_TOMBSTONE = 32;
-  private static final long OVERDUE_MILLIS = Duration.ofMinutes(1).toMillis(); private static final long RETRY_MILLIS = Duration.ofSeconds(3).toMillis();
+  private static final int PIECE_BYTES = 512 << 10;
+  private static final int SAVES_PER_TOMBSTONE = 32;
+  private static final long OVERDUE_MILLIS = Duration.ofMinutes(1).toMillis();
+  private static final long RETRY_MILLIS = Duration.ofSeconds(3).toMillis();
   private static final String IN_BACKUP = "A backup is copying events.";
 
   private final Replicas host;
@@ -52,10 +53,12 @@ final class Compactor {
   private final Workers bulk;
   private final CompactionSchedule schedule;
 
-  private final long electedAtNanos; private final long ledBeforeMillis;
+  private final long electedAtNanos;
+  private final long ledBeforeMillis;
 
-private @Nullable String failure;
-  private long failingSinceMillis; private long retryAtMillis;
+  private @Nullable String failure;
+  private long failingSinceMillis;
+  private long retryAtMillis;
 
   Compactor(
       Replicas host, LocalPartition partition, PartitionMachine machine, Sequencer sequencer) {
@@ -67,25 +70,38 @@ private @Nullable String failure;
     loop = partition.replica().loop();
     bulk = node.env().threads().bulk();
     schedule = new CompactionSchedule(host.layout.segmentBytes(), this::ledMillis);
-electedAtNanos = node.env().clock().nanos(); ledBeforeMillis = machine.applied().compaction().ledMillis(); }
+    electedAtNanos = node.env().clock().nanos();
+    ledBeforeMillis = machine.applied().compaction().ledMillis();
+  }
 
-/** No clock that is set, and no outage, takes from the time that consumers have to read a tombstone. */
-private long ledMillis() { return ledBeforeMillis + Duration.ofNanos(node.env().clock().nanos() - electedAtNanos).toMillis(); }
+  /**
+   * No clock that is set, and no outage, takes from the time that consumers have to read a
+   * tombstone.
+   */
+  private long ledMillis() {
+    return ledBeforeMillis
+        + Duration.ofNanos(node.env().clock().nanos() - electedAtNanos).toMillis();
+  }
 
-private Optional<CompletableFuture<?>> saveTimeIfDue(Cleanup cleanup) {
-  CompactionState state = machine.applied().compaction();
-  return state.firstTombstone() < Long.MAX_VALUE && ledMillis() - state.ledMillis() > cleanup.tombstoneMillis() / SAVES_PER_TOMBSTONE
-     ? Optional.of(sequencer.propose(new StateChange.Led(ledMillis()))) : Optional.empty();
-}
+  private Optional<CompletableFuture<?>> saveTimeIfDue(Cleanup cleanup) {
+    CompactionState state = machine.applied().compaction();
+    return state.firstTombstone() < Long.MAX_VALUE
+            && ledMillis() - state.ledMillis() > cleanup.tombstoneMillis() / SAVES_PER_TOMBSTONE
+        ? Optional.of(sequencer.propose(new StateChange.Led(ledMillis())))
+        : Optional.empty();
+  }
 
   /** Does the pass that has begun or is due, if any. */
   Optional<CompletableFuture<?>> tick(StreamInfo stream, long nowMillis) {
-    if (!stream.compacted() || (failure != null && ledMillis() < retryAtMillis) || standsStill(node.metadata().image(), stream, nowMillis)) {
+    if (!stream.compacted()
+        || (failure != null && ledMillis() < retryAtMillis)
+        || standsStill(node.metadata().image(), stream, nowMillis)) {
       return Optional.empty();
     }
     Cleanup cleanup = Cleanup.of(stream.topicSettings());
     boolean begun = machine.applied().compaction().pass() != null;
-    if (!begun && due(cleanup, partition.state().stableEnd(), nowMillis).isEmpty()) { return saveTimeIfDue(cleanup);
+    if (!begun && due(cleanup, partition.state().stableEnd(), nowMillis).isEmpty()) {
+      return saveTimeIfDue(cleanup);
     }
     CompletableFuture<?> beginning =
         begun
@@ -203,7 +219,9 @@ private Optional<CompletableFuture<?>> saveTimeIfDue(Cleanup cleanup) {
   }
 
   private void report(StreamInfo stream, @Nullable Throwable error) {
-    long millis = ledMillis(); retryAtMillis = millis + RETRY_MILLIS; failingSinceMillis = failure == null ? millis : failingSinceMillis;
+    long millis = ledMillis();
+    retryAtMillis = millis + RETRY_MILLIS;
+    failingSinceMillis = failure == null ? millis : failingSinceMillis;
     failure =
         error == null || standsStill(node.metadata().image(), stream, node.time().bestGuess())
             ? null
@@ -215,8 +233,6 @@ private Optional<CompletableFuture<?>> saveTimeIfDue(Cleanup cleanup) {
                   .onStream(stream.name()));
     }
   }
-
-  
 
   /** Goes on for as long as the stream's settings and the legal holds are the same. */
   private final class Pass {
@@ -263,8 +279,7 @@ private Optional<CompletableFuture<?>> saveTimeIfDue(Cleanup cleanup) {
       if (begun == null) {
         return Repeat.STOP;
       }
-      long spentBelow =
-          state.coveredBy(ledMillis() - cleanup.tombstoneMillis());
+      long spentBelow = state.coveredBy(ledMillis() - cleanup.tombstoneMillis());
       return sieve
           .map(mappedTo, begun.goal())
           .thenCompose(
@@ -276,9 +291,11 @@ private Optional<CompletableFuture<?>> saveTimeIfDue(Cleanup cleanup) {
       mappedTo = round.through();
       return sieve
           .sift(round, piece -> propose(() -> sequencer.propose(piece)))
-          .thenApplyAsync(_ ->
+          .thenApplyAsync(
+              _ ->
                   new StateChange.Compacted(
-                      mappedTo, ledMillis(),
+                      mappedTo,
+                      ledMillis(),
                       partition.log().seekOffset(mappedTo),
                       Math.min(mappedTo, sieve.firstGuard()),
                       sieve.firstTombstone(),

@@ -151,13 +151,15 @@ sealed interface StateChange {
   }
 
   /** Saves the time by which tombstones age, so that a new leader goes on from it. */
-record Led(long millis) implements StateChange {
-  @Override
-  public PartitionState applyTo(PartitionState state) { return state; }
-}
+  record Led(long millis) implements StateChange {
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      return state;
+    }
+  }
 
-/**
- * Ends a round of compaction, all of whose survivors are in the log. See {@link CompactionState}.
+  /**
+   * Ends a round of compaction, all of whose survivors are in the log. See {@link CompactionState}.
    *
    * @param index no entry before this one holds an offset from {@code through} on
    * @param spentBelow the tombstones below this have had their time

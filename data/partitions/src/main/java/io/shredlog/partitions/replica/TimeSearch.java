@@ -86,11 +86,15 @@ final class TimeSearch {
     int generation = state.oldestGeneration();
     long boundary = state.boundary(generation);
     long offset = earliest;
-if (offset >= state.expiredOffset() && offset < state.movedOffset()) {
-  offset = Copies.within(applied.kept(), offset, state.movedOffset()).stream().filter(copy -> copy.maxTimestamp() >= timestamp)
-     .mapToLong(copy -> Math.max(earliest, copy.from())).findFirst().orElse(state.movedOffset());
-}
-boolean indexed = offset >= state.movedOffset();
+    if (offset >= state.expiredOffset() && offset < state.movedOffset()) {
+      offset =
+          Copies.within(applied.kept(), offset, state.movedOffset()).stream()
+              .filter(copy -> copy.maxTimestamp() >= timestamp)
+              .mapToLong(copy -> Math.max(earliest, copy.from()))
+              .findFirst()
+              .orElse(state.movedOffset());
+    }
+    boolean indexed = offset >= state.movedOffset();
     if (indexed && offset < boundary) {
       offset = Math.clamp(partition.history().offsetNear(generation, timestamp), offset, boundary);
     }

@@ -38,7 +38,7 @@ final class ApacheKafka implements AutoCloseable {
   private final List<Program> brokers = new ArrayList<>();
 
   /** With further settings for each broker, as {@code key=value}. */
-ApacheKafka(Path scratch, int count, String... more) throws IOException {
+  ApacheKafka(Path scratch, int count, String... more) throws IOException {
     this.scratch = scratch;
     folder = Files.createTempDirectory(scratch, "kafka");
     keys = folder.resolve("keys.p12");
@@ -47,7 +47,9 @@ ApacheKafka(Path scratch, int count, String... more) throws IOException {
     keytool(keys, "-exportcert -rfc -file " + certificate);
     String clusterId = Uuid.randomUuid().toString();
     for (int id = 0; id < count; id++) {
-      Properties broker = configure(id); broker.load(new StringReader(String.join("\n", more))); settings.add(account("broker").file(broker));
+      Properties broker = configure(id);
+      broker.load(new StringReader(String.join("\n", more)));
+      settings.add(account("broker").file(broker));
       var format = List.of("format", "-c", settings.getLast(), "-t", clusterId);
       try (Program storage = run("kafka.tools.StorageTool", format)) {
         storage.succeed();
@@ -135,9 +137,11 @@ ApacheKafka(Path scratch, int count, String... more) throws IOException {
         () -> "the leaders of " + topic.name());
   }
 
-  Duration cpuTime() { return brokers.getLast().cpuTime(); }
+  Duration cpuTime() {
+    return brokers.getLast().cpuTime();
+  }
 
-String securedAddress() {
+  String securedAddress() {
     return address(1);
   }
 

@@ -1,16 +1,18 @@
 package io.shredlog.acceptance.clients;
+
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import java.util.Properties;
-import java.nio.file.Path;
-import java.util.Map;
-import java.util.List;
-import tools.jackson.databind.json.JsonMapper;
-import java.net.http.HttpClient;
-import java.util.stream.Collectors;
-import java.net.http.HttpResponse;
-import java.net.http.HttpRequest;
+
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
 
 /** Debezium under distributed Connect, through kills, a migration and an erasure. */
 class DebeziumTest extends SharedCluster {
@@ -32,7 +34,8 @@ class DebeziumTest extends SharedCluster {
     try (var postgres = new Postgres(cluster.scratch())) {
       database = postgres;
       change("create table %s (id int primary key, name text)");
-      change("insert into %s select n, 'private-' || repeat(n || '.', 2) from generate_series(1, 200) n");
+      change(
+          "insert into %s select n, 'private-' || repeat(n || '.', 2) from generate_series(1, 200) n");
       startConnect();
       addConnector();
       awaitTables("true");
@@ -50,7 +53,8 @@ class DebeziumTest extends SharedCluster {
       Tables.run(cluster, "migrate run cdc.public.customers --yes --policy " + policy);
       programs.getLast().close();
       change("delete from %s where id %% 10 = 1");
-      List.of("connect-configs", "connect-offsets", "connect-status").forEach(topic -> Tables.run(cluster, "stream compact " + topic));
+      List.of("connect-configs", "connect-offsets", "connect-status")
+          .forEach(topic -> Tables.run(cluster, "stream compact " + topic));
       startConnect();
       awaitTables("true");
 
@@ -60,7 +64,9 @@ class DebeziumTest extends SharedCluster {
       change("delete from %s where id in (7, 8)");
       awaitTables("true");
       Tables.run(cluster, "stream compact cdc.public.addresses");
-      Program.await(() -> Tables.records(reader(), "cdc.public.addresses").size() == 199, () -> "one record for each key");
+      Program.await(
+          () -> Tables.records(reader(), "cdc.public.addresses").size() == 199,
+          () -> "one record for each key");
     }
   }
 
@@ -74,15 +80,18 @@ class DebeziumTest extends SharedCluster {
 
   private void awaitTables(String condition) {
     for (String table : TABLES) {
-      Map<String, String> wanted = database.run("select id, name from " + table + " where " + condition).stream()
-          .map(line -> line.split("\\|", 2)).collect(Collectors.toMap(row -> "{\"id\":" + row[0] + "}", row -> row[1]));
+      Map<String, String> wanted =
+          database.run("select id, name from " + table + " where " + condition).stream()
+              .map(line -> line.split("\\|", 2))
+              .collect(Collectors.toMap(row -> "{\"id\":" + row[0] + "}", row -> row[1]));
       Tables.await(() -> names("cdc.public." + table), wanted, programs.getLast());
     }
   }
 
   private static Map<String, String> names(String topic) {
     Map<String, String> table = Tables.fold(reader(), topic);
-    table.replaceAll((_, change) -> JsonMapper.shared().readTree(change).at("/after/name").asString(""));
+    table.replaceAll(
+        (_, change) -> JsonMapper.shared().readTree(change).at("/after/name").asString(""));
     return table;
   }
 
@@ -92,26 +101,65 @@ class DebeziumTest extends SharedCluster {
 
   private void startConnect() {
     Account worker = Account.on(cluster, "connect");
-    Properties settings = worker.java(
-        "group.id=connect", "listeners=" + connectsAddress(), "plugin.discovery=service_load",
-        "config.storage.topic=connect-configs", "offset.storage.topic=connect-offsets", "status.storage.topic=connect-status",
-        "key.converter=org.apache.kafka.connect.json.JsonConverter", "key.converter.schemas.enable=false",
-        "value.converter=org.apache.kafka.connect.json.JsonConverter", "value.converter.schemas.enable=false",
-        "offset.flush.interval.ms=1000", "scheduled.rebalance.max.delay.ms=0");
-    var command = Program.java("target/debezium", "org.apache.kafka.connect.cli.ConnectDistributed", List.of(worker.file(settings)));
+    Properties settings =
+        worker.java(
+            "group.id=connect",
+            "listeners=" + connectsAddress(),
+            "plugin.discovery=service_load",
+            "config.storage.topic=connect-configs",
+            "offset.storage.topic=connect-offsets",
+            "status.storage.topic=connect-status",
+            "key.converter=org.apache.kafka.connect.json.JsonConverter",
+            "key.converter.schemas.enable=false",
+            "value.converter=org.apache.kafka.connect.json.JsonConverter",
+            "value.converter.schemas.enable=false",
+            "offset.flush.interval.ms=1000",
+            "scheduled.rebalance.max.delay.ms=0");
+    var command =
+        Program.java(
+            "target/debezium",
+            "org.apache.kafka.connect.cli.ConnectDistributed",
+            List.of(worker.file(settings)));
     programs.add(new Program(cluster.scratch(), command, Map.of(), List.of()));
   }
 
   private void addConnector() {
-    var settings = Map.of(
-        "connector.class", "io.debezium.connector.postgresql.PostgresConnector", "plugin.name", "pgoutput",
-        "database.hostname", "127.0.0.1", "database.port", "" + database.port, "database.user", "shop", "database.dbname", "postgres",
-        "topic.prefix", "cdc", "topic.creation.default.partitions", "2", "topic.creation.default.replication.factor", "-1",
-        "topic.creation.default.cleanup.policy", "compact");
-    HttpRequest request = HttpRequest.newBuilder(URI.create(connectsAddress() + "/connectors/shop/config"))
-        .header("Content-Type", "application/json").PUT(HttpRequest.BodyPublishers.ofString(JsonMapper.shared().writeValueAsString(settings))).build();
+    var settings =
+        Map.of(
+            "connector.class",
+            "io.debezium.connector.postgresql.PostgresConnector",
+            "plugin.name",
+            "pgoutput",
+            "database.hostname",
+            "127.0.0.1",
+            "database.port",
+            "" + database.port,
+            "database.user",
+            "shop",
+            "database.dbname",
+            "postgres",
+            "topic.prefix",
+            "cdc",
+            "topic.creation.default.partitions",
+            "2",
+            "topic.creation.default.replication.factor",
+            "-1",
+            "topic.creation.default.cleanup.policy",
+            "compact");
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(connectsAddress() + "/connectors/shop/config"))
+            .header("Content-Type", "application/json")
+            .PUT(
+                HttpRequest.BodyPublishers.ofString(
+                    JsonMapper.shared().writeValueAsString(settings)))
+            .build();
     try (HttpClient http = HttpClient.newHttpClient()) {
-      Program.await(() -> http.sendAsync(request, HttpResponse.BodyHandlers.discarding()).handle((reply, error) -> error == null && reply.statusCode() < 300).join(), programs.getLast()::errors);
+      Program.await(
+          () ->
+              http.sendAsync(request, HttpResponse.BodyHandlers.discarding())
+                  .handle((reply, error) -> error == null && reply.statusCode() < 300)
+                  .join(),
+          programs.getLast()::errors);
     }
   }
 }

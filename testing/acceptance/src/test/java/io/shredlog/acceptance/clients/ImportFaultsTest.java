@@ -370,9 +370,10 @@ class ImportFaultsTest extends Importing {
     write(kafka.account("w"), "timed", 0, 20);
 
     assertThat(importTopic("timed", "--policy", policy).text())
-        .contains("cleanup.policy=compact,delete", "max.message.bytes=50000")
-        .doesNotContain("retention", "LogAppendTime");
+        .contains("max.message.bytes=50000")
+        .doesNotContain("retention", "LogAppendTime", "cleanup.policy");
     Config here = settingsHere("timed");
+    assertThat(here.get("cleanup.policy").value()).isEqualTo("compact,delete");
     assertThat(here.get("retention.ms").value()).isEqualTo("604800000");
     assertThat(here.get("retention.bytes").value()).isEqualTo("1000000000");
     assertThat(here.get("message.timestamp.type").value()).isEqualTo("LogAppendTime");

@@ -1,15 +1,15 @@
 package io.shredlog.acceptance.clients;
-import java.util.stream.Stream;
-import java.nio.file.Path;
-import java.util.Map;
-import java.util.List;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.util.ArrayList;
 
+import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
-import io.shredlog.benchmark.operator.Folders;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 
 /** A PostgreSQL server of one test's own, on loopback. */
 final class Postgres implements AutoCloseable {
@@ -21,13 +21,37 @@ final class Postgres implements AutoCloseable {
 
   Postgres(Path scratch) throws IOException {
     try (Stream<Path> versions = Files.list(Path.of("/usr/lib/postgresql"))) {
-      programs = versions.map(version -> version.resolve("bin")).filter(bin -> Files.exists(bin.resolve("postgres"))).findAny().orElseThrow();
+      programs =
+          versions
+              .map(version -> version.resolve("bin"))
+              .filter(bin -> Files.exists(bin.resolve("postgres")))
+              .findAny()
+              .orElseThrow();
     }
     if (isRoot()) {
-      Files.setOwner(folder, folder.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("postgres"));
+      Files.setOwner(
+          folder,
+          folder.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("postgres"));
     }
-    execute("initdb", "--no-sync", "--auth=trust", "--username=shop", "-D", folder.toString()).orThrow();
-    server = new Program(scratch, command("postgres", "-D", folder.toString(), "-h", "127.0.0.1", "-p", "" + port, "-k", "", "-c", "wal_level=logical"), Map.of(), List.of());
+    execute("initdb", "--no-sync", "--auth=trust", "--username=shop", "-D", folder.toString())
+        .orThrow();
+    server =
+        new Program(
+            scratch,
+            command(
+                "postgres",
+                "-D",
+                folder.toString(),
+                "-h",
+                "127.0.0.1",
+                "-p",
+                "" + port,
+                "-k",
+                "",
+                "-c",
+                "wal_level=logical"),
+            Map.of(),
+            List.of());
     Program.await(() -> psql("select 1").exitCode() == 0, server::errors);
   }
 
@@ -39,7 +63,8 @@ final class Postgres implements AutoCloseable {
   }
 
   private Shredlog.Result psql(String sql) {
-    return execute("psql", "-XAtq", "-h", "127.0.0.1", "-p", "" + port, "-U", "shop", "-c", sql, "postgres");
+    return execute(
+        "psql", "-XAtq", "-h", "127.0.0.1", "-p", "" + port, "-U", "shop", "-c", sql, "postgres");
   }
 
   private Shredlog.Result execute(String program, String... arguments) {
@@ -48,7 +73,11 @@ final class Postgres implements AutoCloseable {
 
   /** Under root it runs as the account that its package makes for it. */
   private List<String> command(String program, String... arguments) {
-    var command = new ArrayList<String>(isRoot() ? List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups") : List.of());
+    var command =
+        new ArrayList<String>(
+            isRoot()
+                ? List.of("setpriv", "--reuid=postgres", "--regid=postgres", "--clear-groups")
+                : List.of());
     command.add(programs.resolve(program).toString());
     command.addAll(List.of(arguments));
     return command;

@@ -97,9 +97,11 @@ final class Program implements AutoCloseable {
     return text.substring(0, text.lastIndexOf('\n') + 1).lines().toList();
   }
 
-  Duration cpuTime() { return process.info().totalCpuDuration().orElseThrow(); }
+  Duration cpuTime() {
+    return process.info().totalCpuDuration().orElseThrow();
+  }
 
-String errors() {
+  String errors() {
     return read(err);
   }
 

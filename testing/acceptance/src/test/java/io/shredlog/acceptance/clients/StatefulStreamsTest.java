@@ -1,17 +1,21 @@
 package io.shredlog.acceptance.clients;
-import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.nio.file.Path;
-import java.util.Map;
-import java.util.List;
-import java.util.stream.IntStream;
-import java.io.IOException;
-import java.util.HashMap;
-import java.nio.file.Files;
-import java.math.BigInteger;
 
-/** A Kafka Streams job with tables, windows and joins, through kills, a migration and an erasure. */
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A Kafka Streams job with tables, windows and joins, through kills, a migration and an erasure.
+ */
 class StatefulStreamsTest extends SharedCluster {
   private static final int PEOPLE = 20;
   private static final long MINUTE = 60_000;
@@ -33,7 +37,12 @@ class StatefulStreamsTest extends SharedCluster {
     Tables.run(cluster, "stream create totals-out --compact");
     Tables.run(cluster, "stream create totals-window-out --compact");
     try (var producer = shop.producer()) {
-      IntStream.range(0, PEOPLE).forEach(person -> producer.send(new ProducerRecord<>("customers", null, 0L, "" + person, Tables.secretOf(person))));
+      IntStream.range(0, PEOPLE)
+          .forEach(
+              person ->
+                  producer.send(
+                      new ProducerRecord<>(
+                          "customers", null, 0L, "" + person, Tables.secretOf(person))));
     }
     startJob();
     order(100);
@@ -62,8 +71,11 @@ class StatefulStreamsTest extends SharedCluster {
 
   /** Each starts with no state. */
   private void startJob() throws IOException {
-    var arguments = List.of(cluster.bootstrap(), Files.createTempDirectory(cluster.scratch(), "state").toString());
-    programs.add(new Program(cluster.scratch(), Program.kafka("TotalsJob", arguments), Map.of(), List.of()));
+    var arguments =
+        List.of(
+            cluster.bootstrap(), Files.createTempDirectory(cluster.scratch(), "state").toString());
+    programs.add(
+        new Program(cluster.scratch(), Program.kafka("TotalsJob", arguments), Map.of(), List.of()));
   }
 
   /** Two in three are paid. */
@@ -72,7 +84,9 @@ class StatefulStreamsTest extends SharedCluster {
       for (int end = orders + count; orders < end; orders++) {
         int person = orders % PEOPLE;
         long time = firstMinute * MINUTE + 1000L * orders;
-        producer.send(new ProducerRecord<>("orders", null, time, "" + person, orders + " " + Tables.secretOf(person)));
+        producer.send(
+            new ProducerRecord<>(
+                "orders", null, time, "" + person, orders + " " + Tables.secretOf(person)));
         if (orders % 3 > 0) {
           producer.send(new ProducerRecord<>("payments", null, time, "" + person, "" + orders));
           BigInteger bit = BigInteger.ZERO.setBit(orders);
@@ -85,7 +99,9 @@ class StatefulStreamsTest extends SharedCluster {
 
   private void awaitTotals() {
     Map<String, String> wanted = new HashMap<>();
-    totals.forEach((person, sum) -> wanted.put(person, sum.toString(16) + " " + Tables.secretOf(Integer.parseInt(person))));
+    totals.forEach(
+        (person, sum) ->
+            wanted.put(person, sum.toString(16) + " " + Tables.secretOf(Integer.parseInt(person))));
     Tables.await(() -> Tables.fold(shop, "totals-out"), wanted, programs.getLast());
     wanted.clear();
     windows.forEach((window, sum) -> wanted.put(window, sum.toString(16)));

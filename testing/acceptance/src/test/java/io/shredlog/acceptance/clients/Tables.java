@@ -1,19 +1,19 @@
 package io.shredlog.acceptance.clients;
-import java.util.TreeMap;
-import org.apache.kafka.common.TopicPartition;
-import java.util.function.Supplier;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.nio.file.Path;
-import java.util.Map;
-import java.util.List;
+
+import io.shredlog.benchmark.check.DiskScan;
+import io.shredlog.benchmark.operator.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import java.util.ArrayList;
-
-import io.shredlog.benchmark.operator.LocalCluster;
-import io.shredlog.benchmark.check.DiskScan;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
 
 /** What the tests of programs that keep tables in topics have in common. */
 final class Tables {
@@ -48,29 +48,37 @@ final class Tables {
   }
 
   /** Changes each of 100 people's rows three times, and deletes a tenth of them. */
-static void churn(Account account, String topic, int turn) {
-  try (var producer = account.producer()) {
-    for (int n = 0; n < 300; n++) {
-      boolean deletes = n >= 200 && n % 10 == turn;
-      producer.send(new ProducerRecord<>(topic, "" + n % 100, deletes ? null : secretOf(n % 100) + turn + "." + n));
+  static void churn(Account account, String topic, int turn) {
+    try (var producer = account.producer()) {
+      for (int n = 0; n < 300; n++) {
+        boolean deletes = n >= 200 && n % 10 == turn;
+        producer.send(
+            new ProducerRecord<>(
+                topic, "" + n % 100, deletes ? null : secretOf(n % 100) + turn + "." + n));
+      }
     }
   }
-}
 
-/** Every record that a topic has now, each partition's in order. */
+  /** Every record that a topic has now, each partition's in order. */
   static List<ConsumerRecord<String, String>> records(Account account, String topic) {
     var records = new ArrayList<ConsumerRecord<String, String>>();
     try (var consumer = account.consumer("fetch.max.wait.ms=50")) {
-      var partitions = consumer.partitionsFor(topic).stream().map(info -> new TopicPartition(topic, info.partition())).toList();
+      var partitions =
+          consumer.partitionsFor(topic).stream()
+              .map(info -> new TopicPartition(topic, info.partition()))
+              .toList();
       consumer.assign(partitions);
       Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
-      Program.await(() -> {
-        boolean done = partitions.stream().allMatch(one -> consumer.position(one) >= ends.get(one));
-        if (!done) {
-          consumer.poll(Duration.ofMillis(200)).forEach(records::add);
-        }
-        return done;
-      }, () -> "the end of " + topic);
+      Program.await(
+          () -> {
+            boolean done =
+                partitions.stream().allMatch(one -> consumer.position(one) >= ends.get(one));
+            if (!done) {
+              consumer.poll(Duration.ofMillis(200)).forEach(records::add);
+            }
+            return done;
+          },
+          () -> "the end of " + topic);
     }
     return records;
   }
@@ -82,7 +90,10 @@ static void churn(Account account, String topic, int turn) {
   }
 
   /** Waits until a table that some program writes is as wanted. */
-  static void await(Supplier<Map<String, String>> table, Map<String, String> wanted, Program writer) {
-    Program.await(() -> table.get().equals(wanted), () -> table.get() + " is not " + wanted + ". " + writer.errors());
+  static void await(
+      Supplier<Map<String, String>> table, Map<String, String> wanted, Program writer) {
+    Program.await(
+        () -> table.get().equals(wanted),
+        () -> table.get() + " is not " + wanted + ". " + writer.errors());
   }
 }

@@ -1,31 +1,33 @@
 package io.shredlog.scenarios.system;
-import java.util.TreeSet;
-import java.util.TreeMap;
-import io.shredlog.cluster.Streams;
-import java.util.Set;
-import io.shredlog.partitions.PartitionId;
-import java.util.Objects;
-import java.util.Map;
-import java.util.List;
-import io.shredlog.env.Futures;
-import io.shredlog.partitions.Fetch;
-import io.shredlog.records.EventBatch;
-import io.shredlog.records.Event;
-import java.time.Duration;
+
 import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams;
+import io.shredlog.env.Futures;
+import io.shredlog.partitions.Appender;
+import io.shredlog.partitions.Fetch;
+import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.PartitionId;
+import io.shredlog.records.BatchHeader;
+import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.nio.ByteBuffer;
-import io.shredlog.records.BatchWriter;
-import io.shredlog.records.BatchHeader;
-import java.util.Arrays;
-import java.util.ArrayList;
-import io.shredlog.partitions.Appender;
 
-import io.shredlog.partitions.Outcome;
-
-/** The one producer of a compacted partition, and a consumer that reads it whole, again and again. */
+/**
+ * The one producer of a compacted partition, and a consumer that reads it whole, again and again.
+ */
 final class TableClients {
   static final PartitionId PARTITION = new PartitionId("customers", 0);
   static final Duration TOMBSTONE_TIME = Duration.ofSeconds(10);
@@ -70,15 +72,30 @@ final class TableClients {
   }
 
   Streams.NewStream newStream(boolean sealed) {
-    var settings = Map.of(
-        "cleanup.policy", "compact",
-        "delete.retention.ms", "" + TOMBSTONE_TIME.toMillis(),
-        "max.compaction.lag.ms", site.world().random().nextBoolean() ? "1" : "" + Long.MAX_VALUE,
-        "min.cleanable.dirty.ratio", "0.1");
-    return new Streams.NewStream(PARTITION.stream(), 1, sealed ? Contents.SEALED : Contents.PLAINTEXT, sealed ? policy() : null, 1000, 0, false, settings);
+    var settings =
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "delete.retention.ms",
+            "" + TOMBSTONE_TIME.toMillis(),
+            "max.compaction.lag.ms",
+            site.world().random().nextBoolean() ? "1" : "" + Long.MAX_VALUE,
+            "min.cleanable.dirty.ratio",
+            "0.1");
+    return new Streams.NewStream(
+        PARTITION.stream(),
+        1,
+        sealed ? Contents.SEALED : Contents.PLAINTEXT,
+        sealed ? policy() : null,
+        1000,
+        0,
+        false,
+        settings);
   }
 
-  void setHeld(boolean now) { held = now; }
+  void setHeld(boolean now) {
+    held = now;
+  }
 
   /** Runs the world until something is written. */
   void start() {
@@ -89,10 +106,15 @@ final class TableClients {
 
   void stop() {
     stopped = true;
-    site.demand("the last batch is acknowledged", () -> acknowledged == written.size(), site::describeReplicas);
+    site.demand(
+        "the last batch is acknowledged",
+        () -> acknowledged == written.size(),
+        site::describeReplicas);
   }
 
-  boolean isStopped() { return stopped; }
+  boolean isStopped() {
+    return stopped;
+  }
 
   void demandProgress() {
     int before = acknowledged;
@@ -107,45 +129,85 @@ final class TableClients {
 
   void demandOnlyTheTable() {
     demandReading();
-    List<Long> wanted = fold(written).entrySet().stream().filter(row -> !sealsKeys || !doomed.contains(row.getKey())).map(Map.Entry::getValue).sorted().toList();
+    List<Long> wanted =
+        fold(written).entrySet().stream()
+            .filter(row -> !sealsKeys || !doomed.contains(row.getKey()))
+            .map(Map.Entry::getValue)
+            .sorted()
+            .toList();
     List<Long> found = lastReading.stream().map(Event::offset).toList();
-    site.violations().require(found.equals(wanted), () -> "compaction left " + found + ", and not " + wanted);
+    site.violations()
+        .require(found.equals(wanted), () -> "compaction left " + found + ", and not " + wanted);
   }
 
   private CompletableFuture<?> send() {
-    int size = acknowledged == written.size() && !stopped ? acknowledged + 1 + site.world().random().nextInt(20) : written.size();
+    int size =
+        acknowledged == written.size() && !stopped
+            ? acknowledged + 1 + site.world().random().nextInt(20)
+            : written.size();
     while (written.size() < size) {
       Orders.Secret secret = Orders.secretsOf(orders++).getFirst();
       String value = "{\"id\":%d,\"name\":\"%s\"}".formatted(secret.person(), secret.text());
       if (!doomed.contains(secret.person())) {
-        written.add(Event.of(written.size(), "" + secret.person(), site.world().random().nextInt(4) == 0 ? null : value));
+        written.add(
+            Event.of(
+                written.size(),
+                "" + secret.person(),
+                site.world().random().nextInt(4) == 0 ? null : value));
       }
     }
     if (acknowledged == size) {
       return Futures.done();
     }
-    ByteBuffer batch = new BatchWriter(Compression.NONE).addAll(EventBatch.of(written.subList(acknowledged, size))).producer(1, (short) 0, acknowledged).buffer();
-    return site.ask(site.pickFor(PARTITION), node -> Site.partitions(node).appender().append(List.of(new Appender.Batch(PARTITION, batch))))
-        .thenAccept(results -> {
-          Appender.Result result = results.getFirst();
-          if (result.outcome() == Outcome.OK) {
-            site.violations().require(result.baseOffset() == acknowledged, () -> "P1: a batch is misplaced: " + result);
-            acknowledged = size;
-          }
-        });
+    ByteBuffer batch =
+        new BatchWriter(Compression.NONE)
+            .addAll(EventBatch.of(written.subList(acknowledged, size)))
+            .producer(1, (short) 0, acknowledged)
+            .buffer();
+    return site.ask(
+            site.pickFor(PARTITION),
+            node ->
+                Site.partitions(node)
+                    .appender()
+                    .append(List.of(new Appender.Batch(PARTITION, batch))))
+        .thenAccept(
+            results -> {
+              Appender.Result result = results.getFirst();
+              if (result.outcome() == Outcome.OK) {
+                site.violations()
+                    .require(
+                        result.baseOffset() == acknowledged,
+                        () -> "P1: a batch is misplaced: " + result);
+                acknowledged = size;
+              }
+            });
   }
 
   private CompletableFuture<?> fetch() {
     beganNanos = position == 0 ? site.world().nanos() : beganNanos;
-    var fetch = new Fetch(new Fetch.Reader("folder", true), List.of(new Fetch.Want(PARTITION, position, FETCH_BYTES)), 1, FETCH_BYTES, Duration.ofMillis(400));
-    return site.ask(site.pickFor(PARTITION), node -> Site.partitions(node).fetch(fetch).thenApply(Fetch.Answer::release))
+    var fetch =
+        new Fetch(
+            new Fetch.Reader("folder", true),
+            List.of(new Fetch.Want(PARTITION, position, FETCH_BYTES)),
+            1,
+            FETCH_BYTES,
+            Duration.ofMillis(400));
+    return site.ask(
+            site.pickFor(PARTITION),
+            node -> Site.partitions(node).fetch(fetch).thenApply(Fetch.Answer::release))
         .thenAccept(parts -> take(parts.getFirst()));
   }
 
   private void take(Fetch.Part part) {
-    site.violations().require(part.outcome() != Outcome.OFFSET_OUT_OF_RANGE, () -> "a table's consumer was reset at " + position);
+    site.violations()
+        .require(
+            part.outcome() != Outcome.OFFSET_OUT_OF_RANGE,
+            () -> "a table's consumer was reset at " + position);
     for (ByteBuffer batch : part.batches()) {
-      new EventBatch().read(batch.duplicate()).events().stream().filter(event -> event.offset() >= position).forEach(read::add);
+      new EventBatch()
+          .read(batch.duplicate()).events().stream()
+              .filter(event -> event.offset() >= position)
+              .forEach(read::add);
       position = BatchHeader.lastOffset(batch) + 1;
     }
     if (part.outcome() == Outcome.OK && position >= part.highWatermark()) {
@@ -161,7 +223,12 @@ final class TableClients {
     Set<Long> offsets = read.stream().map(Event::offset).collect(Collectors.toSet());
     for (Event event : read) {
       Event sent = all.get((int) event.offset());
-      site.violations().require(doomed.contains(personOf(sent)) ? Arrays.equals(event.key(), sent.key()) : event.equals(sent), () -> "P1: offset " + sent.offset() + " has changed");
+      site.violations()
+          .require(
+              doomed.contains(personOf(sent))
+                  ? Arrays.equals(event.key(), sent.key())
+                  : event.equals(sent),
+              () -> "P1: offset " + sent.offset() + " has changed");
     }
     Map<Integer, Long> wanted = fold(all);
     Map<Integer, Long> found = fold(read);
@@ -174,21 +241,39 @@ final class TableClients {
     } else if (read.size() < all.size()) {
       site.coverage().reached(FOLDED);
     }
-    site.violations().require(found.equals(wanted), () -> "P1: the table folds to " + found + ", and not " + wanted);
-    site.violations().require(!held || all.stream().allMatch(sent -> personOf(sent) != HELD || sent.value() == null || offsets.contains(sent.offset())), () -> "a held event was compacted away");
+    site.violations()
+        .require(
+            found.equals(wanted), () -> "P1: the table folds to " + found + ", and not " + wanted);
+    site.violations()
+        .require(
+            !held
+                || all.stream()
+                    .allMatch(
+                        sent ->
+                            personOf(sent) != HELD
+                                || sent.value() == null
+                                || offsets.contains(sent.offset())),
+            () -> "a held event was compacted away");
     if (livingIn(read) < livingIn(all)) {
       site.coverage().reached(TOMBSTONE_GONE);
     }
   }
 
   private long livingIn(List<Event> events) {
-    return events.stream().map(TableClients::personOf).filter(person -> !doomed.contains(person)).distinct().count();
+    return events.stream()
+        .map(TableClients::personOf)
+        .filter(person -> !doomed.contains(person))
+        .distinct()
+        .count();
   }
 
   /** The offset of each person's row. */
   private static Map<Integer, Long> fold(List<Event> events) {
     Map<Integer, Long> table = new TreeMap<>();
-    events.forEach(event -> table.compute(personOf(event), (_, _) -> event.value() == null ? null : event.offset()));
+    events.forEach(
+        event ->
+            table.compute(
+                personOf(event), (_, _) -> event.value() == null ? null : event.offset()));
     return table;
   }
 

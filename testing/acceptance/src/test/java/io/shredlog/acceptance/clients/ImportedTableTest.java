@@ -1,0 +1,121 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.benchmark.operator.Server;
+import java.io.IOException;
+import java.util.Map;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** Importing a topic that a live Kafka is compacting. */
+class ImportedTableTest extends SharedCluster {
+  private static ApacheKafka kafka;
+  private static Account source;
+
+  @BeforeAll
+  static void startKafka() throws IOException {
+    kafka =
+        new ApacheKafka(
+            cluster.scratch(), 1, "log.cleaner.enable=true", "log.cleaner.backoff.ms=100");
+    source = kafka.account("shop");
+  }
+
+  @AfterAll
+  static void stopKafka() {
+    kafka.close();
+  }
+
+  private static void create(String topic, long tombstoneMillis) throws Exception {
+    var settings =
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "segment.ms",
+            "100",
+            "min.cleanable.dirty.ratio",
+            "0",
+            "delete.retention.ms",
+            "" + tombstoneMillis);
+    try (var admin = source.admin()) {
+      ApacheKafka.create(admin, new NewTopic(topic, 1, (short) 1).configs(settings));
+    }
+  }
+
+  private static void importTopic(String topic) {
+    Tables.run(
+        cluster, "stream import %s --from %s --topic %1$s".formatted(topic, source.bootstrap()));
+  }
+
+  /** Kafka closes a segment only for a new record. */
+  private static void awaitCleaning(String topic, Predicate<ConsumerRecord<String, String>> gone) {
+    try (var producer = source.producer()) {
+      Program.await(
+          () -> {
+            producer.send(new ProducerRecord<>(topic, "tick", "tock"));
+            return Tables.records(source, topic).stream().noneMatch(gone);
+          },
+          () -> "Kafka's cleaner");
+    }
+  }
+
+  private static Map<String, String> here(String topic) {
+    return Tables.fold(Account.on(cluster, "folder"), topic);
+  }
+
+  private static void awaitCopy(String topic) {
+    Program.await(() -> here(topic).equals(Tables.fold(source, topic)), () -> status(topic));
+  }
+
+  private static String status(String topic) {
+    return cluster.shredlog().attempt("stream", "import-status", topic).text();
+  }
+
+  @Test
+  void itsTableEqualsTheSourcesButForTheErased() throws Exception {
+    create("customers", 600_000);
+    Tables.churn(source, "customers", 0);
+    awaitCleaning("customers", row -> row.offset() < 200);
+    importTopic("customers");
+    Tables.churn(source, "customers", 1);
+    awaitCleaning("customers", row -> row.offset() < 300);
+    awaitCopy("customers");
+    Tables.run(cluster, "stream promote customers --yes");
+    Tables.run(cluster, "stream compact customers");
+    assertThat(Tables.isOnAnyDisk(cluster, 7)).isTrue();
+
+    Tables.run(
+        cluster, "migrate run customers --yes --policy " + Tables.file(cluster, Tables.BY_KEY));
+    Tables.run(cluster, "erase 7 --ref T-1 --yes --until key-destroyed");
+    Map<String, String> wanted = Tables.fold(source, "customers");
+    assertThat(wanted.remove("7")).isNotNull();
+    assertThat(here("customers")).isEqualTo(wanted);
+    assertThat(Tables.isOnAnyDisk(cluster, 7)).isFalse();
+  }
+
+  @Test
+  void anImportThatMayHaveMissedATombstoneStops() throws Exception {
+    create("hasty", 2000);
+    Tables.churn(source, "hasty", -1);
+    awaitCleaning("hasty", row -> row.offset() < 200);
+    importTopic("hasty");
+    awaitCopy("hasty");
+
+    Server.killTogether(cluster.nodes());
+    try (var producer = source.producer()) {
+      producer.send(new ProducerRecord<>("hasty", "8", null));
+    }
+    awaitCleaning("hasty", row -> row.key().equals("8"));
+    cluster.restart();
+    Program.await(
+        () -> status("hasty").contains("A deleted row could come back"), () -> status("hasty"));
+    assertThat(cluster.shredlog().attempt("stream", "promote", "hasty", "--yes").exitCode())
+        .isNotZero();
+    Tables.run(cluster, "stream delete hasty --yes");
+  }
+}
