@@ -158,7 +158,8 @@ public final class LedgerClient implements Ledger {
 
   @Override
   public CompletableFuture<ShardExtent> witness(int shard, ShardExtent extent) {
-    return submit(new Command.Witness(shard, extent))
+    var record = new LedgerCalls.Submission(cluster, new Command.Witness(shard, extent), null);
+    return call(LedgerCalls.RECORD, record)
         .thenApply(outcome -> Objects.requireNonNull(outcome.extent()));
   }
 

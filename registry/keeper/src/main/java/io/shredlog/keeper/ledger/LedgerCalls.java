@@ -43,6 +43,13 @@ public final class LedgerCalls {
   public static final Method<Submission, Outcome> SUBMIT =
       Method.of("ledger.submit", LIVE, Submission.class, Outcome.class).asChange();
 
+  /**
+   * The same call for a shard's extent, from one Raft loop to another. An extent only raises a
+   * maximum, so a late one does no harm.
+   */
+  public static final Method<Submission, Outcome> RECORD =
+      Method.of(SUBMIT.name(), Method.Lane.APPEND, Submission.class, Outcome.class);
+
   private LedgerCalls() {}
 
   /** What a drill is told when it asks for a change. */

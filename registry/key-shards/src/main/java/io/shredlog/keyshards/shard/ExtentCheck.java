@@ -1,10 +1,13 @@
 package io.shredlog.keyshards.shard;
 
+import io.shredlog.env.Clock;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ShardExtent;
+import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.raft.Replica;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +18,13 @@ import org.jspecify.annotations.Nullable;
  * would report "no key" of people whose keys live on elsewhere. Thread-safe.
  */
 final class ExtentCheck {
+  /**
+   * Background work starts no record sooner than this after the last, and shares any that appends
+   * start.
+   */
+  private static final long BULK_GAP_NANOS = Duration.ofMillis(20).toNanos();
+
+  private final Clock clock;
   private final int shard;
   private final LedgerView view;
   private final Replica<?> replica;
@@ -28,14 +38,19 @@ final class ExtentCheck {
 
   // Whoever comes while one record is under way shares the next.
   private boolean recording;
+  private boolean nextIsDue;
+  private long begunNanos;
   private @Nullable CompletableFuture<Void> nextRecord;
 
   ExtentCheck(
+      Clock clock,
       int shard,
       LedgerView view,
       Replica<?> replica,
       Supplier<ShardTable> table,
       RecordedSlots slots) {
+    this.clock = clock;
+    begunNanos = clock.nanos() - BULK_GAP_NANOS;
     this.slots = slots;
     this.shard = shard;
     this.view = view;
@@ -71,9 +86,9 @@ final class ExtentCheck {
   }
 
   /** Succeeds once the table is whole, and the keepers would notice the loss of that much of it. */
-  CompletableFuture<Void> requireRecorded(ShardExtent extent) {
+  CompletableFuture<Void> requireRecorded(ShardExtent extent, Keys.Urgency urgency) {
     return requireWhole()
-        .thenCompose(_ -> isIdle() || hasRecorded(extent) ? Futures.done() : recordInTurn());
+        .thenCompose(_ -> isIdle() || hasRecorded(extent) ? Futures.done() : recordInTurn(urgency));
   }
 
   private boolean isIdle() {
@@ -84,32 +99,53 @@ final class ExtentCheck {
     return !recorded.shortOf(extent);
   }
 
-  private CompletableFuture<Void> recordInTurn() {
-    CompletableFuture<Void> turn;
+  /**
+   * A record waits for the end of the loop's turn, so that all of the node's share one packet and
+   * one commit.
+   */
+  private synchronized CompletableFuture<Void> recordInTurn(Keys.Urgency urgency) {
+    CompletableFuture<Void> turn = nextRecord == null ? new CompletableFuture<>() : nextRecord;
+    nextRecord = turn;
+    long rest = urgency == Keys.Urgency.LIVE ? 0 : begunNanos + BULK_GAP_NANOS - clock.nanos();
+    if (rest > 0) {
+      replica.loop().after(Duration.ofNanos(rest), () -> callFor(turn));
+    } else {
+      replica.loop().executeLast(() -> callFor(turn));
+    }
+    return turn.copy();
+  }
+
+  private void callFor(CompletableFuture<Void> turn) {
     synchronized (this) {
-      turn = nextRecord == null ? new CompletableFuture<>() : nextRecord;
-      nextRecord = turn;
-      if (recording) {
-        return turn.copy();
-      }
-      recording = true;
+      nextIsDue |= turn.equals(nextRecord);
     }
     recordNext();
-    return turn.copy();
+  }
+
+  private void recordEnded() {
+    synchronized (this) {
+      recording = false;
+    }
+    replica.loop().executeLast(this::recordNext);
   }
 
   private void recordNext() {
     CompletableFuture<Void> turn = takeTurn();
     if (turn != null) {
       CompletableFuture<Void> made = hasRecorded(table.get().extent()) ? Futures.done() : record();
-      Futures.forward(made.whenComplete((_, _) -> recordNext()), turn);
+      Futures.forward(made.whenComplete((_, _) -> recordEnded()), turn);
     }
   }
 
   private synchronized @Nullable CompletableFuture<Void> takeTurn() {
+    if (recording || !nextIsDue) {
+      return null;
+    }
     CompletableFuture<Void> turn = nextRecord;
     nextRecord = null;
-    recording = turn != null;
+    nextIsDue = false;
+    recording = true;
+    begunNanos = clock.nanos();
     return turn;
   }
 

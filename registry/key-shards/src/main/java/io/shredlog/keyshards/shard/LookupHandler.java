@@ -5,6 +5,7 @@ import io.shredlog.env.Env;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
+import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.keyshards.table.RowTable;
 import java.util.Map;
@@ -48,7 +49,7 @@ final class LookupHandler {
     Workers workers =
         question.size() <= MOST_ANSWERED_IN_PLACE ? Runnable::run : node.env().threads().live();
     return workers
-        .compose(() -> answer(question, workers, (_, work) -> work.get()))
+        .compose(() -> answer(question, workers, (_, work) -> work.get(), Keys.Urgency.LIVE))
         .whenComplete(
             (_, failure) -> {
               if (failure == null) {
@@ -104,7 +105,7 @@ final class LookupHandler {
     return inTurn.compose(
         () -> {
           requireAwaited(question, askedAtNanos);
-          return answer(question, inTurn, commits);
+          return answer(question, inTurn, commits, Keys.Urgency.BULK);
         });
   }
 
@@ -115,7 +116,10 @@ final class LookupHandler {
   }
 
   private CompletableFuture<LookupResults> answer(
-      LookupRequest question, Workers workers, ShardLookup.Admission commits) {
+      LookupRequest question,
+      Workers workers,
+      ShardLookup.Admission commits,
+      Keys.Urgency urgency) {
     ShardMachine shard = hosted.require(question.shard());
     // Callers stay with whoever answers, so a node that has handed over must send them on.
     NodeId leader =
@@ -125,6 +129,6 @@ final class LookupHandler {
         && question.kind() != LookupRequest.Kind.PEEK) {
       throw Refusal.notLeader(leader);
     }
-    return new ShardLookup(node.env(), view, shard, question).answer(workers, commits);
+    return new ShardLookup(node.env(), view, shard, question).answer(workers, commits, urgency);
   }
 }

@@ -10,6 +10,7 @@ import io.shredlog.keyshards.ledger.LedgerView;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -24,12 +25,16 @@ final class RecordedSlots {
   /** A replica that has had no news of its newest keys for this long asks the keepers. */
   private static final long PATIENCE_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** News costs a packet for each member, and one that lacks it only asks the leader. */
+  private static final Duration NEWS_GAP = Duration.ofMillis(50);
+
   private record News(int shard, long nextSlot) {}
 
   private final NodeContext node;
   private final LedgerView view;
   private final int shard;
   private final AtomicLong nextSlot = new AtomicLong();
+  private final AtomicBoolean resting = new AtomicBoolean();
 
   // Of the loop that calls catchUp.
   private CompletableFuture<?> asking = Futures.done();
@@ -65,11 +70,26 @@ final class RecordedSlots {
   /** Takes what the keepers have told the leader here, and passes it on to the other members. */
   void announce(ShardExtent furthest, List<NodeId> members) {
     if (raise(furthest.nextSlot())) {
-      var news = new News(shard, furthest.nextSlot());
-      members.stream()
-          .filter(member -> !member.equals(node.env().self()))
-          .forEach(member -> node.env().rpc().send(member, TELL, news));
+      tellUnlessResting(members);
     }
+  }
+
+  private void tellUnlessResting(List<NodeId> members) {
+    if (resting.getAndSet(true)) {
+      return;
+    }
+    var news = new News(shard, nextSlot.get());
+    members.stream()
+        .filter(member -> !member.equals(node.env().self()))
+        .forEach(member -> node.env().rpc().send(member, TELL, news));
+    Runnable rested =
+        () -> {
+          resting.set(false);
+          if (nextSlot.get() > news.nextSlot()) {
+            tellUnlessResting(members);
+          }
+        };
+    node.env().threads().raftLoop().after(NEWS_GAP, rested);
   }
 
   /**

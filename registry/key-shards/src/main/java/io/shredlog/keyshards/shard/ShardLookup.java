@@ -5,6 +5,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardKeyring;
+import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.keyshards.shard.LookupResults.Verdict;
 import io.shredlog.keyshards.table.ReadAhead;
@@ -47,7 +48,8 @@ final class ShardLookup {
     this.slots = firstTable.slotsOf(question.ids());
   }
 
-  CompletableFuture<LookupResults> answer(Workers workers, Admission commits) {
+  CompletableFuture<LookupResults> answer(
+      Workers workers, Admission commits, Keys.Urgency urgency) {
     view.requireLease();
     if (question.kind() == LookupRequest.Kind.PEEK) {
       return CompletableFuture.completedFuture(read());
@@ -66,7 +68,7 @@ final class ShardLookup {
         settled =
             commits
                 .admit(strangers.size(), () -> create(strangers))
-                .thenCompose(_ -> shard.requireRecorded(shard.table().extent()));
+                .thenCompose(_ -> shard.requireRecorded(shard.table().extent(), urgency));
       } else {
         settled = confirmWhole().thenCompose(_ -> shard.requireRecorded(slots));
       }

@@ -4,6 +4,7 @@ import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
 
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Clock;
 import io.shredlog.env.Entropy;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -13,6 +14,7 @@ import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ShardKeyring;
+import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.keyshards.table.ReadAhead;
 import io.shredlog.keyshards.table.RowTable;
@@ -41,6 +43,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   private final int number;
   private final LedgerView view;
   private final Alarms alarms;
+  private final Clock clock;
   private final Workers helper;
   private final Entropy entropy;
   private final HeldKeyring keyring;
@@ -62,6 +65,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     this.restUntilNanos = nowNanos;
     this.number = number;
     this.alarms = node.alarms();
+    this.clock = node.env().clock();
     this.helper = node.env().threads().disk();
     this.entropy = node.env().entropy();
     this.recordedSlots = new RecordedSlots(node, view, number);
@@ -176,13 +180,17 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
 
   /** See {@link ExtentCheck#requireRecorded}. */
   CompletableFuture<Void> requireRecorded(ShardExtent extent) {
+    return requireRecorded(extent, Keys.Urgency.LIVE);
+  }
+
+  CompletableFuture<Void> requireRecorded(ShardExtent extent, Keys.Urgency urgency) {
     ExtentCheck witnessing = leading;
     if (witnessing == null) {
       return notLeader();
     }
     return foreign()
         ? CompletableFuture.failedFuture(foreignRefusal())
-        : witnessing.requireRecorded(extent);
+        : witnessing.requireRecorded(extent, urgency);
   }
 
   /** Succeeds once the keys in those slots may be handed out. Only a leader can see to that. */
@@ -338,7 +346,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
   public void becameLeader(long term) {
     synchronized (this) {
       proposer = successions.new Proposer<>(replica(), term, lastCommand);
-      leading = new ExtentCheck(number, view, replica(), () -> table, recordedSlots);
+      leading = new ExtentCheck(clock, number, view, replica(), () -> table, recordedSlots);
     }
     tend();
   }
