@@ -3,6 +3,7 @@ package io.shredlog.cluster;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
+import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -40,6 +41,11 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClockPauseDetector {
   private static final Logger LOG = LoggerFactory.getLogger(ClockPauseDetector.class);
+
+  /** The same question from one Raft loop to another, in the packets that they send anyway. */
+  private static final Method<Nothing, Rpc.SteadyTime> BESIDE_APPENDS =
+      Method.of(Rpc.STEADY_TIME.name(), Method.Lane.APPEND, Nothing.class, Rpc.SteadyTime.class);
+
   private static final int WITNESSES = 6;
   private static final Duration ASK_ALL_EVERY = Duration.ofSeconds(1);
 
@@ -71,7 +77,8 @@ public final class ClockPauseDetector {
   private record Reading(
       Rpc.SteadyTime theirs, long askedNanos, long round, long firstRound, long firstNanos) {}
 
-  private record Waiter(long mark, long sinceNanos, CompletableFuture<Void> awake) {}
+  private record Waiter(
+      long mark, long sinceNanos, boolean append, CompletableFuture<Void> awake) {}
 
   private final Env env;
   private final Metadata metadata;
@@ -90,7 +97,7 @@ public final class ClockPauseDetector {
   private List<NodeId> keepers = List.of();
   private List<NodeId> inOtherZones = List.of();
   private List<NodeId> quickest = List.of();
-  private long gapNanos = ROUND_GAP_NANOS;
+  private long crowdGapNanos;
   private int spare;
   private volatile long rounds;
   private long confirmed;
@@ -101,6 +108,8 @@ public final class ClockPauseDetector {
   // Invariant: one round at a time is due or awaited for the waiters, and only its own end, or a
   // later round's, begins the next. If a late answer did too, the rounds would multiply.
   private long awaited = NO_ROUND;
+  private long awaitedFromNanos;
+  private boolean watching;
 
   /** {@code lease} is the longest that this node holds. */
   public ClockPauseDetector(NodeContext node, Duration lease) {
@@ -135,47 +144,84 @@ public final class ClockPauseDetector {
    * Succeeds once a lease that is valid by this node's clock surely was so at the mark. Fails
    * retriably if that can't be shown within a second.
    */
-  public synchronized CompletableFuture<Void> confirmSince(long mark) {
+  public CompletableFuture<Void> confirmSince(long mark) {
+    return await(mark, false);
+  }
+
+  /**
+   * The same as {@link #confirm}, for an append. One round serves all that the caller's thread
+   * reads in its turn, and the Raft loop, where appends go next, both asks and hears the answers.
+   */
+  public CompletableFuture<Void> confirmForAppend() {
+    return await(mark(), true);
+  }
+
+  private synchronized CompletableFuture<Void> await(long mark, boolean append) {
     long now = env.clock().nanos();
     // A node that has heard from nobody for that long has no lease, and serves only what needs
     // none.
     if (confirmed > mark || series.isBroken(now)) {
       return Futures.done();
     }
-    var waiter = new Waiter(mark, now, new CompletableFuture<>());
+    var waiter = new Waiter(mark, now, append, new CompletableFuture<>());
     waiters.add(waiter);
     askSoon();
     return RequestScope.rejoin(waiter.awake);
   }
 
   private void askSoon() {
-    if (awaited == NO_ROUND && !waiters.isEmpty()) {
-      awaited = ROUND_DUE;
-      long rest = begunNanos + gapNanos - env.clock().nanos();
-      loop.after(Duration.ofNanos(Math.max(0, rest)), this::askForWaiters);
+    if (awaited != NO_ROUND || waiters.isEmpty()) {
+      return;
+    }
+    long now = env.clock().nanos();
+    // A Raft loop can be blocked by its disk, so a second try never depends on one.
+    boolean besideAppends = !quickest.isEmpty() && waiters.stream().anyMatch(Waiter::append);
+    long gap = besideAppends ? crowdGapNanos : Math.max(ROUND_GAP_NANOS, crowdGapNanos);
+    long rest = Math.max(0, begunNanos + gap - now);
+    awaited = ROUND_DUE;
+    awaitedFromNanos = now + rest;
+    Runnable asking = () -> askForWaiters(besideAppends ? BESIDE_APPENDS : Rpc.STEADY_TIME);
+    if (besideAppends && rest == 0) {
+      env.threads().raftLoop().executeTogether(asking);
+    } else {
+      loop.after(Duration.ofNanos(rest), asking);
+    }
+    if (!watching) {
+      watching = true;
+      loop.after(ASK_ALL_AFTER, this::giveUpIfLate);
     }
   }
 
   /** Those who were enough last time are asked, and the rest only if they are slow. */
-  private void askForWaiters() {
+  private void askForWaiters(Method<Nothing, Rpc.SteadyTime> method) {
     List<NodeId> first;
     long round;
     synchronized (this) {
+      if (awaited != ROUND_DUE) {
+        return;
+      }
+
       first = quickest;
       round = beginRound();
       awaited = round;
+      awaitedFromNanos = begunNanos;
     }
-    ask(first.isEmpty() ? witnesses : first, round);
-    loop.after(ASK_ALL_AFTER, () -> giveUpOn(round));
+    ask(first.isEmpty() ? witnesses : first, round, method);
   }
 
-  private void giveUpOn(long round) {
+  /** One timer watches every round, since setting one for each would wake the loop for each. */
+  private void giveUpIfLate() {
     var late = new ArrayList<Waiter>();
     synchronized (this) {
-      if (awaited != round) {
+      long now = env.clock().nanos();
+      long left = awaitedFromNanos + ASK_ALL_AFTER.toNanos() - now;
+      watching = awaited != NO_ROUND && left > 0;
+      if (watching) {
+        loop.after(Duration.ofNanos(Math.max(left, ROUND_GAP_NANOS)), this::giveUpIfLate);
+      }
+      if (watching || awaited == NO_ROUND) {
         return;
       }
-      long now = env.clock().nanos();
       while (!waiters.isEmpty() && now - waiters.peek().sinceNanos > PATIENCE_NANOS) {
         late.add(waiters.remove());
       }
@@ -227,9 +273,9 @@ public final class ClockPauseDetector {
     synchronized (this) {
       keepers = hosts;
       inOtherZones = far;
-      gapNanos = Math.max(ROUND_GAP_NANOS, hosts.isEmpty() ? 0 : GAP_A_NODE_NANOS * others.size());
+      crowdGapNanos = hosts.isEmpty() ? 0 : GAP_A_NODE_NANOS * others.size();
     }
-    ask(witnesses, beginRound());
+    ask(witnesses, beginRound(), Rpc.STEADY_TIME);
     loop.after(ASK_AGAIN_AFTER, this::askIfQuiet);
     loop.after(ASK_AGAIN_AFTER.multipliedBy(2), this::askIfQuiet);
   }
@@ -250,7 +296,7 @@ public final class ClockPauseDetector {
   private void askIfQuiet() {
     long now = env.clock().nanos();
     if (Math.max(series.silentNanos(now), keeperSeries.silentNanos(now)) > QUIET_NANOS) {
-      ask(witnesses, beginRound());
+      ask(witnesses, beginRound(), Rpc.STEADY_TIME);
     }
   }
 
@@ -266,11 +312,11 @@ public final class ClockPauseDetector {
     return round;
   }
 
-  private void ask(List<NodeId> whom, long round) {
+  private void ask(List<NodeId> whom, long round, Method<Nothing, Rpc.SteadyTime> method) {
     long now = env.clock().nanos();
     for (NodeId witness : whom) {
       env.rpc()
-          .call(witness, Rpc.STEADY_TIME, Nothing.NOTHING, ASK_ALL_EVERY)
+          .call(witness, method, Nothing.NOTHING, ASK_ALL_EVERY)
           .thenAccept(theirs -> heard(witness, theirs, round, now).forEach(Runnable::run));
     }
   }

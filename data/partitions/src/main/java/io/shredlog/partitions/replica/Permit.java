@@ -45,7 +45,7 @@ public final class Permit {
    * Whether the leases that hold by this node's clock from now on truly held now. It never fails.
    */
   public CompletableFuture<Boolean> confirm() {
-    return pauseDetector.confirm().handle((_, doubt) -> doubt == null);
+    return pauseDetector.confirmForAppend().handle((_, doubt) -> doubt == null);
   }
 
   /**
