@@ -1,6 +1,5 @@
 package io.shredlog.segmentlog;
 
-import io.shredlog.env.ByteBudget;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -22,15 +21,13 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 public final class Journal {
   private static final Duration CHECKPOINT_PERIOD = Duration.ofSeconds(5);
-  private static final long DELETION_BYTES = 256 << 20;
-  private static final int MOST_DELETIONS = 8;
   private static final long CHECKPOINT_BYTES = 64 << 20;
 
   private record Request(SegmentLog log, Patch patch, CompletableFuture<Void> durable) {}
 
   private final Env env;
   private final JournalFolder folder;
-  private final ByteBudget deletions;
+  private final Deletions deletions;
   private final CheckpointTimes times;
   private final Pages pages = new Pages();
   private final Object checkpointing = new Object();
@@ -54,7 +51,7 @@ public final class Journal {
     this.env = env;
     this.folder = folder;
     times = new CheckpointTimes(env.clock().nanos());
-    deletions = new ByteBudget(env.threads().disk(), DELETION_BYTES);
+    deletions = new Deletions(env);
   }
 
   /**
@@ -71,18 +68,8 @@ public final class Journal {
     return journal;
   }
 
-  /**
-   * Runs a deletion of files in its turn. Freeing their pages and blocks keeps a core and the file
-   * system busy, so only a few small ones, or two large ones, run at once. The second keeps the
-   * disk at work while the first waits for its syncs.
-   */
-  CompletableFuture<Void> inTurn(long bytes, Runnable deletion) {
-    return deletions.run(
-        Math.clamp(bytes, DELETION_BYTES / MOST_DELETIONS, DELETION_BYTES / 2),
-        () -> {
-          deletion.run();
-          return Futures.done();
-        });
+  Deletions deletions() {
+    return deletions;
   }
 
   /** The memory for bytes that the logs have yet to write to their own files. */
@@ -125,7 +112,9 @@ public final class Journal {
 
   private void writeOnce(long beganNanos) {
     writeQueued();
-    times.synced(env.clock().nanos() - beganNanos);
+    long tookNanos = env.clock().nanos() - beganNanos;
+    times.synced(tookNanos);
+    deletions.synced(tookNanos);
     if (!becomeIdle()) {
       startWriter();
     }

@@ -2,6 +2,7 @@ package io.shredlog.segmentlog;
 
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
 import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.env.Workers;
 import io.shredlog.raft.Entry;
@@ -410,12 +411,18 @@ public final class SegmentLog implements LogStore {
 
   @Override
   public void dropBefore(long firstNeeded) {
+    if (!startFrom(firstNeeded).isEmpty()) {
+      deleteBeforeStart();
+    }
+  }
+
+  /** Durably moves the log's start, and gives the files that are no longer part of it. */
+  private List<String> startFrom(long firstNeeded) {
     synchronized (reshaping) {
       Segment first = shape.floor(firstNeeded);
       if (closed || first == null || first.firstIndex() == firstIndex()) {
-        return;
+        return List.of();
       }
-      long began = env.clock().nanos();
       sync();
       purgeJournal();
       long firstIndex = first.firstIndex();
@@ -429,20 +436,42 @@ public final class SegmentLog implements LogStore {
           unsynced.removeAll(dropped);
         }
       }
-      long synced = env.clock().nanos();
       dropped.forEach(Segment::close);
-      folder.deleteBeforeStart();
-      deletedBefore = firstIndex;
-      long millis = (env.clock().nanos() - began) / 1_000_000;
-      if (millis >= SLOW_DROP_MILLIS) {
-        LOG.info(
-            "Timing of {}: deleting {} files took {} ms, of which {} went on syncs beforehand.",
-            folderPath,
-            dropped.size(),
-            millis,
-            (synced - began) / 1_000_000);
-      }
+      return dropped.stream().map(Segment::path).toList();
     }
+  }
+
+  private void deleteBeforeStart() {
+    synchronized (reshaping) {
+      folder.deleteBeforeStart();
+      deletedBefore = firstIndex();
+    }
+  }
+
+  private CompletableFuture<Void> dropInPieces(
+      long firstNeeded, Deletions deletions, Workers disk) {
+    long began = env.clock().nanos();
+    List<String> dropped = startFrom(firstNeeded);
+    if (dropped.isEmpty()) {
+      return Futures.done();
+    }
+    long synced = env.clock().nanos();
+    return deletions
+        .whittle(dropped)
+        .thenRunAsync(
+            () -> {
+              deleteBeforeStart();
+              long millis = (env.clock().nanos() - began) / 1_000_000;
+              if (millis >= SLOW_DROP_MILLIS) {
+                LOG.info(
+                    "Timing of {}: deleting {} files took {} ms, of which {} went on syncs beforehand.",
+                    folderPath,
+                    dropped.size(),
+                    millis,
+                    (synced - began) / 1_000_000);
+              }
+            },
+            disk);
   }
 
   @Override
@@ -452,8 +481,11 @@ public final class SegmentLog implements LogStore {
             .filter(segment -> segment.nextIndex() <= firstNeeded)
             .mapToLong(segment -> segment.index().end().position())
             .sum();
-    Runnable dropping = () -> dropBefore(firstNeeded);
-    return journal == null || bytes == 0 ? disk.run(dropping) : journal.inTurn(bytes, dropping);
+    if (journal == null || bytes == 0) {
+      return disk.run(() -> dropBefore(firstNeeded));
+    }
+    Deletions deletions = journal.deletions();
+    return deletions.inTurn(bytes, () -> dropInPieces(firstNeeded, deletions, disk));
   }
 
   /** What was truncated, or is in a file that has ended, must not live on in the journal. */
