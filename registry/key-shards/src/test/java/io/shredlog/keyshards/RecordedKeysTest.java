@@ -11,6 +11,7 @@ import io.shredlog.keyshards.Keys.Need;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -56,6 +57,30 @@ class RecordedKeysTest {
 
     assertThat(registry.ask(Registry.otherThan(leader), Need.FIND, people.getLast()))
         .isCompletedWithValue(key);
+  }
+
+  @Test
+  void followersHearOfTheLastOfManyKeysThoughNotOfEach() {
+    List<String> people = neighbours(21);
+    registry.create(1, people.getFirst());
+    int leader = registry.leaderOf(people.getFirst());
+    var told = new AtomicInteger();
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, _, method, _) -> {
+              told.addAndGet(method.equals("keys.recorded") ? 1 : 0);
+              return Duration.ZERO;
+            });
+
+    List<String> keys = people.stream().map(person -> registry.create(leader, person)).toList();
+    registry.world.runFor(Duration.ofMillis(300));
+    registry.world.network().isolate(new NodeId(leader));
+
+    assertThat(told).hasValueBetween(2, 30);
+    assertThat(registry.ask(Registry.otherThan(leader), Need.FIND, people.getLast()))
+        .isCompletedWithValue(keys.getLast());
   }
 
   @Test
