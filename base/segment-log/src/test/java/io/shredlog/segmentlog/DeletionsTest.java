@@ -69,8 +69,10 @@ class DeletionsTest {
       log.append(List.of(new Entry(1, index, Entry.Kind.COMMAND, new byte[1 << 20])));
     }
     log.sync();
-    log.append(List.of(new Entry(1, ENTRIES + 1, Entry.Kind.COMMAND, new byte[1])));
-    world.await(log.sync(env.threads().disk()));
+    for (int index = ENTRIES + 1; index <= ENTRIES + 3; index++) {
+      log.append(List.of(new Entry(1, index, Entry.Kind.COMMAND, new byte[1])));
+      world.await(log.sync(env.threads().disk()));
+    }
     long before = machine.disk().usedBytes();
 
     var dropped = log.dropBefore(ENTRIES, env.threads().disk());
@@ -85,7 +87,7 @@ class DeletionsTest {
       world.await(dropped);
     }
     assertThat(log.deletedBefore()).isEqualTo(log.firstIndex()).isGreaterThan(1);
-    assertThat(log.lastIndex()).isEqualTo(ENTRIES + 1);
+    assertThat(log.lastIndex()).isEqualTo(ENTRIES + 3);
     assertThat(machine.disk().contents().keySet()).noneMatch(name -> name.contains("00001.log"));
   }
 

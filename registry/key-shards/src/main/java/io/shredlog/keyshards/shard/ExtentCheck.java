@@ -115,9 +115,10 @@ final class ExtentCheck {
     return turn.copy();
   }
 
+  @SuppressWarnings("ReferenceEquality") // That very record may have begun since.
   private void callFor(CompletableFuture<Void> turn) {
     synchronized (this) {
-      nextIsDue |= turn.equals(nextRecord);
+      nextIsDue |= turn == nextRecord;
     }
     recordNext();
   }
