@@ -137,13 +137,13 @@ public final class FetchApi {
                             ? reply(
                                 data,
                                 fit(
-                                    answer.release().stream()
+                                    (recut.isEmpty() ? answer.lend() : answer.release()).stream()
                                         .map(part -> forClient(part, recut))
                                         .toList(),
                                     fetch),
                                 otherwise)
                             : denial(data),
-                    answer::stillValid));
+                    answer::stillValid, answer::endLoan));
   }
 
   private Fetch.Part forClient(Fetch.Part part, Set<String> recut) {

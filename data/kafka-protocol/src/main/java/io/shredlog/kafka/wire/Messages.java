@@ -1,5 +1,6 @@
 package io.shredlog.kafka.wire;
 
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
@@ -40,11 +41,29 @@ final class Messages {
     header.data().write(out, cache, header.headerVersion());
     message.write(out, cache, request.apiVersion());
     out.endPart();
-    return pour(out.parts, Integer.BYTES + size.totalSize(), allocator);
+    return pour(out.parts, allocator);
   }
 
-  private static List<ByteBuf> pour(List<ByteBuffer> parts, int bytes, ByteBufAllocator allocator) {
+  /** Copies the parts that are on the heap. The others go as they are. */
+  private static List<ByteBuf> pour(List<ByteBuffer> parts, ByteBufAllocator allocator) {
     List<ByteBuf> chunks = new ArrayList<>();
+    int first = 0;
+    int bytes = 0;
+    for (int i = 0; i < parts.size(); i++) {
+      if (parts.get(i).isDirect()) {
+        copy(parts.subList(first, i), bytes, allocator, chunks);
+        chunks.add(Unpooled.wrappedBuffer(parts.get(i)));
+        first = i + 1;
+        bytes = 0;
+      } else {
+        bytes += parts.get(i).remaining();
+      }
+    }
+    copy(parts.subList(first, parts.size()), bytes, allocator, chunks);
+    return chunks;
+  }
+
+  private static void copy(List<ByteBuffer> parts, int bytes, ByteBufAllocator allocator, List<ByteBuf> chunks) {
     int left = bytes;
     for (ByteBuffer part : parts) {
       for (int from = part.position(); from < part.limit(); ) {
@@ -58,7 +77,6 @@ final class Messages {
         from += count;
       }
     }
-    return chunks;
   }
 
   /** Lists a message's bytes in order, leaving its events where they lie. */

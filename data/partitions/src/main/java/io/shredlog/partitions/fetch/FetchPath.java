@@ -35,6 +35,7 @@ public final class FetchPath {
   final FetchPacing lanes;
   final Naps naps;
   final AnswerBudget room;
+  final SendBuffers sendBuffers;
   final ConsumerPlaces places = new ConsumerPlaces();
 
   /** Apart, so that a replay of history can't push out the tail that everyone else is reading. */
@@ -66,6 +67,7 @@ public final class FetchPath {
     loop = node.env().threads().servingLoop();
     lanes = new FetchPacing(node.env(), loop);
     naps = new Naps(loop);
+    sendBuffers = new SendBuffers(node.memoryBytes() / 48);
     room = new AnswerBudget(node.memoryBytes());
     tailPages = new PageBudget(node.env(), Priority.LIVE, node.memoryBytes() / 12);
     historyPages = new PageBudget(node.env(), Priority.BULK, node.memoryBytes() / 32);

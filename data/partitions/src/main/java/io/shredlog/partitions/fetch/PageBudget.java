@@ -99,6 +99,7 @@ final class PageBudget {
 
   private void evict(Held entry) {
     bytes -= weightOf(entry.page());
+    entry.page().leaveCache();
     entry.evict().run();
   }
 

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.fetch;
 
+import java.util.function.Function;
 import io.shredlog.cluster.Consumers;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.Outcome;
@@ -57,7 +58,7 @@ record PartitionAnswer(
   }
 
   /** The part that may be sent now, under the route that the consumer has now. */
-  Released release(Consumers.Route routeNow, Fetch.Reader reader, Meter meter, long nanos) {
+  Released release(Consumers.Route routeNow, Fetch.Reader reader, Function<PageSlice, ByteBuffer> bytesOf, Meter meter, long nanos) {
     PartitionState state = partition.state();
     // Its end offset may be behind what another leader has acknowledged.
     Outcome result = vouched || partition.serves() ? outcome : Outcome.NOT_LEADER;
@@ -69,7 +70,7 @@ record PartitionAnswer(
       long afterLastEvent = want.offset();
       while (valid < cuts.size() && cuts.get(valid).valid()) {
         PageSlice cut = cuts.get(valid++);
-        batches.add(cut.batchFor(reader.codec()));
+        batches.add(bytesOf.apply(cut));
         cut.counts().forEach(count -> meter.delivered(count.events()));
         progress.sentFrom(sourceOf(cut, state), nanos);
         covered = cut.endOffset();
