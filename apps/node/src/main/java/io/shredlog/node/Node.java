@@ -1,5 +1,6 @@
 package io.shredlog.node;
 
+import io.shredlog.cluster.access.QuotaRoutes;
 import io.shredlog.backup.server.BackupService;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.ClusterSettings;
@@ -84,6 +85,7 @@ public record Node(
     NoticeService.start(context, partitions);
     BackupService.start(context, keys, partitions, new SavedImports());
     GrantLease grants = GrantLease.start(context);
+    QuotaRoutes.serve(context.admin(), context.metadata());
     if (context.settings().secure()) {
       UserAdmin.serve(context.admin(), context.env(), context.metadata(), grants::endOlderRights);
     }

@@ -1,5 +1,7 @@
 package io.shredlog.kafka;
 
+import io.shredlog.kafka.quotas.Throttling;
+import io.shredlog.kafka.quotas.QuotaApi;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Timer;
@@ -103,6 +105,8 @@ public final class KafkaService implements AutoCloseable {
     shared.addAll(new TopicAlterApi(node, guard).apis());
     shared.add(new LogDirsApi(node, guard, partitions).api());
     shared.add(new AclsApi(node, guard).api());
+    shared.addAll(new QuotaApi(node, guard).apis());
+    var throttling = new Throttling(node);
     var readers = new GroupReaders(node, coordinator);
     shared.addAll(new GroupAdminApi(node, gate, readers).apis());
     shared.addAll(new MembershipApi(node, gate, readers).apis());
@@ -114,6 +118,7 @@ public final class KafkaService implements AutoCloseable {
           apis.addAll(new ProduceApi(partitions.appender(), node, guard).apis());
           apis.addAll(new OffsetsApi(node, gate, offsets, readers).apis());
           apis.replaceAll(late::guard);
+          apis.replaceAll(throttling::limit);
           return apis;
         };
     NodeTls tls = listener.tls();

@@ -61,6 +61,7 @@ final class LateChanges {
           ApiKeys.CREATE_PARTITIONS,
           ApiKeys.ALTER_CONFIGS,
           ApiKeys.INCREMENTAL_ALTER_CONFIGS,
+          ApiKeys.ALTER_CLIENT_QUOTAS,
           ApiKeys.DELETE_RECORDS,
           ApiKeys.DELETE_GROUPS,
           ApiKeys.OFFSET_DELETE,

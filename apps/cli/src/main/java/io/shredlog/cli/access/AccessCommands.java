@@ -39,6 +39,7 @@ public final class AccessCommands {
         "Manage who can log in to a secure cluster.",
         List.of(Add.class, ListAll.class, Reset.class, Remove.class));
     tree.add(List.of(Give.class, Take.class));
+    QuotaCommands.addTo(tree);
     AuthCommands.addTo(tree);
   }
 

@@ -4,7 +4,7 @@ import io.shredlog.env.Refusal;
 import java.util.regex.Pattern;
 
 /** What streams and consumers may be called. */
-final class NameRules {
+public final class NameRules {
   private static final Pattern STREAM = Pattern.compile("(?!\\.{1,2}$)[A-Za-z0-9._-]{1,249}");
   private static final int LONGEST_CONSUMER = 255;
 
@@ -18,7 +18,7 @@ final class NameRules {
   }
 
   /** A client id may be empty. */
-  static boolean isConsumer(String name) {
+  public static boolean isConsumer(String name) {
     return name.length() <= LONGEST_CONSUMER && name.chars().noneMatch(Character::isISOControl);
   }
 

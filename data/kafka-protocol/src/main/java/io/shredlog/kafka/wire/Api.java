@@ -1,5 +1,6 @@
 package io.shredlog.kafka.wire;
 
+import java.util.function.ToLongFunction;
 import io.shredlog.cluster.Metadata;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -12,13 +13,20 @@ import org.apache.kafka.common.requests.AbstractRequest;
  *
  * <p>The handler runs on the connection's thread, so it must not block. It reports expected
  * failures in its reply; if it throws, or its future fails, the connection is closed.
+ *
+ * @param waitNanos how long a principal's request must wait before it is handled
  */
 public record Api<Q extends AbstractRequest>(
     ApiKeys key,
     int minVersion,
     int maxVersion,
     Class<Q> type,
-    Function<Request<Q>, CompletableFuture<Reply>> handler) {
+    Function<Request<Q>, CompletableFuture<Reply>> handler, ToLongFunction<String> waitNanos) {
+
+  /** An API whose requests never wait. */
+  public Api(ApiKeys key, int minVersion, int maxVersion, Class<Q> type, Function<Request<Q>, CompletableFuture<Reply>> handler) {
+    this(key, minVersion, maxVersion, type, handler, _ -> 0);
+  }
 
   /** An API whose replies are plain messages, which stay right however long they wait. */
   public static <Q extends AbstractRequest> Api<Q> of(

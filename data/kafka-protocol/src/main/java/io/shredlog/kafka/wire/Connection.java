@@ -92,6 +92,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private volatile boolean moving;
   private boolean advancing;
+
+  /** Nothing is read meanwhile. The connection's end would drop a request that needs no answer. */
+  private boolean overQuota;
+
   private boolean pausesBeforeClosing;
   private boolean closed;
 
@@ -182,7 +186,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
         takeSeat();
         moved = answerFirst() || moveIfProducing() || startLast() || readNext();
       }
-      channel.config().setAutoRead(!moving && frames.hungry());
+      channel.config().setAutoRead(!moving && !overQuota && frames.hungry());
     } catch (BadRequestException e) {
       refuse(String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
@@ -289,12 +293,30 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!last.overlaps() && (turns.size() > 1 || leaving != null)) {
       return false;
     }
+    if (waitsForQuota(last)) {
+      return false;
+    }
     last.startedNanos = IntakeLoop.requestBegins();
     last.reply = last.call.start().apply(silences.senderSince(busySinceNanos));
     if (!last.reply.isDone()) {
       last.reply.whenComplete((_, _) -> advanceLater());
     }
     return true;
+  }
+
+  /** It asks at least once a second, since the quota may have been raised. */
+  private boolean waitsForQuota(Turn turn) {
+    long nanos = overQuota ? 0 : conversation.waitNanos(turn.call);
+    if (nanos > 0) {
+      overQuota = true;
+      Runnable askAgain =
+          () -> {
+            overQuota = false;
+            advance();
+          };
+      channel.eventLoop().schedule(askAgain, Math.min(Math.ceilDiv(nanos, 1_000_000), WATCH_PERIOD_MILLIS), MILLISECONDS);
+    }
+    return overQuota;
   }
 
   private boolean answerFirst() {

@@ -94,6 +94,12 @@ final class RequestDispatcher {
     return proven == null ? address : proven.user();
   }
 
+  /** How long a call must wait for its principal's quota. */
+  long waitNanos(Call call) {
+    Api<?> api = apis.get(call.header().apiKey());
+    return api != null && owner() instanceof String principal ? api.waitNanos().applyAsLong(principal) : 0;
+  }
+
   /** Whether the connection must end before it has long been silent. */
   boolean mayNotIdle() {
     return !producesOrConsumes && loggedIn() && closedWhenIdle.closes(peer(), namedController);

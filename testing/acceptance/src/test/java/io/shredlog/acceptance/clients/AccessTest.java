@@ -105,6 +105,8 @@ class AccessTest {
           ALTER_CONFIGS,
           INCREMENTAL_ALTER_CONFIGS,
           DELETE_RECORDS,
+          DESCRIBE_CLIENT_QUOTAS,
+          ALTER_CLIENT_QUOTAS,
           DESCRIBE_ACLS ->
           Set.of("none", "only-group", "no-admin");
       case OFFSET_COMMIT, OFFSET_FETCH, OFFSET_DELETE, CONSUMER_GROUP_HEARTBEAT ->

@@ -1,5 +1,7 @@
 package io.shredlog.acceptance.clients;
 
+import org.apache.kafka.common.message.AlterClientQuotasRequestData;
+import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -104,6 +106,13 @@ record Requests(String topic, String group) {
                     .setResourceType((byte) 2)
                     .setResourceName(topic));
         yield request;
+      }
+      case DESCRIBE_CLIENT_QUOTAS -> new DescribeClientQuotasRequestData();
+      case ALTER_CLIENT_QUOTAS -> {
+        var entry = new AlterClientQuotasRequestData.EntryData();
+        entry.entity().add(new AlterClientQuotasRequestData.EntityData().setEntityType("user").setEntityName("some"));
+        entry.ops().add(new AlterClientQuotasRequestData.OpData().setKey("producer_byte_rate").setValue(1e9));
+        yield new AlterClientQuotasRequestData().setValidateOnly(true).setEntries(List.of(entry));
       }
       case DELETE_RECORDS ->
           new DeleteRecordsRequestData()
