@@ -20,4 +20,4 @@ One suspect is new: [a node that hears fewer than half of the keepers' clocks ha
 ## Not fixed here
 
 load-2, found by a tester with a recorded history (a model): on two cores, 30 kcat producers with `socket.timeout.ms=3000` each sent 100,000 events to a sealed stream. None was done after 160 s, where the default 60 s let all finish in 81 s. Four cores did not show it.
-By reading, requests of closed connections and repeats are sealed before they are recognised. It belongs with the work on the append path.
+By reading, requests of closed connections and repeats are sealed before they are recognised. It has since been [fixed](bug-load-2-burst-drowned-in-its-retries.md).

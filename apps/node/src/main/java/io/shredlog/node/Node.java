@@ -1,12 +1,12 @@
 package io.shredlog.node;
 
-import io.shredlog.cluster.access.QuotaRoutes;
 import io.shredlog.backup.server.BackupService;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.access.QuotaRoutes;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.UserAdmin;
 import io.shredlog.erasureapi.ErasureService;

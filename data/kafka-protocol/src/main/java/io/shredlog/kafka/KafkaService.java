@@ -1,7 +1,5 @@
 package io.shredlog.kafka;
 
-import io.shredlog.kafka.quotas.Throttling;
-import io.shredlog.kafka.quotas.QuotaApi;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Timer;
@@ -16,6 +14,8 @@ import io.shredlog.kafka.groups.GroupGate;
 import io.shredlog.kafka.groups.GroupReaders;
 import io.shredlog.kafka.groups.MembershipApi;
 import io.shredlog.kafka.groups.OffsetsApi;
+import io.shredlog.kafka.quotas.QuotaApi;
+import io.shredlog.kafka.quotas.Throttling;
 import io.shredlog.kafka.topics.LogDirsApi;
 import io.shredlog.kafka.topics.MetadataApi;
 import io.shredlog.kafka.topics.TopicAdminApi;

@@ -75,7 +75,9 @@ public record Fetch(
      */
     List<Part> release();
 
-    /** In place of {@link #release}. Batches may be off the heap, and last until {@link #endLoan}. */
+    /**
+     * In place of {@link #release}. Batches may be off the heap, and last until {@link #endLoan}.
+     */
     List<Part> lend();
 
     /** Call it on the thread that released, once nothing will read the lent batches again. */

@@ -1,8 +1,8 @@
 package io.shredlog.cluster.access;
 
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Table;
 import java.util.Objects;
-import io.shredlog.cluster.Image;
 
 /**
  * The bytes a second that one principal may send to each node, and fetch from it. 0 means that the

@@ -1,28 +1,30 @@
 package io.shredlog.cluster.access;
 
-import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.Grant;
-import java.util.Objects;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
-import org.jspecify.annotations.Nullable;
-import io.shredlog.env.Nothing;
-import java.util.stream.Stream;
-import io.shredlog.env.Refusal;
 import io.shredlog.cluster.streams.NameRules;
+import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
-import io.shredlog.cluster.Metadata;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The admin operations on quotas, and their handlers. */
 public final class QuotaRoutes {
   public static final Route<Change, Quota> SET =
-      Route.action("quota/set", "Limit a user's bytes a second", Grant.ADMIN, Change.class, Quota.class);
+      Route.action(
+          "quota/set", "Limit a user's bytes a second", Grant.ADMIN, Change.class, Quota.class);
   public static final Route<Nothing, Quota[]> LIST =
       Route.query("quota/list", "List the quotas", Grant.ADMIN, Nothing.class, Quota[].class);
 
   /** A rate that is absent stays as it is, and 0 removes it. */
-  public record Change(String user, @Nullable Long produceBytesPerSecond, @Nullable Long fetchBytesPerSecond) {
+  public record Change(
+      String user, @Nullable Long produceBytesPerSecond, @Nullable Long fetchBytesPerSecond) {
     /** Refuses it if it can't be made. */
     public void check() {
       if (!user.equals(Quota.DEFAULT) && !NameRules.isConsumer(user)) {
@@ -31,7 +33,8 @@ public final class QuotaRoutes {
       if (produceBytesPerSecond == null && fetchBytesPerSecond == null) {
         throw Refusal.invalid("Give a rate for producing, for fetching, or for both.");
       }
-      if (Stream.of(produceBytesPerSecond, fetchBytesPerSecond).anyMatch(rate -> rate != null && rate < 0)) {
+      if (Stream.of(produceBytesPerSecond, fetchBytesPerSecond)
+          .anyMatch(rate -> rate != null && rate < 0)) {
         throw Refusal.invalid("A rate can't be negative.");
       }
     }
@@ -40,12 +43,17 @@ public final class QuotaRoutes {
   private QuotaRoutes() {}
 
   public static void serve(AdminApi api, Metadata metadata) {
-    api.serve(LIST, (_, _) -> metadata.latest().thenApply(image -> image.all(Quota.TABLE).toArray(Quota[]::new)));
+    api.serve(
+        LIST,
+        (_, _) ->
+            metadata.latest().thenApply(image -> image.all(Quota.TABLE).toArray(Quota[]::new)));
     api.serve(
         SET,
         (_, change) -> {
           change.check();
-          return metadata.transact(tx -> set(tx, change)).thenCompose(quota -> metadata.awaitSpread().thenApply(_ -> quota));
+          return metadata
+              .transact(tx -> set(tx, change))
+              .thenCompose(quota -> metadata.awaitSpread().thenApply(_ -> quota));
         });
   }
 
@@ -55,7 +63,8 @@ public final class QuotaRoutes {
     var after =
         new Quota(
             change.user,
-            Objects.requireNonNullElse(change.produceBytesPerSecond, before.produceBytesPerSecond()),
+            Objects.requireNonNullElse(
+                change.produceBytesPerSecond, before.produceBytesPerSecond()),
             Objects.requireNonNullElse(change.fetchBytesPerSecond, before.fetchBytesPerSecond()));
     if (after.produceBytesPerSecond() == 0 && after.fetchBytesPerSecond() == 0) {
       tx.delete(Quota.TABLE, change.user);

@@ -137,13 +137,13 @@ public final class FetchApi {
                             ? reply(
                                 data,
                                 fit(
-                                    (recut.isEmpty() ? answer.lend() : answer.release()).stream()
-                                        .map(part -> forClient(part, recut))
-                                        .toList(),
+                                    (recut.isEmpty() ? answer.lend() : answer.release())
+                                        .stream().map(part -> forClient(part, recut)).toList(),
                                     fetch),
                                 otherwise)
                             : denial(data),
-                    answer::stillValid, answer::endLoan));
+                    answer::stillValid,
+                    answer::endLoan));
   }
 
   private Fetch.Part forClient(Fetch.Part part, Set<String> recut) {

@@ -1,9 +1,9 @@
 package io.shredlog.kafka.quotas;
 
-import java.util.function.ToLongFunction;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
 import io.shredlog.env.Clock;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.ToLongFunction;
 
 /** What each principal has lately used of one rate on this node. Thread-safe. */
 final class Allowances {
@@ -39,7 +39,9 @@ final class Allowances {
   long waitNanos(String principal) {
     Use use = uses.get(principal);
     long rate = use == null ? 0 : rateOf(principal);
-    return use == null || rate == 0 ? 0 : (long) Math.max(0, (use.bytesAt(clock.nanos(), rate) / rate - 1) * 1e9);
+    return use == null || rate == 0
+        ? 0
+        : (long) Math.max(0, (use.bytesAt(clock.nanos(), rate) / rate - 1) * 1e9);
   }
 
   /** The same, as Kafka's throttle time. */

@@ -1,27 +1,24 @@
 package io.shredlog.kafka.quotas;
 
-import io.shredlog.cluster.access.QuotaRoutes;
-import io.shredlog.cluster.Grant;
-import java.util.HashMap;
-import io.shredlog.cluster.NodeContext;
-import java.util.Objects;
-import io.shredlog.cluster.audit.AuditedCall;
-import java.util.Map;
-import org.apache.kafka.common.protocol.ApiKeys;
-import io.shredlog.env.Futures;
-import java.util.List;
-import java.util.stream.Stream;
-import java.util.concurrent.CompletableFuture;
-import io.shredlog.cluster.access.Quota;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.Errors;
-import io.shredlog.env.Refusal;
 import static org.apache.kafka.common.quota.ClientQuotaEntity.CLIENT_ID;
 import static org.apache.kafka.common.quota.ClientQuotaEntity.USER;
 
+import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.access.Quota;
+import io.shredlog.cluster.access.QuotaRoutes;
+import io.shredlog.cluster.audit.AuditedCall;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Request;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterClientQuotasResponseData;
 import org.apache.kafka.common.message.DescribeClientQuotasRequestData.ComponentData;
@@ -29,6 +26,9 @@ import org.apache.kafka.common.message.DescribeClientQuotasResponseData;
 import org.apache.kafka.common.message.DescribeClientQuotasResponseData.EntityData;
 import org.apache.kafka.common.message.DescribeClientQuotasResponseData.EntryData;
 import org.apache.kafka.common.message.DescribeClientQuotasResponseData.ValueData;
+import org.apache.kafka.common.protocol.ApiKeys;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.AlterClientQuotasRequest;
 import org.apache.kafka.common.requests.DescribeClientQuotasRequest;
 
@@ -47,7 +47,13 @@ public final class QuotaApi {
 
   public List<Api<?>> apis() {
     return List.of(
-        Api.immediate(ApiKeys.DESCRIBE_CLIENT_QUOTAS, 0, 1, DescribeClientQuotasRequest.class, this::describe).whenRecent(node.metadata()),
+        Api.immediate(
+                ApiKeys.DESCRIBE_CLIENT_QUOTAS,
+                0,
+                1,
+                DescribeClientQuotasRequest.class,
+                this::describe)
+            .whenRecent(node.metadata()),
         Api.of(ApiKeys.ALTER_CLIENT_QUOTAS, 0, 1, AlterClientQuotasRequest.class, this::alter));
   }
 
@@ -65,7 +71,8 @@ public final class QuotaApi {
     return new DescribeClientQuotasResponseData()
         .setEntries(
             node.metadata().image().all(Quota.TABLE).stream()
-                .filter(quota -> !namesNobody && filter.stream().allMatch(part -> matches(part, quota)))
+                .filter(
+                    quota -> !namesNobody && filter.stream().allMatch(part -> matches(part, quota)))
                 .map(quota -> entryOf(type, quota))
                 .toList());
   }
@@ -85,7 +92,9 @@ public final class QuotaApi {
         .setEntity(List.of(new EntityData().setEntityType(type).setEntityName(name)))
         .setValues(
             Stream.of(
-                    new ValueData().setKey(PRODUCE).setValue((double) quota.produceBytesPerSecond()),
+                    new ValueData()
+                        .setKey(PRODUCE)
+                        .setValue((double) quota.produceBytesPerSecond()),
                     new ValueData().setKey(FETCH).setValue((double) quota.fetchBytesPerSecond()))
                 .filter(rate -> rate.value() > 0)
                 .toList());
@@ -93,14 +102,19 @@ public final class QuotaApi {
 
   private CompletableFuture<ApiMessage> alter(Request<AlterClientQuotasRequest> request) {
     if (!guard.allows(request, Grant.ADMIN, null)) {
-      return CompletableFuture.completedFuture(request.refuse(guard.denial(Errors.CLUSTER_AUTHORIZATION_FAILED)));
+      return CompletableFuture.completedFuture(
+          request.refuse(guard.denial(Errors.CLUSTER_AUTHORIZATION_FAILED)));
     }
     var response = new AlterClientQuotasResponseData();
     CompletableFuture<?> last = Futures.done();
     for (var entry : request.body().data().entries()) {
       var line = new AlterClientQuotasResponseData.EntryData();
       for (var part : entry.entity()) {
-        line.entity().add(new AlterClientQuotasResponseData.EntityData().setEntityType(part.entityType()).setEntityName(part.entityName()));
+        line.entity()
+            .add(
+                new AlterClientQuotasResponseData.EntityData()
+                    .setEntityType(part.entityType())
+                    .setEntityName(part.entityName()));
       }
       response.entries().add(line);
       last =
@@ -108,7 +122,8 @@ public final class QuotaApi {
               .exceptionally(
                   failure -> {
                     Refusal refusal = Refusal.of(failure);
-                    Errors error = refusal.retriable() ? Errors.REQUEST_TIMED_OUT : Errors.INVALID_REQUEST;
+                    Errors error =
+                        refusal.retriable() ? Errors.REQUEST_TIMED_OUT : Errors.INVALID_REQUEST;
                     line.setErrorCode(error.code()).setErrorMessage(refusal.getMessage());
                     return null;
                   });
@@ -116,9 +131,12 @@ public final class QuotaApi {
     return last.thenApply(_ -> response);
   }
 
-  private CompletableFuture<?> make(QuotaRoutes.Change change, Request<AlterClientQuotasRequest> request) {
+  private CompletableFuture<?> make(
+      QuotaRoutes.Change change, Request<AlterClientQuotasRequest> request) {
     change.check();
-    return request.body().data().validateOnly() ? Futures.done() : AuditedCall.call(node, request.consumer(), QuotaRoutes.SET, change);
+    return request.body().data().validateOnly()
+        ? Futures.done()
+        : AuditedCall.call(node, request.consumer(), QuotaRoutes.SET, change);
   }
 
   private QuotaRoutes.Change changeOf(AlterClientQuotasRequestData.EntryData entry) {

@@ -1,20 +1,20 @@
 package io.shredlog.kafka.quotas;
 
-import java.util.function.Function;
-import java.util.List;
-import org.apache.kafka.common.message.FetchResponseData;
 import io.shredlog.cluster.NodeContext;
-import org.apache.kafka.common.message.ProduceResponseData;
-import java.time.Duration;
-import org.apache.kafka.common.requests.AbstractRequest;
-import org.apache.kafka.common.message.FetchRequestData;
-import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.protocol.ApiMessage;
 import io.shredlog.cluster.access.Quota;
-import org.apache.kafka.common.protocol.ObjectSerializationCache;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.message.FetchRequestData;
+import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.requests.AbstractRequest;
 
 /** Holds a node's producers and consumers to their quotas. They are delayed, and never refused. */
 public final class Throttling {
@@ -33,13 +33,28 @@ public final class Throttling {
   /** The same API, under a quota if it has one. */
   public <Q extends AbstractRequest> Api<Q> limit(Api<Q> api) {
     return switch (api.key()) {
-      case PRODUCE -> new Api<>(api.key(), api.minVersion(), api.maxVersion(), api.type(), request -> produce(api, request), produced::waitNanos);
-      case FETCH -> new Api<>(api.key(), api.minVersion(), api.maxVersion(), api.type(), request -> fetch(api, request), fetched::waitNanos);
+      case PRODUCE ->
+          new Api<>(
+              api.key(),
+              api.minVersion(),
+              api.maxVersion(),
+              api.type(),
+              request -> produce(api, request),
+              produced::waitNanos);
+      case FETCH ->
+          new Api<>(
+              api.key(),
+              api.minVersion(),
+              api.maxVersion(),
+              api.type(),
+              request -> fetch(api, request),
+              fetched::waitNanos);
       default -> api;
     };
   }
 
-  private <Q extends AbstractRequest> CompletableFuture<Reply> produce(Api<Q> api, Request<Q> request) {
+  private <Q extends AbstractRequest> CompletableFuture<Reply> produce(
+      Api<Q> api, Request<Q> request) {
     String who = request.consumer();
     if (produced.rateOf(who) == 0) {
       return api.handler().apply(request);
@@ -56,7 +71,8 @@ public final class Throttling {
             });
   }
 
-  private <Q extends AbstractRequest> CompletableFuture<Reply> fetch(Api<Q> api, Request<Q> request) {
+  private <Q extends AbstractRequest> CompletableFuture<Reply> fetch(
+      Api<Q> api, Request<Q> request) {
     long rate = fetched.rateOf(request.consumer());
     if (rate == 0) {
       return api.handler().apply(request);

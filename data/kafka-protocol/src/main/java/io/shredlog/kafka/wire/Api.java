@@ -1,9 +1,9 @@
 package io.shredlog.kafka.wire;
 
-import java.util.function.ToLongFunction;
 import io.shredlog.cluster.Metadata;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.requests.AbstractRequest;
@@ -21,10 +21,16 @@ public record Api<Q extends AbstractRequest>(
     int minVersion,
     int maxVersion,
     Class<Q> type,
-    Function<Request<Q>, CompletableFuture<Reply>> handler, ToLongFunction<String> waitNanos) {
+    Function<Request<Q>, CompletableFuture<Reply>> handler,
+    ToLongFunction<String> waitNanos) {
 
   /** An API whose requests never wait. */
-  public Api(ApiKeys key, int minVersion, int maxVersion, Class<Q> type, Function<Request<Q>, CompletableFuture<Reply>> handler) {
+  public Api(
+      ApiKeys key,
+      int minVersion,
+      int maxVersion,
+      Class<Q> type,
+      Function<Request<Q>, CompletableFuture<Reply>> handler) {
     this(key, minVersion, maxVersion, type, handler, _ -> 0);
   }
 

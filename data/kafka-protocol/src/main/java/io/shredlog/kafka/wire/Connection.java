@@ -314,7 +314,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
             overQuota = false;
             advance();
           };
-      channel.eventLoop().schedule(askAgain, Math.min(Math.ceilDiv(nanos, 1_000_000), WATCH_PERIOD_MILLIS), MILLISECONDS);
+      channel
+          .eventLoop()
+          .schedule(
+              askAgain,
+              Math.min(Math.ceilDiv(nanos, 1_000_000), WATCH_PERIOD_MILLIS),
+              MILLISECONDS);
     }
     return overQuota;
   }

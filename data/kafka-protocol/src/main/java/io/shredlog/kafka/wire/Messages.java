@@ -1,8 +1,8 @@
 package io.shredlog.kafka.wire;
 
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +63,8 @@ final class Messages {
     return chunks;
   }
 
-  private static void copy(List<ByteBuffer> parts, int bytes, ByteBufAllocator allocator, List<ByteBuf> chunks) {
+  private static void copy(
+      List<ByteBuffer> parts, int bytes, ByteBufAllocator allocator, List<ByteBuf> chunks) {
     int left = bytes;
     for (ByteBuffer part : parts) {
       for (int from = part.position(); from < part.limit(); ) {

@@ -97,7 +97,9 @@ final class RequestDispatcher {
   /** How long a call must wait for its principal's quota. */
   long waitNanos(Call call) {
     Api<?> api = apis.get(call.header().apiKey());
-    return api != null && owner() instanceof String principal ? api.waitNanos().applyAsLong(principal) : 0;
+    return api != null && owner() instanceof String principal
+        ? api.waitNanos().applyAsLong(principal)
+        : 0;
   }
 
   /** Whether the connection must end before it has long been silent. */

@@ -1,13 +1,13 @@
 package io.shredlog.partitions.fetch;
 
-import java.util.function.Function;
-import java.nio.ByteBuffer;
 import io.shredlog.cluster.Consumers;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.Outcome;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -88,7 +88,10 @@ final class OpenedPage {
     }
     cuts.computeIfPresent(
         demand.types(),
-        (_, kept) -> SharedBatch.pays(demand.readers(), kept.batchFor(demand.codec()).remaining()) ? kept.sharing(demand.codec()) : kept);
+        (_, kept) ->
+            SharedBatch.pays(demand.readers(), kept.batchFor(demand.codec()).remaining())
+                ? kept.sharing(demand.codec())
+                : kept);
   }
 
   private boolean hasRoomFor(long copyBytes) {

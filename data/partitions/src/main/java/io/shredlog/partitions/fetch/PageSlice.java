@@ -47,13 +47,15 @@ record PageSlice(
     Map<FetchCodec, ByteBuffer> more = new EnumMap<>(FetchCodec.class);
     more.putAll(compressed);
     more.put(codec, smaller);
-    return new PageSlice(batch, more, shared, afterLastEvent, endOffset, counts, generation, ticket);
+    return new PageSlice(
+        batch, more, shared, afterLastEvent, endOffset, counts, generation, ticket);
   }
 
   PageSlice sharing(FetchCodec codec) {
     Map<FetchCodec, SharedBatch> more = new EnumMap<>(FetchCodec.class);
     more.putAll(shared);
     more.put(codec, new SharedBatch(batchFor(codec)));
-    return new PageSlice(batch, compressed, more, afterLastEvent, endOffset, counts, generation, ticket);
+    return new PageSlice(
+        batch, compressed, more, afterLastEvent, endOffset, counts, generation, ticket);
   }
 }

@@ -1,6 +1,5 @@
 package io.shredlog.partitions.fetch;
 
-import java.util.function.Function;
 import io.shredlog.cluster.Consumers;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.Outcome;
@@ -11,6 +10,7 @@ import io.shredlog.records.FilteredBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 
 /**
  * What was gathered from one partition, and under what conditions. It never changes, so the thread
@@ -58,7 +58,12 @@ record PartitionAnswer(
   }
 
   /** The part that may be sent now, under the route that the consumer has now. */
-  Released release(Consumers.Route routeNow, Fetch.Reader reader, Function<PageSlice, ByteBuffer> bytesOf, Meter meter, long nanos) {
+  Released release(
+      Consumers.Route routeNow,
+      Fetch.Reader reader,
+      Function<PageSlice, ByteBuffer> bytesOf,
+      Meter meter,
+      long nanos) {
     PartitionState state = partition.state();
     // Its end offset may be behind what another leader has acknowledged.
     Outcome result = vouched || partition.serves() ? outcome : Outcome.NOT_LEADER;

@@ -1,9 +1,10 @@
 package io.shredlog.partitions.fetch;
 
-import org.junit.jupiter.api.Test;
-import java.nio.ByteBuffer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.ByteBuffer;
+import org.junit.jupiter.api.Test;
 
 class SharedBatchTest {
   private final SendBuffers buffers = new SendBuffers(32 << 10);

@@ -1,22 +1,22 @@
 package io.shredlog.acceptance.clients;
 
-import java.util.List;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import java.util.Collections;
-import java.time.Duration;
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import org.apache.kafka.common.TopicPartition;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.Metric;
 import org.apache.kafka.common.MetricName;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.quota.ClientQuotaAlteration;
 import org.apache.kafka.common.quota.ClientQuotaEntity;
 import org.apache.kafka.common.quota.ClientQuotaFilter;
+import org.junit.jupiter.api.Test;
 
 /** Rate quotas, as stock clients meet them. */
 class QuotaTest extends SharedCluster {
@@ -51,7 +51,9 @@ class QuotaTest extends SharedCluster {
   void aProducerThatWantsNoAnswersMayLeaveWhileItsEventsWait() {
     cluster.shredlog().run("stream", "create", "hasty", "--partitions", 1, "--no-personal-data");
     cluster.shredlog().run("quota", "set", "hasty", "--produce", "10KB/s");
-    try (var producer = Account.on(cluster, "hasty").producer("acks=0", "enable.idempotence=false", "compression.type=none")) {
+    try (var producer =
+        Account.on(cluster, "hasty")
+            .producer("acks=0", "enable.idempotence=false", "compression.type=none")) {
       for (int n = 0; n < 4; n++) {
         var _ = producer.send(new ProducerRecord<>("hasty", VALUE));
       }
@@ -71,17 +73,23 @@ class QuotaTest extends SharedCluster {
       assertThat(cluster.shredlog().run("quota", "list").out()).contains("*", "900");
       assertThat(admin.describeClientQuotas(ClientQuotaFilter.all()).entities().get())
           .containsEntry(everyone, Map.of("consumer_byte_rate", 9e8));
-      assertThatThrownBy(() -> admin.alterClientQuotas(change(everyone, "request_percentage", 5.0)).all().get())
+      assertThatThrownBy(
+              () ->
+                  admin.alterClientQuotas(change(everyone, "request_percentage", 5.0)).all().get())
           .hasMessageContaining("producer_byte_rate");
 
-      assertThat(cluster.shredlog().attempt("quota", "set", "*", "--fetch", "0").err()).contains("10MB/s");
+      assertThat(cluster.shredlog().attempt("quota", "set", "*", "--fetch", "0").err())
+          .contains("10MB/s");
       cluster.shredlog().run("quota", "set", "*", "--fetch", "none");
-      assertThat(admin.describeClientQuotas(ClientQuotaFilter.all()).entities().get()).doesNotContainKey(everyone);
+      assertThat(admin.describeClientQuotas(ClientQuotaFilter.all()).entities().get())
+          .doesNotContainKey(everyone);
     }
   }
 
-  private static List<ClientQuotaAlteration> change(ClientQuotaEntity of, String key, double value) {
-    return List.of(new ClientQuotaAlteration(of, List.of(new ClientQuotaAlteration.Op(key, value))));
+  private static List<ClientQuotaAlteration> change(
+      ClientQuotaEntity of, String key, double value) {
+    return List.of(
+        new ClientQuotaAlteration(of, List.of(new ClientQuotaAlteration.Op(key, value))));
   }
 
   private static void readAll(KafkaConsumer<String, String> consumer, String stream, int count) {
@@ -99,6 +107,9 @@ class QuotaTest extends SharedCluster {
   }
 
   private static double metric(Map<MetricName, ? extends Metric> all, String name) {
-    return all.values().stream().filter(one -> one.metricName().name().equals(name)).mapToDouble(one -> (double) one.metricValue()).sum();
+    return all.values().stream()
+        .filter(one -> one.metricName().name().equals(name))
+        .mapToDouble(one -> (double) one.metricValue())
+        .sum();
   }
 }

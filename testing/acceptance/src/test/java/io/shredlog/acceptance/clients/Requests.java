@@ -1,7 +1,5 @@
 package io.shredlog.acceptance.clients;
 
-import org.apache.kafka.common.message.AlterClientQuotasRequestData;
-import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -12,6 +10,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
@@ -22,6 +21,7 @@ import org.apache.kafka.common.message.CreateTopicsRequestData;
 import org.apache.kafka.common.message.DeleteGroupsRequestData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData;
 import org.apache.kafka.common.message.DeleteTopicsRequestData;
+import org.apache.kafka.common.message.DescribeClientQuotasRequestData;
 import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
@@ -110,8 +110,18 @@ record Requests(String topic, String group) {
       case DESCRIBE_CLIENT_QUOTAS -> new DescribeClientQuotasRequestData();
       case ALTER_CLIENT_QUOTAS -> {
         var entry = new AlterClientQuotasRequestData.EntryData();
-        entry.entity().add(new AlterClientQuotasRequestData.EntityData().setEntityType("user").setEntityName("some"));
-        entry.ops().add(new AlterClientQuotasRequestData.OpData().setKey("producer_byte_rate").setValue(1e9));
+        entry
+            .entity()
+            .add(
+                new AlterClientQuotasRequestData.EntityData()
+                    .setEntityType("user")
+                    .setEntityName("some"));
+        entry
+            .ops()
+            .add(
+                new AlterClientQuotasRequestData.OpData()
+                    .setKey("producer_byte_rate")
+                    .setValue(1e9));
         yield new AlterClientQuotasRequestData().setValidateOnly(true).setEntries(List.of(entry));
       }
       case DELETE_RECORDS ->
