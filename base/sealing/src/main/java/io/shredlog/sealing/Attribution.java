@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
  * Applies a policy to one plaintext event at a time: finds its personal spans, and whose each is.
  */
 final class Attribution {
-  /** Recording a program costs several scans, and some streams' events never allow one. */
-  private static final int EVENTS_AFTER_A_FAILED_RECORDING = 64;
-
   /** Why the last event could not be wholly attributed and where, if so. */
   @Nullable Reason reason;
 
@@ -79,7 +76,6 @@ final class Attribution {
   private final PersonalSpans found;
   private boolean namesAnyone;
   private boolean idsAreVerbatim;
-  private int eventsUntilRecording;
   private @Nullable DamagedEventSearch recovery;
   private @Nullable BothReadings readings;
 
@@ -226,11 +222,8 @@ final class Attribution {
     walk.value(events.valueStart(event), events.valueLength(event));
     walk.finish(events, event, headers);
     conclude(events, event, form, isMasked, holes);
-    if (shape != null && known == null && reason == null && --eventsUntilRecording < 0) {
-      EventProgram recorded =
-          new ProgramRecorder(this, shape, events, event, holes, first).record(headers);
-      eventsUntilRecording =
-          recorded != null && shape.add(recorded) ? 0 : EVENTS_AFTER_A_FAILED_RECORDING;
+    if (shape != null && known == null && reason == null && shape.isDueForRecording()) {
+      shape.add(new ProgramRecorder(this, shape, events, event, holes, first).record(headers));
     }
   }
 

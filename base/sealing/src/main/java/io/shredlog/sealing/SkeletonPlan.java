@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import java.util.Arrays;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.json.Skeletons;
 import io.shredlog.sealing.policy.Entity;
@@ -8,13 +9,16 @@ import io.shredlog.sealing.policy.Rule;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a policy makes of every document of one skeleton: its entity, and where to look.
- *
- * @param gaps the landmark at which each of its scalars starts
- * @param programs those recorded so far, from the first place on. Threads may lose each other's.
+ * What a policy makes of every document of one skeleton: its entity, and where to look. Threads
+ * share it, and may lose each other's programs and counts, which costs only time.
  */
-record SkeletonPlan(Entity entity, Spot[] spots, int[] gaps, @Nullable EventProgram[] programs) {
+final class SkeletonPlan {
   private static final int MOST_PROGRAMS = 16;
+
+  /** A program and its layout cost about as much to make as they save on this many events. */
+  private static final int MISSES_BEFORE_RECORDING = 24;
+
+  private static final int MOST_MISSES_BETWEEN_RECORDINGS = 4096;
 
   /**
    * A value that is an id, or personal, or both, unless it turns out null or a placeholder.
@@ -24,8 +28,30 @@ record SkeletonPlan(Entity entity, Spot[] spots, int[] gaps, @Nullable EventProg
    */
   record Spot(Place place, Rule rule, int start, int end, int[] slots) {}
 
+  private final Entity entity;
+  private final Spot[] spots;
+  private final int[] gaps;
+  private final @Nullable EventProgram[] programs = new EventProgram[MOST_PROGRAMS];
+  private int misses;
+  private int missesDue = MISSES_BEFORE_RECORDING;
+
   SkeletonPlan(Entity entity, Spot[] spots, int[] gaps) {
-    this(entity, spots, gaps, new EventProgram[MOST_PROGRAMS]);
+    this.entity = entity;
+    this.spots = spots;
+    this.gaps = gaps;
+  }
+
+  Entity entity() {
+    return entity;
+  }
+
+  Spot[] spots() {
+    return spots;
+  }
+
+  /** The landmark at which each of its scalars starts. */
+  int[] gaps() {
+    return gaps;
   }
 
   @Nullable EventProgram programFor(
@@ -38,14 +64,19 @@ record SkeletonPlan(Entity entity, Spot[] spots, int[] gaps, @Nullable EventProg
     return null;
   }
 
-  /** Keeps a program, and returns whether there was room. */
-  boolean add(EventProgram program) {
-    for (int nth = 0; nth < programs.length; nth++) {
-      if (programs[nth] == null) {
-        programs[nth] = program;
-        return true;
-      }
+  /** Counts a sound event that had no program, and says whether to record one now. */
+  boolean isDueForRecording() {
+    return programs[MOST_PROGRAMS - 1] == null && ++misses >= missesDue;
+  }
+
+  /** Takes what a recording gave. Some skeletons' events never allow a program. */
+  void add(@Nullable EventProgram program) {
+    misses = 0;
+    missesDue =
+        program == null ? Math.min(2 * missesDue, MOST_MISSES_BETWEEN_RECORDINGS) : MISSES_BEFORE_RECORDING;
+    int free = Arrays.asList(programs).indexOf(null);
+    if (program != null && free >= 0) {
+      programs[free] = program;
     }
-    return false;
   }
 }

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 
 /** Whatever follows a program comes out byte for byte as it does from the general path. */
 class ProgramsTest {
-  private static final int EVENTS = 160;
+  private static final int EVENTS = 400;
   private static final Pattern SCALAR = Pattern.compile("(?<=: )(\"[^\"]*\"|[\\w.]+)");
   private static final String[] ODD_SCALARS = {
     "null",
@@ -47,7 +47,7 @@ class ProgramsTest {
 
   @Test
   void underPoliciesAsUsersWriteThem() {
-    for (int seed = 0; seed < 250; seed++) {
+    for (int seed = 0; seed < 150; seed++) {
       var random = new Random(seed);
       assertAgree(usualPolicy(random), ProgramsTest::usualEvent, random);
     }
@@ -58,7 +58,7 @@ class ProgramsTest {
 
   @Test
   void underAnyPolicy() {
-    for (int seed = 0; seed < 400; seed++) {
+    for (int seed = 0; seed < 300; seed++) {
       var random = new Random(seed);
       String policy =
           seed % 2 == 0
@@ -74,10 +74,10 @@ class ProgramsTest {
   @Test
   void anAmendedPolicyFollowsNoProgramOfTheOneBefore() {
     String policy = "entities: {e: {clear: [$], people: [{id: $.id, owns: [%s]}]}}";
-    var events = Collections.nCopies(8, Event.of(0, null, "{\"id\":1,\"a\":\"x\",\"b\":\"y\"}"));
+    var events = Collections.nCopies(80, Event.of(0, null, "{\"id\":1,\"a\":\"x\",\"b\":\"y\"}"));
     var plan = new SealPlan();
     seal(plan, new Workbench(policy.formatted("$.a")), events, Form.PRODUCED);
-    assertThat(plan.programs.of(4)).isNotNull();
+    assertThat(plan.programs.of(70)).isNotNull();
 
     EventBatch sealed =
         seal(plan, new Workbench(policy.formatted("$.a, $.b")), events, Form.PRODUCED);

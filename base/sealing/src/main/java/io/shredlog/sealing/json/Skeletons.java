@@ -185,8 +185,7 @@ public final class Skeletons<V> {
         chain = new Bone<>(bytes, at, BONE_BYTES, THEN_MORE, chain, value);
       }
     }
-    bones += added;
-    if (bones > MOST_BONES || !graft(chain)) {
+    if (first == null || !graft(chain) || bones > MOST_BONES) {
       first = chain;
       bones = added;
     }
@@ -203,6 +202,9 @@ public final class Skeletons<V> {
         alternatives = 0;
       } else if (known.alternative == null) {
         known.alternative = fresh;
+        for (Bone<V> added = fresh; added != null; added = added.next) {
+          bones++;
+        }
         return alternatives < MOST_ALTERNATIVES;
       } else {
         known = known.alternative;
