@@ -179,9 +179,6 @@ public final class Server {
       HeapPages.backOnceUsed();
     }
     CompilerThreads.giveWayIfFew(env.threads().cores());
-    if (self.has(Role.KEEPER)) {
-      CompilerThreads.optimiseOnlyErasures();
-    }
     running.set(node);
     LOG.info("{} is ready.", self.name());
   }

@@ -1,9 +1,5 @@
 package io.shredlog.envos;
 
-import javax.management.JMRuntimeException;
-import javax.management.JMException;
-import javax.management.ObjectName;
-import java.lang.management.ManagementFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -20,14 +16,6 @@ public final class CompilerThreads {
   private static final Map<String, Integer> NICENESS =
       Map.of("C1 CompilerThre", 4, "C2 CompilerThre", 8);
 
-  private static final String KEEPER_DIRECTIVES =
-      """
-      [{match: ["io/shredlog/keeper/*.*", "io/shredlog/sealing/*.*", "io/shredlog/records/*.*",
-                "com/sun/crypto/provider/*.*", "sun/security/provider/*.*"],
-        c2: {Exclude: false}},
-       {match: "*.*", c2: {Exclude: true}}]
-      """;
-
   private CompilerThreads() {}
 
   /** Compiler threads that start later inherit their priority from these. */
@@ -38,29 +26,6 @@ public final class CompilerThreads {
       } catch (IOException | UncheckedIOException _) {
         // They keep their priority, which costs only time.
       }
-    }
-  }
-
-  /**
-   * Keeps the optimising compiler to the code that a keeper runs for each erasure. The rest handles
-   * a few thousand messages a second, and takes more time to optimise than that saves. See {@code
-   * journal/compiled-sealing.md}.
-   */
-  public static void optimiseOnlyErasures() {
-    try {
-      Path file = Files.createTempFile("shredlog-compiler", ".json");
-      try {
-        ManagementFactory.getPlatformMBeanServer()
-            .invoke(
-                new ObjectName("com.sun.management:type=DiagnosticCommand"),
-                "compilerDirectivesAdd",
-                new Object[] {new String[] {Files.writeString(file, KEEPER_DIRECTIVES).toString()}},
-                new String[] {String[].class.getName()});
-      } finally {
-        Files.delete(file);
-      }
-    } catch (IOException | JMException | JMRuntimeException _) {
-      // Everything is then optimised, which costs only time.
     }
   }
 

@@ -368,7 +368,9 @@ final class Classifier {
     shape = null;
     if (!needsTape && known != null && (credit > 0 || scans % SCANS_A_DOUBTFUL_SEARCH == 0)) {
       shape = known.find(events.bytes(), value.start(), value.length(), fit);
-      credit = Math.clamp(credit + (shape != null ? MISSES_A_HIT_REPAYS : -1L), -MOST_CREDIT, MOST_CREDIT);
+      credit =
+          Math.clamp(
+              credit + (shape != null ? MISSES_A_HIT_REPAYS : -1L), -MOST_CREDIT, MOST_CREDIT);
     }
     if (shape == null) {
       shapes = known;

@@ -1,11 +1,11 @@
 package io.shredlog.sealing;
 
-import java.util.Arrays;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.json.Skeletons;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.Rule;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,7 +73,9 @@ final class SkeletonPlan {
   void add(@Nullable EventProgram program) {
     misses = 0;
     missesDue =
-        program == null ? Math.min(2 * missesDue, MOST_MISSES_BETWEEN_RECORDINGS) : MISSES_BEFORE_RECORDING;
+        program == null
+            ? Math.min(2 * missesDue, MOST_MISSES_BETWEEN_RECORDINGS)
+            : MISSES_BEFORE_RECORDING;
     int free = Arrays.asList(programs).indexOf(null);
     if (program != null && free >= 0) {
       programs[free] = program;
