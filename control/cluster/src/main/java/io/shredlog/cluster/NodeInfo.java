@@ -68,7 +68,7 @@ public record NodeInfo(
 
   /** The nodes that have a role. */
   public static List<NodeInfo> withRole(Rows rows, Role role) {
-    return rows.all(TABLE).stream().filter(node -> node.has(role)).toList();
+    return rows.where(TABLE, role, node -> node.has(role));
   }
 
   public boolean has(Role role) {

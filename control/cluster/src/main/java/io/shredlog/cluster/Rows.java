@@ -1,6 +1,7 @@
 package io.shredlog.cluster;
 
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A consistent view of the metadata. */
@@ -14,5 +15,10 @@ public interface Rows {
   /** Every row, in key order. */
   default <V> List<V> all(Table<V> table) {
     return withPrefix(table, "");
+  }
+
+  /** The rows that pass a test, which an image runs once for each name and version of the table. */
+  default <V> List<V> where(Table<V> table, Object name, Predicate<V> test) {
+    return all(table).stream().filter(test).toList();
   }
 }

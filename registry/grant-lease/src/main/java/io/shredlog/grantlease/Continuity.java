@@ -32,6 +32,8 @@ final class Continuity {
   Continuity(NodeContext node, BooleanSupplier lacksNone) {
     env = node.env();
     metadata = node.metadata();
+    // Or every node that starts would connect to the same few.
+    turn = env.self().value();
     env.rpc()
         .serve(
             IS_SHOWN,

@@ -366,4 +366,8 @@ final class Controller {
             },
             loop);
   }
+
+  CompletableFuture<NodeId[]> holders(long version) {
+    return watchers.holders(version);
+  }
 }

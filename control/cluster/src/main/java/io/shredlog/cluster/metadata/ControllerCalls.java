@@ -3,6 +3,7 @@ package io.shredlog.cluster.metadata;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.env.Method;
 import io.shredlog.env.Method.Lane;
+import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.raft.GroupId;
@@ -150,6 +151,12 @@ public final class ControllerCalls {
   static final Method<Watch, Update> RELAY_WATCH = ofRelay(WATCH);
   static final Method<Nothing, Nothing> RELAY_LEAVE = ofRelay(LEAVE);
   static final Method<Since, Nothing> RELAY_SPREAD = ofRelay(SPREAD);
+
+  /** Which nodes have said, to the controller or to a relay, that they have a version. */
+  static final Method<Since, NodeId[]> HOLDERS =
+      Method.of("metadata.holders", Lane.CONTROL, Since.class, NodeId[].class);
+
+  static final Method<Since, NodeId[]> RELAY_HOLDERS = ofRelay(HOLDERS);
 
   private ControllerCalls() {}
 

@@ -39,6 +39,7 @@ public final class ControllerSeat {
         ControllerCalls.COMMIT_HURRIED,
         (controller, _, proposal) -> controller.commitHurried(proposal));
     serve(ControllerCalls.SPREAD, (controller, _, since) -> controller.spread(since.version()));
+    serve(ControllerCalls.HOLDERS, (controller, _, since) -> controller.holders(since.version()));
   }
 
   /** This node's replica, which is opened unless it is open. Blocks on the disk. */

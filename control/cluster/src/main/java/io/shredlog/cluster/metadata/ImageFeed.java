@@ -134,6 +134,12 @@ final class ImageFeed {
           return loop.compose(() -> below.spread(since.version()));
         });
     rpc.serve(
+        ControllerCalls.RELAY_HOLDERS,
+        (_, since) -> {
+          since.requireOf(cluster);
+          return loop.compose(() -> below.holders(since.version()));
+        });
+    rpc.serve(
         ControllerCalls.RELAY_LEAVE,
         (from, nothing) -> loop.run(() -> below.forget(from)).thenApply(_ -> nothing));
     cache.watch(loop, _ -> below.changed());

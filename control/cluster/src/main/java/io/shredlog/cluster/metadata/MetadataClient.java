@@ -1,5 +1,7 @@
 package io.shredlog.cluster.metadata;
 
+import io.shredlog.cluster.RelayTree;
+import java.util.Set;
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.ClusterSettings;
@@ -345,16 +347,28 @@ public final class MetadataClient implements Metadata {
       return awaitSpread();
     }
     return awaitSpread()
-        .thenCompose(_ -> logNodesHave(image))
+        .thenCompose(_ -> holdersOf(image))
+.thenCompose(holders -> logNodesHave(image, holders))
         .thenCompose(all -> all ? Futures.done() : outlastSilentNodes(image));
   }
 
+  /** In a large cluster the relays have had nearly every node's word already. */
+  private CompletableFuture<Set<NodeId>> holdersOf(StoredImage image) {
+    if (image.sizeOf(NodeInfo.TABLE) <= RelayTree.FAN_OUT || !Releases.allows(image, Release.V0_4)) {
+      return CompletableFuture.completedFuture(Set.of());
+    }
+    var since = new Since(cluster, image.version());
+    return leaders
+        .call(GROUP, ControllerCalls.HOLDERS, since, RECENT_WITHIN, RECENT_WITHIN)
+        .handle((nodes, error) -> error == null ? Set.copyOf(List.of(nodes)) : Set.of());
+  }
+
   /** Only a node's own word will do: the wait for the spread gives up on one that is silent. */
-  private CompletableFuture<Boolean> logNodesHave(StoredImage image) {
+  private CompletableFuture<Boolean> logNodesHave(StoredImage image, Set<NodeId> holders) {
     var word = new KeeperMetadataQuorum(env, cluster);
     return Futures.all(
             NodeInfo.withRole(image, Role.LOG).stream()
-                .filter(node -> node.disk() != null)
+                .filter(node -> node.disk() != null && !holders.contains(node.id()))
                 .map(
                     node ->
                         word.stampOf(node.id())

@@ -14,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
@@ -39,7 +41,11 @@ final class StoredImage implements Image {
 
   record WholeRow(String key, long version, byte[] value) {}
 
-  private record Contents(long version, TreePMap<String, Row> rows) {}
+  private record Contents(long version, TreePMap<String, Row> rows, Map<Object, List<?>> found) {
+    Contents(long version, TreePMap<String, Row> rows) {
+      this(version, rows, new ConcurrentHashMap<>());
+    }
+  }
 
   private static final class Row {
     final long version;
@@ -215,6 +221,15 @@ final class StoredImage implements Image {
       values.add(row.getValue().value(table));
     }
     return Collections.unmodifiableList(values);
+  }
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <V> List<V> where(Table<V> table, Object name, Predicate<V> test) {
+    return (List<V>)
+        contents(table.name())
+            .found()
+            .computeIfAbsent(name, _ -> Image.super.where(table, name, test));
   }
 
   private Contents contents(String table) {

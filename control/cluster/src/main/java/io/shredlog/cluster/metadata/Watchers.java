@@ -12,6 +12,7 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -158,6 +159,29 @@ final class Watchers {
             Futures.all(relays)
                 .thenApply(_ -> Nothing.NOTHING)
                 .exceptionallyCompose(_ -> loop.sleep(RECHECK).thenCompose(_ -> spread(version))));
+  }
+
+  /** Those whose own word, given here or to a relay, is that they have the version. */
+  CompletableFuture<NodeId[]> holders(long version) {
+    var found = new ArrayList<CompletableFuture<NodeId[]>>();
+    contacts.forEach(
+        (node, contact) -> {
+          if (isInTouch(contact) && contact.version >= version) {
+            found.add(CompletableFuture.completedFuture(new NodeId[] {node}));
+            if (contact.relays) {
+              found.add(
+                  env.rpc()
+                      .call(
+                          node,
+                          ControllerCalls.RELAY_HOLDERS,
+                          new Since(cluster, version),
+                          RELAY_TRY)
+                      .exceptionally(_ -> new NodeId[0]));
+            }
+          }
+        });
+    return Futures.all(found)
+        .thenApply(all -> all.stream().flatMap(Arrays::stream).toArray(NodeId[]::new));
   }
 
   private void answerBefore(long version) {
