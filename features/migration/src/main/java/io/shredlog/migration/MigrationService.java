@@ -86,7 +86,7 @@ public final class MigrationService {
     loop.execute(() -> taskWorker = started);
     started.start();
     runner.start(histories);
-    sealer.lendCores(started::spareSlots);
+    sealer.lendCores(started::spareSlots, started::hasNothingToSeal);
     var dispatcher = new TaskDispatcher(node, loop, histories, runner);
     new Reconciler(node, loop, histories, dispatcher).start();
     dispatcher.start();

@@ -1,5 +1,11 @@
 package io.shredlog.migration.backfill;
 
+import java.util.stream.Collectors;
+import java.util.Iterator;
+import java.util.Collections;
+import io.shredlog.env.Method;
+import io.shredlog.cluster.Releases;
+import io.shredlog.env.Release;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
@@ -31,7 +37,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has ranges sealed by log nodes that hold few of the stream's replicas, such as those that were
- * added during its backfill. Its state belongs to the loop.
+ * added during its backfill. A node that is slow also asks those that have finished. Its state belongs to the loop.
  */
 final class CoreBorrower {
   private static final Logger LOG = LoggerFactory.getLogger(CoreBorrower.class);
@@ -46,13 +52,19 @@ final class CoreBorrower {
   /** A node keeps to a few lenders, so that a large cluster needs few more connections. */
   private static final int MOST_LENDERS = 4;
 
-  private final NodeContext node;
+  /** A loan costs a copy of the range each way, which only a node as slow as this gains by. */
+private static final Duration SLOW_RANGE = Duration.ofSeconds(5);
+
+private record Lender(NodeId node, Method<Long, Boolean> request) {}
+
+private final NodeContext node;
   private final Env env;
   private final Loop loop;
-  private final Map<String, List<NodeId>> lenders = new HashMap<>();
+  private final Map<String, List<Lender>> lenders = new HashMap<>();
   private final Map<NodeId, Long> restUntilNanos = new HashMap<>();
   private long lendersAtVersion = -1;
   private int turn;
+private volatile boolean slow;
 
   CoreBorrower(NodeContext node, Loop loop) {
     this.node = node;
@@ -60,25 +72,33 @@ final class CoreBorrower {
     this.loop = loop;
   }
 
-  /** A loan for one range, if the next lender in turn has room. Never fails. */
+  /** Notes how long a range took with no loan. Thread-safe. */
+void sealedHereIn(long nanos) { slow = nanos > SLOW_RANGE.toNanos(); }
+
+/** A loan for one range, if the next lender in turn has room. A slow node tries them all. Never fails. */
   CompletableFuture<Optional<Loan>> borrow(String streamId) {
     return loop.compose(
         () -> {
           restUntilNanos.values().removeIf(until -> env.clock().nanos() - until >= 0);
-          List<NodeId> ready =
-              lendersFor(streamId).stream()
-                  .filter(lender -> !restUntilNanos.containsKey(lender))
-                  .toList();
-          return ready.isEmpty()
-              ? CompletableFuture.completedFuture(Optional.empty())
-              : ask(ready.get(Math.floorMod(turn++, ready.size())));
-        });
-  }
+var ready = lendersFor(streamId).stream()
+ .filter(lender -> slow || lender.request.equals(CoreLender.BORROW))
+ .filter(lender -> !restUntilNanos.containsKey(lender.node))
+ .collect(Collectors.toCollection(ArrayList::new));
+Collections.rotate(ready, -turn++);
+return askInTurn(ready.stream().limit(slow ? ready.size() : 1).iterator());
+});
+}
 
-  private CompletableFuture<Optional<Loan>> ask(NodeId lender) {
+private CompletableFuture<Optional<Loan>> askInTurn(Iterator<Lender> rest) {
+ if (!rest.hasNext()) { return CompletableFuture.completedFuture(Optional.empty()); }
+ Lender next = rest.next();
+ return ask(next.node, next.request).thenCompose(loan -> loan.isPresent() ? CompletableFuture.completedFuture(loan) : askInTurn(rest));
+}
+
+private CompletableFuture<Optional<Loan>> ask(NodeId lender, Method<Long, Boolean> request) {
     long number = env.entropy().nextLong();
     return env.rpc()
-        .call(lender, CoreLender.BORROW, number, ASK_TIMEOUT)
+        .call(lender, request, number, ASK_TIMEOUT)
         .handleAsync(
             (granted, error) -> {
               if (error == null && granted) {
@@ -94,7 +114,7 @@ final class CoreBorrower {
     restUntilNanos.merge(lender, env.clock().nanos() + time.toNanos(), Math::max);
   }
 
-  private List<NodeId> lendersFor(String streamId) {
+  private List<Lender> lendersFor(String streamId) {
     Image image = node.metadata().image();
     long version = Math.max(image.versionOf(Placement.TABLE), image.versionOf(NodeInfo.TABLE));
     if (version != lendersAtVersion) {
@@ -107,9 +127,22 @@ final class CoreBorrower {
           StreamInfo stream = StreamInfo.withId(image, streamId);
           return stream == null
               ? List.of()
-              : shareOf(Hosts.lightlyLoaded(image, stream), Hosts.of(image, stream));
-        });
-  }
+              : choose(image, stream); }); }
+
+private List<Lender> choose(Image image, StreamInfo stream) {
+ List<NodeId> hosts = Hosts.of(image, stream);
+ List<NodeId> others = Releases.allows(image, Release.V0_4) ? spreadOver(hosts) : List.of();
+ return Stream.concat(shareOf(Hosts.lightlyLoaded(image, stream), hosts).stream().map(id -> new Lender(id, CoreLender.BORROW)),
+   others.stream().map(id -> new Lender(id, CoreLender.BORROW_IF_FINISHED))).toList();
+}
+
+/** Hosts that are far apart by id, since neighbours may share a slow machine. */
+private List<NodeId> spreadOver(List<NodeId> hosts) {
+ int own = hosts.indexOf(env.self());
+ return IntStream.rangeClosed(1, own < 0 ? 0 : MOST_LENDERS)
+   .mapToObj(i -> hosts.get((own + i * hosts.size() / (MOST_LENDERS + 1)) % hosts.size()))
+   .filter(host -> !host.equals(env.self())).distinct().toList();
+}
 
   /** The lenders that fall to this node, when they are dealt evenly round the stream's hosts. */
   private List<NodeId> shareOf(List<NodeId> all, List<NodeId> hosts) {

@@ -1,5 +1,6 @@
 package io.shredlog.migration.backfill;
 
+import java.util.function.BooleanSupplier;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -44,7 +45,10 @@ public final class CoreLender {
   public static final Method<Long, Boolean> BORROW =
       Method.of("migration.borrow", Method.Lane.LIVE, Long.class, Boolean.class);
 
-  static final Method<Piece, Sealed> SEAL =
+  /** The same, but granted only by a node that has none of its own history left to seal. */
+static final Method<Long, Boolean> BORROW_IF_FINISHED = Method.of("migration.borrow-if-finished", Method.Lane.LIVE, Long.class, Boolean.class);
+
+static final Method<Piece, Sealed> SEAL =
       Method.of("migration.seal-piece", Method.Lane.FILES, Piece.class, Sealed.class);
 
   /** A loan ends when it has not been used for so long, and a piece is given up. */
@@ -66,7 +70,8 @@ public final class CoreLender {
     this.lentAtNanos = env.clock().nanos() - PATIENCE.toNanos();
   }
 
-  void serve(IntSupplier spareSlots) {
+  void serve(IntSupplier spareSlots, BooleanSupplier finished) {
+env.rpc().serve(BORROW_IF_FINISHED, (_, loan) -> loop.submit(() -> finished.getAsBoolean() && lend(loan, spareSlots.getAsInt())));
     env.rpc().serve(BORROW, (_, loan) -> loop.submit(() -> lend(loan, spareSlots.getAsInt())));
     env.rpc().serve(SEAL, (_, piece) -> loop.compose(() -> use(piece)));
   }

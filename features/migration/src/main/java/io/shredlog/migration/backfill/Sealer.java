@@ -1,5 +1,6 @@
 package io.shredlog.migration.backfill;
 
+import java.util.function.BooleanSupplier;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Env;
@@ -71,8 +72,7 @@ public final class Sealer {
   }
 
   /** Starts to seal for other nodes, as many ranges at once as the supplier allows on the loop. */
-  public void lendCores(IntSupplier spareSlots) {
-    lender.serve(spareSlots);
+  public void lendCores(IntSupplier spareSlots, BooleanSupplier finished) { lender.serve(spareSlots, finished);
   }
 
   /**
@@ -96,8 +96,8 @@ public final class Sealer {
         .borrow(partition.streamId())
         .thenCompose(
             loan -> {
-              if (loan.isEmpty()) {
-                return range.sealHere();
+              if (loan.isEmpty()) { long began = env.clock().nanos();
+ return range.sealHere().whenComplete((_, _) -> borrower.sealedHereIn(env.clock().nanos() - began));
               }
               CompletableFuture<Outcome> lent =
                   env.threads()

@@ -359,7 +359,10 @@ public final class TaskWorker {
     return throttle.slots() - busy;
   }
 
-  private void failed(Assignment assignment, Task task, Throwable error) {
+  /** Whether all the history of this node's replicas is sealed. Call it on the loop. */
+public boolean hasNothingToSeal() { return assignments.values().stream().allMatch(assignment -> assignment.unsealed == 0); }
+
+private void failed(Assignment assignment, Task task, Throwable error) {
     if (Futures.cause(error) instanceof Refusal refusal) {
       LOG.info(
           "{} of {} will be done again: {}",
