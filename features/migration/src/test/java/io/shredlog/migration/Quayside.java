@@ -106,6 +106,9 @@ final class Quayside {
   /** The routers of nodes that have stopped hearing of changes. */
   private final Map<NodeId, Consumers> frozenRouters = new HashMap<>();
 
+  /** The loops of the nodes whose background work waits for its keys. */
+  private final Map<Keys, Loop> slowed = new HashMap<>();
+
   private long producer;
 
   Quayside(long seed, int partitions) {
@@ -119,9 +122,14 @@ final class Quayside {
 
   /** With the node changed for each log service. */
   Quayside(long seed, Streams.NewStream stream, UnaryOperator<NodeContext> forLog) {
+    this(seed, stream, forLog, LOG_NODES.size());
+  }
+
+  Quayside(long seed, Streams.NewStream stream, UnaryOperator<NodeContext> forLog, int logNodes) {
     this.forLog = forLog;
     world = new SimWorld(seed);
-    cluster = new SimCluster<>(world, SimCluster.withoutConsumerGroups(3), this::startServices);
+    cluster =
+        new SimCluster<>(world, SimCluster.withoutConsumerGroups(logNodes), this::startServices);
 
     world.await(cluster.context(1).streams().create(stream));
   }
@@ -146,6 +154,11 @@ final class Quayside {
             SEGMENT_BYTES);
     migration.start(partitions);
     return Optional.of(partitions);
+  }
+
+  /** From now on each range takes the node some seconds to seal or to audit. */
+  void slowBackfill(int id) {
+    slowed.put(keys.get(new NodeId(id)), cluster.context(id).env().threads().sharedLoop());
   }
 
   /** From now on the node routes consumers by the metadata of this moment. */
@@ -185,6 +198,20 @@ final class Quayside {
                       .thenApply(answers -> hearsay.apply(answers));
               case String name when keysAreAway && name.equals("resolve") ->
                   CompletableFuture.failedFuture(Refusal.unavailable("The keys are away."));
+              case String name
+                  when name.equals("resolve")
+                      && slowed.containsKey(keys)
+                      && arguments[1] != Keys.Need.ERASED_OR_NOT
+                      && arguments[2] == Keys.Urgency.BULK ->
+                  slowed
+                      .get(keys)
+                      .sleep(Duration.ofSeconds(6))
+                      .thenCompose(
+                          _ ->
+                              keys.resolve(
+                                  (KeyBatch) arguments[0],
+                                  (Keys.Need) arguments[1],
+                                  Keys.Urgency.BULK));
               case "trace" -> tracing ? keys.trace() : (Supplier<Optional<?>>) Optional::empty;
               default -> {
                 try {

@@ -23,16 +23,16 @@ public final class LogDuty {
   private static final int STAND_INS = 3;
 
   /** A node is needed only if nearly all before it are silent, so each so many ask less often. */
-private static final int NODES_PER_PERIOD = 6;
+  private static final int NODES_PER_PERIOD = 6;
 
-private static final int MOST_PERIODS = 20;
+  private static final int MOST_PERIODS = 20;
 
-private final NodeContext node;
+  private final NodeContext node;
   private final Loop loop;
   private final Duty duty;
   private final SilentNodes silent;
   private long looks;
-private boolean leads;
+  private boolean leads;
   private boolean standsIn;
   private @Nullable Timer running;
 
@@ -60,17 +60,22 @@ private boolean leads;
     if (NodeInfo.withRole(node.metadata().image(), Role.CONTROLLER).stream()
         .allMatch(controller -> controller.has(Role.LOG))) {
       set(leads, false);
-    } else if (standsIn || isDue()) { silent.get().thenAcceptAsync(away -> set(leads, isAmongTheFirst(away)), loop);
+    } else if (standsIn || isDue()) {
+      silent.get().thenAcceptAsync(away -> set(leads, isAmongTheFirst(away)), loop);
     }
   }
 
   private boolean isDue() {
- NodeId self = node.self().id();
- long before = NodeInfo.withRole(node.metadata().image(), Role.LOG).stream().limit((long) NODES_PER_PERIOD * MOST_PERIODS).takeWhile(other -> !other.id().equals(self)).count();
- return (self.value() + looks++) % Math.max(1, before / NODES_PER_PERIOD) == 0;
-}
+    NodeId self = node.self().id();
+    long before =
+        NodeInfo.withRole(node.metadata().image(), Role.LOG).stream()
+            .limit((long) NODES_PER_PERIOD * MOST_PERIODS)
+            .takeWhile(other -> !other.id().equals(self))
+            .count();
+    return (self.value() + looks++) % Math.max(1, before / NODES_PER_PERIOD) == 0;
+  }
 
-private boolean isAmongTheFirst(Set<NodeId> away) {
+  private boolean isAmongTheFirst(Set<NodeId> away) {
     return NodeInfo.withRole(node.metadata().image(), Role.LOG).stream()
         .map(NodeInfo::id)
         .filter(id -> !away.contains(id))

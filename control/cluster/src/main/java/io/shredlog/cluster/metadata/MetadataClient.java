@@ -1,7 +1,5 @@
 package io.shredlog.cluster.metadata;
 
-import io.shredlog.cluster.RelayTree;
-import java.util.Set;
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.ClusterSettings;
@@ -11,6 +9,7 @@ import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.RelayTree;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
@@ -32,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -348,13 +348,14 @@ public final class MetadataClient implements Metadata {
     }
     return awaitSpread()
         .thenCompose(_ -> holdersOf(image))
-.thenCompose(holders -> logNodesHave(image, holders))
+        .thenCompose(holders -> logNodesHave(image, holders))
         .thenCompose(all -> all ? Futures.done() : outlastSilentNodes(image));
   }
 
   /** In a large cluster the relays have had nearly every node's word already. */
   private CompletableFuture<Set<NodeId>> holdersOf(StoredImage image) {
-    if (image.sizeOf(NodeInfo.TABLE) <= RelayTree.FAN_OUT || !Releases.allows(image, Release.V0_4)) {
+    if (image.sizeOf(NodeInfo.TABLE) <= RelayTree.FAN_OUT
+        || !Releases.allows(image, Release.V0_4)) {
       return CompletableFuture.completedFuture(Set.of());
     }
     var since = new Since(cluster, image.version());

@@ -1,20 +1,17 @@
 package io.shredlog.migration.backfill;
 
-import java.util.stream.Collectors;
-import java.util.Iterator;
-import java.util.Collections;
-import io.shredlog.env.Method;
-import io.shredlog.cluster.Releases;
-import io.shredlog.env.Release;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
+import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.model.Hosts;
@@ -25,11 +22,14 @@ import io.shredlog.partitions.StoredPage;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -37,7 +37,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Has ranges sealed by log nodes that hold few of the stream's replicas, such as those that were
- * added during its backfill. A node that is slow also asks those that have finished. Its state belongs to the loop.
+ * added during its backfill. A node that is slow also asks those that have finished. Its state
+ * belongs to the loop.
  */
 final class CoreBorrower {
   private static final Logger LOG = LoggerFactory.getLogger(CoreBorrower.class);
@@ -53,18 +54,18 @@ final class CoreBorrower {
   private static final int MOST_LENDERS = 4;
 
   /** A loan costs a copy of the range each way, which only a node as slow as this gains by. */
-private static final Duration SLOW_RANGE = Duration.ofSeconds(5);
+  private static final Duration SLOW_RANGE = Duration.ofSeconds(5);
 
-private record Lender(NodeId node, Method<Long, Boolean> request) {}
+  private record Lender(NodeId node, Method<Long, Boolean> request) {}
 
-private final NodeContext node;
+  private final NodeContext node;
   private final Env env;
   private final Loop loop;
   private final Map<String, List<Lender>> lenders = new HashMap<>();
   private final Map<NodeId, Long> restUntilNanos = new HashMap<>();
   private long lendersAtVersion = -1;
   private int turn;
-private volatile boolean slow;
+  private volatile boolean slow;
 
   CoreBorrower(NodeContext node, Loop loop) {
     this.node = node;
@@ -73,29 +74,39 @@ private volatile boolean slow;
   }
 
   /** Notes how long a range took with no loan. Thread-safe. */
-void sealedHereIn(long nanos) { slow = nanos > SLOW_RANGE.toNanos(); }
+  void sealedHereIn(long nanos) {
+    slow = nanos > SLOW_RANGE.toNanos();
+  }
 
-/** A loan for one range, if the next lender in turn has room. A slow node tries them all. Never fails. */
+  /**
+   * A loan for one range, if the next lender in turn has room. A slow node tries them all. Never
+   * fails.
+   */
   CompletableFuture<Optional<Loan>> borrow(String streamId) {
     return loop.compose(
         () -> {
           restUntilNanos.values().removeIf(until -> env.clock().nanos() - until >= 0);
-var ready = lendersFor(streamId).stream()
- .filter(lender -> slow || lender.request.equals(CoreLender.BORROW))
- .filter(lender -> !restUntilNanos.containsKey(lender.node))
- .collect(Collectors.toCollection(ArrayList::new));
-Collections.rotate(ready, -turn++);
-return askInTurn(ready.stream().limit(slow ? ready.size() : 1).iterator());
-});
-}
+          var ready =
+              lendersFor(streamId).stream()
+                  .filter(lender -> slow || lender.request.equals(CoreLender.BORROW))
+                  .filter(lender -> !restUntilNanos.containsKey(lender.node))
+                  .collect(Collectors.toCollection(ArrayList::new));
+          Collections.rotate(ready, -turn++);
+          return askInTurn(ready.stream().limit(slow ? ready.size() : 1).iterator());
+        });
+  }
 
-private CompletableFuture<Optional<Loan>> askInTurn(Iterator<Lender> rest) {
- if (!rest.hasNext()) { return CompletableFuture.completedFuture(Optional.empty()); }
- Lender next = rest.next();
- return ask(next.node, next.request).thenCompose(loan -> loan.isPresent() ? CompletableFuture.completedFuture(loan) : askInTurn(rest));
-}
+  private CompletableFuture<Optional<Loan>> askInTurn(Iterator<Lender> rest) {
+    if (!rest.hasNext()) {
+      return CompletableFuture.completedFuture(Optional.empty());
+    }
+    Lender next = rest.next();
+    return ask(next.node, next.request)
+        .thenCompose(
+            loan -> loan.isPresent() ? CompletableFuture.completedFuture(loan) : askInTurn(rest));
+  }
 
-private CompletableFuture<Optional<Loan>> ask(NodeId lender, Method<Long, Boolean> request) {
+  private CompletableFuture<Optional<Loan>> ask(NodeId lender, Method<Long, Boolean> request) {
     long number = env.entropy().nextLong();
     return env.rpc()
         .call(lender, request, number, ASK_TIMEOUT)
@@ -125,24 +136,29 @@ private CompletableFuture<Optional<Loan>> ask(NodeId lender, Method<Long, Boolea
         streamId,
         _ -> {
           StreamInfo stream = StreamInfo.withId(image, streamId);
-          return stream == null
-              ? List.of()
-              : choose(image, stream); }); }
+          return stream == null ? List.of() : choose(image, stream);
+        });
+  }
 
-private List<Lender> choose(Image image, StreamInfo stream) {
- List<NodeId> hosts = Hosts.of(image, stream);
- List<NodeId> others = Releases.allows(image, Release.V0_4) ? spreadOver(hosts) : List.of();
- return Stream.concat(shareOf(Hosts.lightlyLoaded(image, stream), hosts).stream().map(id -> new Lender(id, CoreLender.BORROW)),
-   others.stream().map(id -> new Lender(id, CoreLender.BORROW_IF_FINISHED))).toList();
-}
+  private List<Lender> choose(Image image, StreamInfo stream) {
+    List<NodeId> hosts = Hosts.of(image, stream);
+    List<NodeId> others = Releases.allows(image, Release.V0_4) ? spreadOver(hosts) : List.of();
+    return Stream.concat(
+            shareOf(Hosts.lightlyLoaded(image, stream), hosts).stream()
+                .map(id -> new Lender(id, CoreLender.BORROW)),
+            others.stream().map(id -> new Lender(id, CoreLender.BORROW_IF_FINISHED)))
+        .toList();
+  }
 
-/** Hosts that are far apart by id, since neighbours may share a slow machine. */
-private List<NodeId> spreadOver(List<NodeId> hosts) {
- int own = hosts.indexOf(env.self());
- return IntStream.rangeClosed(1, own < 0 ? 0 : MOST_LENDERS)
-   .mapToObj(i -> hosts.get((own + i * hosts.size() / (MOST_LENDERS + 1)) % hosts.size()))
-   .filter(host -> !host.equals(env.self())).distinct().toList();
-}
+  /** Hosts that are far apart by id, since neighbours may share a slow machine. */
+  private List<NodeId> spreadOver(List<NodeId> hosts) {
+    int own = hosts.indexOf(env.self());
+    return IntStream.rangeClosed(1, own < 0 ? 0 : MOST_LENDERS)
+        .mapToObj(i -> hosts.get((own + i * hosts.size() / (MOST_LENDERS + 1)) % hosts.size()))
+        .filter(host -> !host.equals(env.self()))
+        .distinct()
+        .toList();
+  }
 
   /** The lenders that fall to this node, when they are dealt evenly round the stream's hosts. */
   private List<NodeId> shareOf(List<NodeId> all, List<NodeId> hosts) {

@@ -1,6 +1,5 @@
 package io.shredlog.migration.backfill;
 
-import java.util.function.BooleanSupplier;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 
 /**
@@ -46,9 +46,10 @@ public final class CoreLender {
       Method.of("migration.borrow", Method.Lane.LIVE, Long.class, Boolean.class);
 
   /** The same, but granted only by a node that has none of its own history left to seal. */
-static final Method<Long, Boolean> BORROW_IF_FINISHED = Method.of("migration.borrow-if-finished", Method.Lane.LIVE, Long.class, Boolean.class);
+  static final Method<Long, Boolean> BORROW_IF_FINISHED =
+      Method.of("migration.borrow-if-finished", Method.Lane.LIVE, Long.class, Boolean.class);
 
-static final Method<Piece, Sealed> SEAL =
+  static final Method<Piece, Sealed> SEAL =
       Method.of("migration.seal-piece", Method.Lane.FILES, Piece.class, Sealed.class);
 
   /** A loan ends when it has not been used for so long, and a piece is given up. */
@@ -71,7 +72,11 @@ static final Method<Piece, Sealed> SEAL =
   }
 
   void serve(IntSupplier spareSlots, BooleanSupplier finished) {
-env.rpc().serve(BORROW_IF_FINISHED, (_, loan) -> loop.submit(() -> finished.getAsBoolean() && lend(loan, spareSlots.getAsInt())));
+    env.rpc()
+        .serve(
+            BORROW_IF_FINISHED,
+            (_, loan) ->
+                loop.submit(() -> finished.getAsBoolean() && lend(loan, spareSlots.getAsInt())));
     env.rpc().serve(BORROW, (_, loan) -> loop.submit(() -> lend(loan, spareSlots.getAsInt())));
     env.rpc().serve(SEAL, (_, piece) -> loop.compose(() -> use(piece)));
   }

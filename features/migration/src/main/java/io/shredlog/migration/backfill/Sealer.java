@@ -1,6 +1,5 @@
 package io.shredlog.migration.backfill;
 
-import java.util.function.BooleanSupplier;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Env;
@@ -22,6 +21,7 @@ import io.shredlog.partitions.quarantine.Quarantines;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +72,8 @@ public final class Sealer {
   }
 
   /** Starts to seal for other nodes, as many ranges at once as the supplier allows on the loop. */
-  public void lendCores(IntSupplier spareSlots, BooleanSupplier finished) { lender.serve(spareSlots, finished);
+  public void lendCores(IntSupplier spareSlots, BooleanSupplier finished) {
+    lender.serve(spareSlots, finished);
   }
 
   /**
@@ -96,8 +97,11 @@ public final class Sealer {
         .borrow(partition.streamId())
         .thenCompose(
             loan -> {
-              if (loan.isEmpty()) { long began = env.clock().nanos();
- return range.sealHere().whenComplete((_, _) -> borrower.sealedHereIn(env.clock().nanos() - began));
+              if (loan.isEmpty()) {
+                long began = env.clock().nanos();
+                return range
+                    .sealHere()
+                    .whenComplete((_, _) -> borrower.sealedHereIn(env.clock().nanos() - began));
               }
               CompletableFuture<Outcome> lent =
                   env.threads()

@@ -39,7 +39,7 @@ public final class MigrationCoordinator {
   private static final Duration LONG_REST = Duration.ofMillis(400);
   private static final Duration TIDY_PERIOD = Duration.ofSeconds(30);
   private static final Duration REST_PER_PARTITION = Duration.ofMillis(1);
-private static final Duration LEAST_REST_PER_PARTITION = REST_PER_PARTITION.dividedBy(5);
+  private static final Duration LEAST_REST_PER_PARTITION = REST_PER_PARTITION.dividedBy(5);
 
   private final NodeContext node;
   private final Loop loop;
@@ -107,8 +107,11 @@ private static final Duration LEAST_REST_PER_PARTITION = REST_PER_PARTITION.divi
   private Duration rest(StreamInfo stream, Waits seen) {
     Duration base = farFromDone.contains(stream.id()) ? LONG_REST : TICK;
     long longest = REST_PER_PARTITION.multipliedBy(stream.partitions()).plus(base).toMillis();
-    long least = Math.max(LEAST_REST.toMillis(), LEAST_REST_PER_PARTITION.multipliedBy(stream.partitions()).toMillis());
-return Duration.ofMillis(Math.clamp(seen.millisAt(now()) / 20, least, longest));
+    long least =
+        Math.max(
+            LEAST_REST.toMillis(),
+            LEAST_REST_PER_PARTITION.multipliedBy(stream.partitions()).toMillis());
+    return Duration.ofMillis(Math.clamp(seen.millisAt(now()) / 20, least, longest));
   }
 
   /** Every stream that has a migration has an ordered policy, so that table finds them all. */

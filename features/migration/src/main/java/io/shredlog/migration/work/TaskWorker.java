@@ -360,9 +360,11 @@ public final class TaskWorker {
   }
 
   /** Whether all the history of this node's replicas is sealed. Call it on the loop. */
-public boolean hasNothingToSeal() { return assignments.values().stream().allMatch(assignment -> assignment.unsealed == 0); }
+  public boolean hasNothingToSeal() {
+    return assignments.values().stream().allMatch(assignment -> assignment.unsealed == 0);
+  }
 
-private void failed(Assignment assignment, Task task, Throwable error) {
+  private void failed(Assignment assignment, Task task, Throwable error) {
     if (Futures.cause(error) instanceof Refusal refusal) {
       LOG.info(
           "{} of {} will be done again: {}",

@@ -60,11 +60,11 @@ public final class Throttle {
   private static final long SLOW_TASK_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** Other replicas have repeated such a task by then, so the work on it was mostly wasted. */
-private static final long STARVED_TASK_NANOS = Duration.ofSeconds(10).toNanos();
+  private static final long STARVED_TASK_NANOS = Duration.ofSeconds(10).toNanos();
 
-private static final int STARVED_SLOTS = 2;
+  private static final int STARVED_SLOTS = 2;
 
-private final int cores;
+  private final int cores;
   private final int mostSlots;
   private final long[] samples = new long[SAMPLES];
   private int nextSample;
@@ -104,8 +104,11 @@ private final int cores;
    * once. They close again while tasks are slow: those would only keep work from quicker nodes.
    */
   void taskEnded(long tookNanos) {
-    if (tookNanos > STARVED_TASK_NANOS && cores <= SMALL_NODE_CORES) { openSlots = STARVED_SLOTS; return; }
-boolean hoarding =
+    if (tookNanos > STARVED_TASK_NANOS && cores <= SMALL_NODE_CORES) {
+      openSlots = STARVED_SLOTS;
+      return;
+    }
+    boolean hoarding =
         tookNanos > SLOW_TASK_NANOS && openSlots > Math.max(cores, SLOTS_TO_FILL_WAITS);
     openSlots = Math.min(openSlots + (hoarding ? -1 : 1), mostSlots);
   }

@@ -122,16 +122,17 @@ class ThrottleTest {
   }
 
   @Test
-void aStarvedSmallNodeKeepsTwoTasksUntilTheyAreQuickerAgain() {
- throttle = new Throttle(1, 8L << 30);
- cores(10, true, _ -> 5);
- throttle.taskEnded(20_000_000_000L);
- assertEquals(2, throttle.slots());
- cores(1, true, _ -> 5);
- assertEquals(8, throttle.slots());
-}
+  void aStarvedSmallNodeKeepsTwoTasksUntilTheyAreQuickerAgain() {
+    throttle = new Throttle(1, 8L << 30);
+    cores(10, true, _ -> 5);
+    throttle.taskEnded(20_000_000_000L);
+    assertEquals(2, throttle.slots());
+    cores(1, true, _ -> 5);
+    assertEquals(8, throttle.slots());
+  }
 
-@Test void memoryBoundsTheTasks() {
+  @Test
+  void memoryBoundsTheTasks() {
     assertEquals(10, new Throttle(64, 1L << 30).slots());
   }
 }

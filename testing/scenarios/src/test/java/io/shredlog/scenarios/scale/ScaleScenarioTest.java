@@ -19,8 +19,11 @@ class ScaleScenarioTest {
           Phase after = large.get(name);
           requireLinear(name + ", controller", before.controller(), after.controller());
           requireLinear(name + ", keeper", before.keeper(), after.keeper());
-          requireLinear(name + ", log node", before.log(), after.log()); });
- assertThat(large.get("300 cutovers").log().messages()).as("a cutover asks no log node to hear from all the others").isLessThan(small.get("300 cutovers").log().messages() * 5 / 4);
+          requireLinear(name + ", log node", before.log(), after.log());
+        });
+    assertThat(large.get("300 cutovers").log().messages())
+        .as("a cutover asks no log node to hear from all the others")
+        .isLessThan(small.get("300 cutovers").log().messages() * 5 / 4);
   }
 
   @Test
