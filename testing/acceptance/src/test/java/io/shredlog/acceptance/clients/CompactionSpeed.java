@@ -25,11 +25,11 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * Times the first pass over one partition, beside Kafka's cleaner. Every key is written once, and
- * then as many updates follow, most of them to a few keys. See journal/compaction.md for how to run
+ * then updates follow, most of them to a few keys. See journal/compaction.md for how to run
  * it.
  */
 class CompactionSpeed {
-  private static final int KEYS = Integer.getInteger("keys", 4_500_000);
+  private static final int KEYS = Integer.getInteger("keys", 4_500_000); private static final int RECORDS = KEYS + Integer.getInteger("updates", KEYS);
   private static final String TOPIC = "customers";
   private static final String CLEAR_KEYS =
       "entities: {row: {clear: [key, $.id, $.n], people: [{id: $.id, owns: [$]}]}}";
@@ -106,7 +106,7 @@ class CompactionSpeed {
       long began = System.nanoTime();
       set(account, "cleanup.policy", "compact");
       Path checkpoint = scratch.resolve("data/cleaner-offset-checkpoint");
-      while (!Files.readString(checkpoint).contains(TOPIC + " 0 " + 2L * KEYS)) {
+      while (!Files.readString(checkpoint).contains(TOPIC + " 0 " + RECORDS)) {
         Thread.sleep(100);
       }
       report("kafka", began, List.of(kafka.cpuTime().minus(before)));
@@ -124,7 +124,7 @@ class CompactionSpeed {
             "compression.zstd.level=1",
             "batch.size=65536",
             "linger.ms=50")) {
-      for (int n = 0; n < 2 * KEYS; n++) {
+      for (int n = 0; n < RECORDS; n++) {
         int key = n < KEYS ? n : (int) (KEYS * Math.pow(random.nextDouble(), 4));
         last[key] = n;
         producer.send(new ProducerRecord<>(TOPIC, "" + key, valueOf(key, n)));
@@ -150,9 +150,9 @@ class CompactionSpeed {
     int all = 0;
     try (var consumer = account.consumer("max.poll.records=100000")) {
       consumer.assign(List.of(partition));
-      while (consumer.position(partition) < 2L * KEYS) {
+      while (consumer.position(partition) < RECORDS) {
         for (var row : consumer.poll(Duration.ofSeconds(1))) {
-          if (row.offset() < 2L * KEYS) {
+          if (row.offset() < RECORDS) {
             int key = Integer.parseInt(row.key());
             right +=
                 row.offset() == last[key] && row.value().equals(valueOf(key, row.offset())) ? 1 : 0;
@@ -185,6 +185,6 @@ class CompactionSpeed {
         system,
         KEYS,
         (System.nanoTime() - beganNanos) / 1e9,
-        cpu.stream().map(time -> time.toNanos() / (2L * KEYS)).toList());
+        cpu.stream().map(time -> time.toNanos() / RECORDS).toList());
   }
 }

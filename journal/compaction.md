@@ -1,0 +1,67 @@
+# Compacting sealed streams
+
+## The problem
+
+Most personal data in a Kafka estate is in compacted topics. We refused `cleanup.policy=compact`, so distributed Connect, Debezium, stateful Streams and MirrorMaker 2 didn't start, and their topics could never move.
+Compaction also meets nearly every other feature, and that is where our bugs have been.
+
+## How a pass rewrites history
+
+| option | why not |
+|---|---|
+| Kafka's `Cleaner` | It is tied to Kafka's own log. |
+| Each replica cleans its files in place | Every Raft entry would keep 82 bytes for ever, and range files can't shrink. A replica that is away could miss a tombstone. |
+| Store a digest of each sealed key | Anyone with a disk could test guesses against it, also after the erasure. |
+| **The leader appends the survivors, at their own offsets** | Chosen. Retention already did this for held events. It costs replicating the survivors, and room for a second copy. |
+
+Only the last was built. The others were ruled out by reasoning.
+
+Survivors are entries of events, and not state changes, so scrubs, searches and the disk's reserve treat them as they do any events. Such an entry is labelled with the log's end.
+With its own offsets it would mislead the index, and with no label its file would pass for one with no events, and `erased` would come early.
+
+A pass's goal and progress are in the log. Otherwise each new leader, backup or hold would start it again, and leave another part of a copy on the disks.
+
+## What the first design got wrong
+
+- **Tombstones aged by the agreed wall clock.** The `table` simulation failed on two of its first 16 seeds. In one, clocks jumped forward, and a consumer that read the table in under 5 s kept seven deleted rows.
+  In the other, records outstayed their time. Tombstones now age by steady time under a leader, which the log saves 32 times in their life.
+- **A tombstone's time began with the first pass over it.** If a hold keeps the value for longer, both would go in one pass after the release, and a consumer between them would keep the row. Its time now begins again whenever a record before it goes.
+- **One sieve was to serve retention too.** Retention must write what 0.3.0 reads during an upgrade, so it keeps its command, and both share the bookkeeping of copies. On a table it also keeps the last record of each held event's key.
+- **Retention by size counted small dead copies as live.** In a test it deleted all 400 rows, where about half should have stayed. It now counts no copy that is out of force, and no file that may have dropped events.
+- **A slow import was to stop whenever it was late.** It stops only if it also meets a gap, since nothing else can have been a tombstone.
+
+## Backups
+
+A pass can drop a row for a record past a backup's end. A backup could follow the log on, as a consumer does, but its partitions would then not end together. So passes wait for a row that the backup renews.
+That row goes by clocks, and decides only who waits. The backup also compares each partition's count of rewrites before and after, and fails if it has changed.
+
+## Cost
+
+The map has 16-byte slots, with 96 bits of SipHash and a 32-bit offset, where Kafka's have 24. With clear keys, a pass opens nothing: the first hole of a sealed record says whether its key or its whole value is sealed.
+
+```
+mvn -Dquick -pl testing/acceptance -am package -Dtest=CompactionSpeed -Dsurefire.failIfNoSpecifiedTests=false \
+  -Dshredlog.measure=true [-Dkeys=4500000] [-Dupdates=4500000] [-Drounds=3] [-Dsystems=plaintext,kafka,clear-keys,sealed-keys]
+```
+
+It times the first pass over one partition of records of about 100 bytes, and then checks every row. CPU is the whole process's, with its compiling and idling.
+Seven Shredlog processes, or one Kafka 4.4.0 broker, had four cores of a virtual machine whose other cores and disk were very busy. The rows are in the order of running.
+
+| system | keys, updates | seconds | ns of CPU a record: leader | each follower |
+|---|---|---|---|---|
+| Plaintext | 4.5 million each | 12.0 | 1,266 | 237, 213 |
+| Kafka | the same | 13.7 | 1,673 | Each cleans for itself |
+| Plaintext | 45 and 4.5 million | 129.4 | 2,403 | 480, 429 |
+| Plaintext | 4.5 and 0.45 million | 10.5 | 1,901 | 448, 446 |
+| Plaintext, beside another cluster on the same cores | 4.5 million each | 68.6 | 4,132 | 1,388, 1,223 |
+| Kafka | the same | 21.4 | 2,582 | |
+| Plaintext | the same | 30.6 | 2,721 | 640, 631 |
+| Kafka | the same | 20.4 | 2,517 | |
+| Sealed, clear keys | 1 million each | 22.0 | 6,305 | 2,155, 1,965 |
+| Sealed, sealed keys | the same | 13.6 | 7,705 | 1,370, 1,180 |
+
+So three replicas together take less CPU than three of Kafka's would, in every run. The leader alone beat Kafka's cleaner in one run of three, and the noise is larger than the difference. It needs a quiet machine.
+With `memory_mb` at 4,096, the largest node was resident in 923 MB just after the pass over 45 million keys, and in 755 MB after a tenth of that. The larger table does not fit in one map, so part of it is copied twice.
+
+The pass has not been profiled. Its work is two decompressions, two hashes, two cache misses and at most one compression for each record, which should be a few hundred nanoseconds.
+It waits for each piece's commit before it makes the next, so a slow disk stretches it. A bitmap of superseded offsets, made while mapping, would spare the second opening of sealed keys.
