@@ -25,11 +25,11 @@ import org.junit.jupiter.api.Timeout;
 
 /**
  * Times the first pass over one partition, beside Kafka's cleaner. Every key is written once, and
- * then updates follow, most of them to a few keys. See journal/compaction.md for how to run
- * it.
+ * then updates follow, most of them to a few keys. See journal/compaction.md for how to run it.
  */
 class CompactionSpeed {
-  private static final int KEYS = Integer.getInteger("keys", 4_500_000); private static final int RECORDS = KEYS + Integer.getInteger("updates", KEYS);
+  private static final int KEYS = Integer.getInteger("keys", 4_500_000);
+  private static final int RECORDS = KEYS + Integer.getInteger("updates", KEYS);
   private static final String TOPIC = "customers";
   private static final String CLEAR_KEYS =
       "entities: {row: {clear: [key, $.id, $.n], people: [{id: $.id, owns: [$]}]}}";
