@@ -178,7 +178,7 @@ public final class Server {
     if (admin != null) {
       HeapPages.backOnceUsed();
     }
-    CompilerThreads.giveWayIfFew(env.threads().cores());
+    CompilerThreads.giveWay(env.threads().cores());
     running.set(node);
     LOG.info("{} is ready.", self.name());
   }

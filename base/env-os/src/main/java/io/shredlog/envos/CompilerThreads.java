@@ -19,8 +19,8 @@ public final class CompilerThreads {
   private CompilerThreads() {}
 
   /** Compiler threads that start later inherit their priority from these. */
-  public static void giveWayIfFew(int cores) {
-    if (Libc.LINUX && cores <= Crowding.SMALL_NODE_CORES) {
+  public static void giveWay(int cores) {
+    if (Libc.LINUX && (cores <= Crowding.SMALL_NODE_CORES || cores >= Urgency.RANKED_FROM_CORES)) {
       try (var threads = Files.list(Path.of("/proc/self/task"))) {
         threads.forEach(CompilerThreads::lowerIfCompiler);
       } catch (IOException | UncheckedIOException _) {

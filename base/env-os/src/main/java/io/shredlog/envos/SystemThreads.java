@@ -25,11 +25,12 @@ public final class SystemThreads implements Threads {
   private static final int DISK_THREADS = 64;
 
   /**
-   * Makes bulk threads nice instead of idle, since other nodes can fill the cores at any moment and
-   * keep an idle thread from its safepoint. With seven servers on four cores, the longest such wait
-   * was 35 and 60 ms in two runs, against 73 and 261. It is off because idle threads take a fifth
-   * off the median append where a node has its machine. Turn it on where nodes share cores, as
-   * {@code local start} does. See {@code journal/leaving-room-for-appends.md}.
+   * On under four cores, makes bulk threads nice instead of idle, since other nodes can fill the
+   * cores at any moment and keep an idle thread from its safepoint. With seven servers on four
+   * cores, the longest such wait was 35 and 60 ms in two runs, against 73 and 261. It is off
+   * because idle threads take a fifth off the median append where a node has its machine. Turn it
+   * on where nodes share cores, as {@code local start} does. See {@code
+   * journal/leaving-room-for-appends.md}.
    */
   private static final String SHARES_MACHINE = "shredlog.shares-machine";
 
@@ -42,7 +43,7 @@ public final class SystemThreads implements Threads {
   private final AtomicInteger loopsHandedOut = new AtomicInteger();
   private final Workers live;
   private final Workers serving;
-  private final Loop servingLoop = timedLoop(Urgency.ORDINARY.threads("fetch"));
+  private final Loop servingLoop;
   private final BulkPool bulkPool;
   private final AtomicInteger bulkTasks = new AtomicInteger();
   private final Workers bulk;
@@ -76,10 +77,12 @@ public final class SystemThreads implements Threads {
     shared =
         IntStream.range(0, Math.clamp(cores / 3, 1, 8)).mapToObj(_ -> timedLoop(loops)).toList();
     live = guarded(startedNow(cores, Urgency.PROMPT.threads("live")));
-    serving = guarded(startedNow(cores, Urgency.ORDINARY.threads("serving")));
+    serving = guarded(startedNow(cores, Urgency.behindAppends(cores).threads("serving")));
+    servingLoop = timedLoop(Urgency.behindAppends(cores).threads("fetch"));
     boolean small = cores <= Crowding.SMALL_NODE_CORES;
     Urgency light = small ? Urgency.MODEST : Urgency.SPARE;
-    Urgency heavy = Boolean.getBoolean(SHARES_MACHINE) ? light : Urgency.IDLE;
+    boolean cramped = Boolean.getBoolean(SHARES_MACHINE) && cores < Urgency.RANKED_FROM_CORES;
+    Urgency heavy = cramped ? light : Urgency.IDLE;
     bulkPool =
         new BulkPool(
             cores, Urgency.SPARE.threads("bulk"), heavy.threads("idle"), Libc::threadCpuNanos);

@@ -19,6 +19,9 @@ public enum Urgency {
   /** Runs only on a core that no other thread wants, and leaves it the moment that one does. */
   IDLE(Libc.SCHED_IDLE, 0, 0);
 
+  /** With fewer cores a node has no room to rank its work, and often shares them with clients. */
+  static final int RANKED_FROM_CORES = 4;
+
   private final int policy;
   private final int niceness;
   private final long turnNanos;
@@ -27,6 +30,14 @@ public enum Urgency {
     this.policy = policy;
     this.niceness = niceness;
     this.turnNanos = turnNanos;
+  }
+
+  /**
+   * For long work that must go on, but that no append waits for, such as serving consumers. At an
+   * equal weight it would leave the appends' threads waiting for a core as long as they run.
+   */
+  public static Urgency behindAppends(int cores) {
+    return cores >= RANKED_FROM_CORES ? MODEST : ORDINARY;
   }
 
   /** Starts threads that serve sockets. */

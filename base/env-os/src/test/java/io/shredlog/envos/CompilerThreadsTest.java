@@ -19,8 +19,13 @@ class CompilerThreadsTest {
   }
 
   @Test
-  void onMoreCoresNothingDoes() throws IOException {
+  void onThreeCoresNothingDoes() throws IOException {
     assertThat(nicerThreadsOn(3)).isEmpty();
+  }
+
+  @Test
+  void whereThreadsAreRankedTheyGiveWayAgain() throws IOException {
+    assertThat(nicerThreadsOn(4)).containsOnly("C1 4", "C2 8");
   }
 
   private static List<String> nicerThreadsOn(int cores) throws IOException {
@@ -44,7 +49,7 @@ class CompilerThreadsTest {
     private NicerThreads() {}
 
     public static void main(String[] args) throws IOException {
-      CompilerThreads.giveWayIfFew(Runtime.getRuntime().availableProcessors());
+      CompilerThreads.giveWay(Runtime.getRuntime().availableProcessors());
       int base = niceness(Path.of("/proc/self"));
       try (var threads = Files.list(Path.of("/proc/self/task"))) {
         for (Path thread : threads.toList()) {
