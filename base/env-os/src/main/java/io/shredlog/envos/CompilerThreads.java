@@ -20,7 +20,7 @@ public final class CompilerThreads {
 
   /** Compiler threads that start later inherit their priority from these. */
   public static void giveWay(int cores) {
-    if (Libc.LINUX && (cores <= Crowding.SMALL_NODE_CORES || cores >= Urgency.RANKED_FROM_CORES)) {
+    if (Libc.LINUX && (cores <= Crowding.SMALL_NODE_CORES || Urgency.ranksThreads(cores))) {
       try (var threads = Files.list(Path.of("/proc/self/task"))) {
         threads.forEach(CompilerThreads::lowerIfCompiler);
       } catch (IOException | UncheckedIOException _) {

@@ -25,12 +25,11 @@ public final class SystemThreads implements Threads {
   private static final int DISK_THREADS = 64;
 
   /**
-   * On under four cores, makes bulk threads nice instead of idle, since other nodes can fill the
-   * cores at any moment and keep an idle thread from its safepoint. With seven servers on four
-   * cores, the longest such wait was 35 and 60 ms in two runs, against 73 and 261. It is off
-   * because idle threads take a fifth off the median append where a node has its machine. Turn it
-   * on where nodes share cores, as {@code local start} does. See {@code
-   * journal/leaving-room-for-appends.md}.
+   * Makes bulk threads nice instead of idle, since other nodes can fill the cores at any moment and
+   * keep an idle thread from its safepoint. With seven servers on four cores, the longest such wait
+   * was 35 and 60 ms in two runs, against 73 and 261. It is off because idle threads take a fifth
+   * off the median append where a node has its machine. Turn it on where nodes share cores, as
+   * {@code local start} does. See {@code journal/leaving-room-for-appends.md}.
    */
   private static final String SHARES_MACHINE = "shredlog.shares-machine";
 
@@ -81,7 +80,7 @@ public final class SystemThreads implements Threads {
     servingLoop = timedLoop(Urgency.behindAppends(cores).threads("fetch"));
     boolean small = cores <= Crowding.SMALL_NODE_CORES;
     Urgency light = small ? Urgency.MODEST : Urgency.SPARE;
-    boolean cramped = Boolean.getBoolean(SHARES_MACHINE) && cores < Urgency.RANKED_FROM_CORES;
+    boolean cramped = Boolean.getBoolean(SHARES_MACHINE) && !Urgency.ranksThreads(cores);
     Urgency heavy = cramped ? light : Urgency.IDLE;
     bulkPool =
         new BulkPool(

@@ -19,8 +19,14 @@ public enum Urgency {
   /** Runs only on a core that no other thread wants, and leaves it the moment that one does. */
   IDLE(Libc.SCHED_IDLE, 0, 0);
 
-  /** With fewer cores a node has no room to rank its work, and often shares them with clients. */
-  static final int RANKED_FROM_CORES = 4;
+  /**
+   * On four cores or more, puts serving, shipping files and compiling behind appends, and heavy
+   * background work in the idle class even on a shared machine. A prototype that did so once warm
+   * took the median append at {@code machine} size from 151 ms to 65. It is off because from a cold
+   * start on full cores it gained nothing. Turn it on once a run at that size shows the gain. See
+   * {@code journal/leaving-room-for-appends.md}.
+   */
+  private static final String RANKS_THREADS = "shredlog.rank-threads";
 
   private final int policy;
   private final int niceness;
@@ -37,7 +43,11 @@ public enum Urgency {
    * equal weight it would leave the appends' threads waiting for a core as long as they run.
    */
   public static Urgency behindAppends(int cores) {
-    return cores >= RANKED_FROM_CORES ? MODEST : ORDINARY;
+    return ranksThreads(cores) ? MODEST : ORDINARY;
+  }
+
+  static boolean ranksThreads(int cores) {
+    return cores >= 4 && Boolean.getBoolean(RANKS_THREADS);
   }
 
   /** Starts threads that serve sockets. */

@@ -15,24 +15,25 @@ import org.junit.jupiter.api.condition.OS;
 class CompilerThreadsTest {
   @Test
   void onTwoCoresOnlyTheCompilersGiveWay() throws IOException {
-    assertThat(nicerThreadsOn(2)).containsExactlyInAnyOrder("C1 4", "C2 8");
+    assertThat(nicerThreadsOn(2, false)).containsExactlyInAnyOrder("C1 4", "C2 8");
   }
 
   @Test
-  void onThreeCoresNothingDoes() throws IOException {
-    assertThat(nicerThreadsOn(3)).isEmpty();
+  void onMoreCoresNothingDoes() throws IOException {
+    assertThat(nicerThreadsOn(3, false)).isEmpty();
   }
 
   @Test
-  void whereThreadsAreRankedTheyGiveWayAgain() throws IOException {
-    assertThat(nicerThreadsOn(4)).containsOnly("C1 4", "C2 8");
+  void unlessThreadsAreRanked() throws IOException {
+    assertThat(nicerThreadsOn(4, true)).containsOnly("C1 4", "C2 8");
   }
 
-  private static List<String> nicerThreadsOn(int cores) throws IOException {
+  private static List<String> nicerThreadsOn(int cores, boolean ranked) throws IOException {
     Process jvm =
         new ProcessBuilder(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "-XX:ActiveProcessorCount=" + cores,
+                "-Dshredlog.rank-threads=" + ranked,
                 "--enable-native-access=ALL-UNNAMED",
                 "-cp",
                 System.getProperty("java.class.path"),
