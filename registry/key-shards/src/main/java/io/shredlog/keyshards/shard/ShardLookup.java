@@ -68,7 +68,7 @@ final class ShardLookup {
         settled =
             commits
                 .admit(strangers.size(), () -> create(strangers))
-                .thenCompose(_ -> shard.requireRecorded(shard.table().extent(), urgency));
+                .thenCompose(_ -> shard.requireReserved());
       } else {
         settled = confirmWhole().thenCompose(_ -> shard.requireRecorded(slots));
       }
