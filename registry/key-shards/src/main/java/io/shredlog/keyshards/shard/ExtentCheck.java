@@ -24,10 +24,6 @@ final class ExtentCheck {
    */
   private static final long BULK_GAP_NANOS = Duration.ofMillis(20).toNanos();
 
-  private static final long RESERVED_SLOTS = 1 << 16;
-
-  private long reservedTo;
-  private CompletableFuture<Void> reserving = Futures.done();
   private final Clock clock;
   private final int shard;
   private final LedgerView view;
@@ -97,26 +93,6 @@ final class ExtentCheck {
 
   private boolean isIdle() {
     return !view.recordsExtents();
-  }
-
-  /**
-   * Prototype: succeeds once the keepers know that the slots may be given out. A successor would
-   * have to skip and puncture the unused ones, which is not built.
-   */
-  synchronized CompletableFuture<Void> requireReserved(long nextSlot) {
-    if (reserving.isDone() && nextSlot + RESERVED_SLOTS / 2 > reservedTo) {
-      long wanted = nextSlot + RESERVED_SLOTS;
-      byte[] note = java.nio.ByteBuffer.allocate(Long.BYTES).putLong(wanted).array();
-      reserving = view.ledger().note("reserved/" + shard, note).thenRun(() -> reserved(wanted));
-    }
-    return nextSlot <= reservedTo
-        ? Futures.done()
-        : reserving.thenCompose(_ -> requireReserved(nextSlot));
-  }
-
-  private synchronized void reserved(long nextSlot) {
-    reservedTo = nextSlot;
-    slots.announce(new ShardExtent(nextSlot, 0), replica.status().membership().all());
   }
 
   private synchronized boolean hasRecorded(ShardExtent extent) {

@@ -68,7 +68,7 @@ final class ShardLookup {
         settled =
             commits
                 .admit(strangers.size(), () -> create(strangers))
-                .thenCompose(_ -> shard.requireReserved());
+                .thenCompose(_ -> shard.requireRecorded(shard.table().extent(), urgency));
       } else {
         settled = confirmWhole().thenCompose(_ -> shard.requireRecorded(slots));
       }

@@ -178,11 +178,6 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     return requireRecorded(ShardExtent.EMPTY);
   }
 
-  CompletableFuture<Void> requireReserved() {
-    ExtentCheck witnessing = leading;
-    return witnessing == null ? notLeader() : witnessing.requireReserved(table.nextSlot());
-  }
-
   /** See {@link ExtentCheck#requireRecorded}. */
   CompletableFuture<Void> requireRecorded(ShardExtent extent) {
     return requireRecorded(extent, Keys.Urgency.LIVE);
