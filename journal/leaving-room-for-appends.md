@@ -55,6 +55,20 @@ a lower latency is still unknown, and 80 ms could give way in the same manner, u
 
 At full size the backfill's median second has appends of 77 ms at the median and 182 at the 99th percentile, against 0.1.0's 33 and 102. The aim is missed.
 
+## Ranking the other threads
+
+At `machine` size, 0.3.0's throttle stood at 6 to 20% while three cores idled. A prototype made serving and the compilers nicer, and background threads idle, once the backfill began. Beside other prototypes it took the median append from 151 ms to 65, and the throttle opened.
+
+`-Dshredlog.rank-threads=true` does nearly the same from the start, since a thread can't take back its niceness. We could try it only on five shared cores, with threads sized for four on each node, 600,000 events and 6,000 appends a second.
+The compilers were short of cores throughout, which is the worst case for it. Cells are seconds; p50/p99 in ms.
+
+| | run 1 | run 2 | run 3 |
+|---|---|---|---|
+| Ranked | 28.6; 130/1,044 | 22.2; 81/786 | 19.5; 52/578 |
+| Not ranked | 21.8; 65/995 | 19.4; 56/799 | Spoilt by another cluster |
+
+So it is off until it has been timed at `machine` size. If only the cold start suffers there, rank the threads when heavy background work first begins. The throttle is unchanged.
+
 ## Wrong guesses
 
 - We thought the throttle was starving `small`. Its log showed the whole share in every line that we read, before and after. `small` took 49 s before and 52 s after on one pair of cores, and 59 and 69 s after on another pair.
