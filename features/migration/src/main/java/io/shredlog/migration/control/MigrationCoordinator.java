@@ -1,5 +1,6 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.cluster.GatheredEdits;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
@@ -22,8 +23,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,6 +47,7 @@ public final class MigrationCoordinator {
   private final NodeContext node;
   private final Loop loop;
   private final StateGatherer surveyor;
+  private final GatheredEdits edits;
   private final Set<String> busy = new HashSet<>();
   private final Map<String, Waits> waits = new HashMap<>();
 
@@ -51,11 +55,13 @@ public final class MigrationCoordinator {
   private final Set<String> farFromDone = new HashSet<>();
 
   private boolean leading;
+  private boolean lookIsDue;
 
   public MigrationCoordinator(NodeContext node, Loop loop) {
     this.node = node;
     this.loop = loop;
     this.surveyor = new StateGatherer(node);
+    this.edits = new GatheredEdits(node.metadata(), loop);
   }
 
   public void start() {
@@ -79,12 +85,21 @@ public final class MigrationCoordinator {
       return;
     }
     Image image = node.metadata().image();
-    for (Migration migration : image.all(Migration.TABLE)) {
-      String id = migration.streamId();
-      boolean due =
-          migration.stage().underWay() && !migration.orders().paused() && !busy.contains(id);
-      StreamInfo stream = due ? StreamInfo.withId(image, id) : null;
-      if (stream != null) {
+    Map<String, Migration> underWay =
+        image.all(Migration.TABLE).stream()
+            .filter(migration -> migration.stage().underWay() && !migration.orders().paused())
+            .collect(Collectors.toMap(Migration::streamId, migration -> migration));
+    List<StreamInfo> streams =
+        underWay.isEmpty()
+            ? List.of()
+            : image.all(StreamInfo.TABLE).stream()
+                .filter(stream -> underWay.containsKey(stream.id()))
+                .toList();
+    int partitions = streams.stream().mapToInt(StreamInfo::partitions).sum();
+    for (StreamInfo stream : streams) {
+      String id = stream.id();
+      Migration migration = Objects.requireNonNull(underWay.get(id));
+      if (!busy.contains(id)) {
         Waits seen =
             waits.compute(
                 id,
@@ -97,20 +112,27 @@ public final class MigrationCoordinator {
         // A disk confirms by changing the metadata, so there is nobody to ask.
         seen.note(left.stream().map(PlaintextCopy::description).toList(), now());
         if (left.isEmpty()) {
-          occupy(id, advance(image, stream, migration, seen), rest(stream, seen));
+          occupy(
+              id,
+              "stream " + stream.name(),
+              advance(image, stream, migration, seen),
+              rest(stream, seen, partitions));
         }
       }
     }
   }
 
-  /** A stage that has just begun may end at any moment, and a long one can spare the time. */
-  private Duration rest(StreamInfo stream, Waits seen) {
+  /**
+   * A stage that has just begun may end at any moment, and a long one can spare the time. Surveys
+   * cost by all the partitions that are under way, however many streams they are in.
+   */
+  private Duration rest(StreamInfo stream, Waits seen, int partitions) {
     Duration base = farFromDone.contains(stream.id()) ? LONG_REST : TICK;
-    long longest = REST_PER_PARTITION.multipliedBy(stream.partitions()).plus(base).toMillis();
+    long longest = REST_PER_PARTITION.multipliedBy(partitions).plus(base).toMillis();
+    // One stream's survey takes longer as it has more partitions, but each of many is over at once.
     long least =
-        Math.max(
-            LEAST_REST.toMillis(),
-            LEAST_REST_PER_PARTITION.multipliedBy(stream.partitions()).toMillis());
+        Math.max(LEAST_REST.toMillis(), LEAST_REST_PER_PARTITION.multipliedBy(stream.partitions()).toMillis())
+            + REST_PER_PARTITION.multipliedBy(partitions - stream.partitions()).toMillis();
     return Duration.ofMillis(Math.clamp(seen.millisAt(now()) / 20, least, longest));
   }
 
@@ -119,17 +141,15 @@ public final class MigrationCoordinator {
     Image image = node.metadata().image();
     for (OrderedPolicy ordered : image.all(OrderedPolicy.TABLE)) {
       if (StreamInfo.withId(image, ordered.streamId()) == null) {
-        occupy(ordered.streamId(), forget(ordered.streamId()), TICK);
+        occupy(ordered.streamId(), "a deleted stream", forget(ordered.streamId()), TICK);
       }
     }
   }
 
-  private void occupy(String streamId, CompletableFuture<Void> work, Duration rest) {
+  private void occupy(String streamId, String stream, CompletableFuture<Void> work, Duration rest) {
     busy.add(streamId);
     node.alarms()
-        .watch(
-            "advance the migration of " + StreamInfo.describe(node.metadata().image(), streamId),
-            work)
+        .watch("advance the migration of " + stream, work)
         .whenComplete(
             (_, error) -> {
               if (error != null) {
@@ -140,9 +160,22 @@ public final class MigrationCoordinator {
                   error == null ? rest : TICK,
                   () -> {
                     busy.remove(streamId);
-                    advanceAll();
+                    lookSoon();
                   });
             });
+  }
+
+  /** Rests that end close together share one look at all the migrations. */
+  private void lookSoon() {
+    if (!lookIsDue) {
+      lookIsDue = true;
+      loop.after(
+          busy.isEmpty() ? Duration.ZERO : LEAST_REST,
+          () -> {
+            lookIsDue = false;
+            advanceAll();
+          });
+    }
   }
 
   private CompletableFuture<Void> advance(
@@ -172,12 +205,11 @@ public final class MigrationCoordinator {
       LOG.info("Timing of stream {}: {}", stream.name(), seen.summary(now()));
     }
     long now = node.env().clock().epochMillis();
-    return node.metadata()
-        .update(
-            tx -> {
-              new Steps(tx, stream.name(), ACTOR, now).complete(migration);
-              tx.hurry();
-            });
+    return edits.update(
+        tx -> {
+          new Steps(tx, stream.name(), ACTOR, now).complete(migration);
+          tx.hurry();
+        });
   }
 
   private long now() {

@@ -1,5 +1,6 @@
 package io.shredlog.migration.retire;
 
+import io.shredlog.cluster.GatheredEdits;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
@@ -32,12 +33,14 @@ public final class Deletions {
   private final NodeContext node;
   private final Loop loop;
   private final Histories histories;
+  private final GatheredEdits edits;
   private final Set<String> busy = new HashSet<>();
 
   public Deletions(NodeContext node, Loop loop, Histories histories) {
     this.node = node;
     this.loop = loop;
     this.histories = histories;
+    this.edits = new GatheredEdits(node.metadata(), loop);
   }
 
   public void start() {
@@ -71,16 +74,21 @@ public final class Deletions {
 
   private void tick() {
     Image image = node.metadata().image();
-    for (Migration migration : image.all(Migration.TABLE)) {
-      String id = migration.streamId();
-      if (migration.stage().isBefore(Stage.DELETING)
+    if (image.sizeOf(Migration.TABLE) == 0) {
+      return;
+    }
+    var replicas = histories.byStream();
+    for (StreamInfo stream : image.all(StreamInfo.TABLE)) {
+      String id = stream.id();
+      Migration migration = Migration.find(image, id);
+      if (migration == null
+          || migration.stage().isBefore(Stage.DELETING)
           || image.get(PlaintextCopy.TABLE, PlaintextCopy.idOf(id, node.diskId())) == null
           || hasSavedEventsBefore(image, migration)) {
         continue;
       }
-      StreamInfo stream = StreamInfo.withId(image, id);
-      if (stream != null && busy.add(id)) {
-        var copy = new LocalCopy(node, stream, histories.of(id));
+      if (busy.add(id)) {
+        var copy = new LocalCopy(node, stream, replicas.apply(id));
         node.alarms()
             .watch(
                 "confirm that it has deleted the old stream of " + stream.name(),
@@ -107,15 +115,14 @@ public final class Deletions {
       replica.rangeFiles().deleteBefore(generation);
       PeopleFilter.deleteAll(node.env().disk(), replica.group());
     }
-    return node.metadata()
-        .update(
-            tx -> {
-              PlaintextCopy row = copy.row(tx);
-              Migration migration = Migration.find(tx, copy.stream().id());
-              boolean same = migration != null && migration.generation() == generation;
-              if (row != null && same && copy.coversPlacements(tx)) {
-                tx.delete(PlaintextCopy.TABLE, row.id());
-              }
-            });
+    return edits.update(
+        tx -> {
+          PlaintextCopy row = copy.row(tx);
+          Migration migration = Migration.find(tx, copy.stream().id());
+          boolean same = migration != null && migration.generation() == generation;
+          if (row != null && same && copy.coversPlacements(tx)) {
+            tx.delete(PlaintextCopy.TABLE, row.id());
+          }
+        });
   }
 }

@@ -51,9 +51,10 @@ public final class EmptyCopies {
     Image image = node.metadata().image();
     // Read before the logs are, so that they are known to have been empty after these erasures.
     long position = keys.ledgerPosition();
+    var replicas = histories.byStream();
     for (StreamInfo stream : image.all(StreamInfo.TABLE)) {
       if (position > 0 && takesPlaintext(image, stream) && !busy.contains(stream.id())) {
-        consider(image, new LocalCopy(node, stream, histories.of(stream.id())), position);
+        consider(image, new LocalCopy(node, stream, replicas.apply(stream.id())), position);
       }
       if (position > 0
           && image.get(ScrubStart.TABLE, stream.id()) == null

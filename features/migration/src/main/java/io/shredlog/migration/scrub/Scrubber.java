@@ -73,11 +73,14 @@ public final class Scrubber {
     Image image = node.metadata().image();
     watches.forEach((id, watch) -> watch.yielding |= !isScrubbable(Migration.find(image, id)));
     watches.keySet().removeIf(id -> !isScrubbable(Migration.find(image, id)));
-    for (Migration migration : image.all(Migration.TABLE)) {
-      StreamInfo stream =
-          isScrubbable(migration) ? StreamInfo.withId(image, migration.streamId()) : null;
-      if (stream != null) {
-        consider(image, migration, new LocalCopy(node, stream, histories.of(stream.id())));
+    var replicas = histories.byStream();
+    for (StreamInfo stream : image.all(StreamInfo.TABLE)) {
+      Migration migration = Migration.find(image, stream.id());
+      if (migration == null) {
+        continue;
+      }
+      if (isScrubbable(migration)) {
+        consider(image, migration, new LocalCopy(node, stream, replicas.apply(stream.id())));
       } else if (!migration.stage().underWay() && migration.stage() != Stage.RETIRED) {
         warnIfErasuresWait(image, migration);
       }

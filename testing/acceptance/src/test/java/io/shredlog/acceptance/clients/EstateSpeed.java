@@ -27,8 +27,8 @@ class EstateSpeed {
   @Test
   void manyStreamsBesideOne() throws Exception {
     for (int round = 0; round < ROUNDS; round++) {
-      migrate(1, STREAMS);
       migrate(STREAMS, 1);
+      migrate(1, STREAMS);
     }
   }
 
