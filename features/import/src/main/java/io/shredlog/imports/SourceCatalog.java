@@ -1,6 +1,8 @@
 package io.shredlog.imports;
 
 import io.shredlog.cluster.access.NamePatterns;
+import io.shredlog.env.Refusal;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,7 +16,10 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.errors.ApiException;
+import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /** What a source has: its topics, their sizes and their producers. Calls block. */
@@ -41,6 +46,15 @@ record SourceCatalog(Source source, Admin admin) {
   static Map<String, Integer> partitionsOf(Map<String, TopicDescription> topics) {
     return topics.values().stream()
         .collect(Collectors.toMap(TopicDescription::name, topic -> topic.partitions().size()));
+  }
+
+  Collection<AclBinding> acls() {
+    var answer = admin.describeAcls(AclBindingFilter.ANY).values();
+    if (source.isDenied(answer) || source.failsWith(answer, SecurityDisabledException.class)) {
+      throw Refusal.conflict(
+          "The source shows no ACLs. It needs an authorizer, and the import's user needs Describe on the cluster.");
+    }
+    return source.await(answer);
   }
 
   /** The bytes of each topic's largest replicas, as far as the source will say. */

@@ -1,10 +1,12 @@
 package io.shredlog.imports;
 
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.access.NamePatterns;
+import io.shredlog.cluster.access.User;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.imports.SourceRoutes.Look;
@@ -39,6 +41,10 @@ public final class SourceInspector {
             (_, look) -> own.submit(() -> new SourceInspector(node).topics(look)));
     node.admin()
         .serve(
+            SourceRoutes.ACLS,
+            (_, look) -> own.submit(() -> new SourceInspector(node).grants(look)));
+    node.admin()
+        .serve(
             SourceRoutes.SURVEY,
             (_, look) ->
                 own.submit(
@@ -53,6 +59,18 @@ public final class SourceInspector {
 
   private static Source connect(Look look) {
     return new Source(look.from(), Objects.requireNonNullElse(look.sourceConfig(), Map.of()));
+  }
+
+  private SourceRoutes.Grants grants(Look look) {
+    if (!node.settings().secure()) {
+      throw Refusal.conflict("This cluster is open, so it has no grants. Leave out --acls.");
+    }
+    Image image = node.metadata().latest().join();
+    try (Source source = connect(look)) {
+      Set<String> topics = source.catalog().matching(new NamePatterns(look.match())).keySet();
+      return AclGrants.of(
+          source.catalog().acls(), topics, name -> image.get(User.TABLE, name) != null);
+    }
   }
 
   private SourceRoutes.Topics topics(Look look) {

@@ -1,6 +1,7 @@
 package io.shredlog.imports;
 
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.access.UserRoutes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.policytools.survey.Survey;
 import java.util.List;
@@ -23,6 +24,14 @@ public final class SourceRoutes {
           Grant.ADMIN,
           Look.class,
           Samples.class);
+
+  public static final Route<Look, Grants> ACLS =
+      Route.query(
+          "source/acls",
+          "Give the grants that stand for a source's ACLs on some topics.",
+          Grant.ADMIN,
+          Look.class,
+          Grants.class);
 
   /** The most topics that one survey takes. */
   public static final int MOST_SURVEYED = 20;
@@ -68,6 +77,9 @@ public final class SourceRoutes {
       boolean imported,
       @Nullable String policy,
       List<String> obstacles) {}
+
+  /** The grants to make, and a line for each reason why some ACLs have none. */
+  public record Grants(List<UserRoutes.Change> grants, List<String> notCarried) {}
 
   /** The topics, and what would stop them all. */
   public record Topics(List<Topic> topics, List<String> obstacles) {}

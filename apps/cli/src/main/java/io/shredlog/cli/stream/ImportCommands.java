@@ -8,6 +8,7 @@ import io.shredlog.cli.Waiting;
 import io.shredlog.cli.policy.PolicyFolder;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Objections;
+import io.shredlog.cluster.access.UserRoutes;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -16,6 +17,7 @@ import io.shredlog.imports.ImportJobRoutes.Imports;
 import io.shredlog.imports.ImportRoutes;
 import io.shredlog.imports.ImportRoutes.Status;
 import io.shredlog.imports.MissingFeature;
+import io.shredlog.imports.SourceRoutes;
 import io.shredlog.node.Documents;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -107,6 +109,11 @@ public final class ImportCommands {
     @Option(names = "--keep-all", description = "Keep every event, whatever the topic's retention.")
     boolean keepAll;
 
+    @Option(
+        names = "--acls",
+        description = "With --match, give users here what the source's ACLs allow their namesakes.")
+    boolean acls;
+
     @Override
     Imports actOnMany() {
       List<String> match = choice.patterns();
@@ -122,7 +129,15 @@ public final class ImportCommands {
               policies == null ? null : PolicyFolder.read(policies, match),
               keepAll,
               maxRate);
+      SourceRoutes.Grants grants =
+          acls
+              ? client()
+                  .call(
+                      SourceRoutes.ACLS,
+                      new SourceRoutes.Look(from, start.sourceConfig(), match, null, null))
+              : new SourceRoutes.Grants(List.of(), List.of());
       Imports imports = client().callPatiently(ImportJobRoutes.START, start);
+      grant(grants);
       say("The cluster has the job, and goes on if you interrupt this.");
       while (!imports.due().isEmpty()) {
         progress("%d streams are yet to be made.".formatted(imports.due().size()));
@@ -134,6 +149,14 @@ public final class ImportCommands {
         }
       }
       return imports;
+    }
+
+    private void grant(SourceRoutes.Grants grants) {
+      for (UserRoutes.Change change : grants.grants()) {
+        progress("Granting " + change.user() + " its rights.");
+        client().callPatiently(UserRoutes.GRANT, change);
+      }
+      grants.notCarried().forEach(line -> say("Not granted: " + line));
     }
 
     private void requireNoAlarmAbout(List<String> topics) {
@@ -150,9 +173,9 @@ public final class ImportCommands {
 
     @Override
     Status actOn(String name) {
-      if (policies != null || maxRate != null) {
+      if (policies != null || maxRate != null || acls) {
         throw Refusal.invalid(
-            "--policies and --max-rate need --match, which can be one topic's name.");
+            "--policies, --max-rate and --acls need --match, which can be one topic's name.");
       }
       return client()
           .call(
