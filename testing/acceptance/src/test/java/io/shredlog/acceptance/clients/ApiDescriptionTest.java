@@ -74,6 +74,7 @@ class ApiDescriptionTest extends SharedCluster {
       producer.send(new ProducerRecord<>("orders", "{malformed")).get();
     }
     call("consumer/set", Map.of("name", "billing", "stream", "orders", "reads", "open"));
+    call("migrate/try-matching", Map.of("match", Set.of("*"), "policies", Map.of("orders", policy)));
     call("migrate/readers", Map.of("stream", "orders", "policy", policy));
     cluster.shredlog().run("migrate", "readers", "orders", "--policy", policyFile, "--yes");
     cluster.shredlog().run("migrate", "writers", "orders", "--yes");
@@ -104,11 +105,11 @@ class ApiDescriptionTest extends SharedCluster {
             });
     assertThat(unanswered)
         .as(
-            "queries that need an import, a restore, a backup or recovery in progress or a reader's lease")
+            "queries that need an import or its source, a restore, a backup or recovery in progress or a reader's lease")
         .allMatch(
             path ->
                 path.matches(
-                    "/v1/(stream/import-status|key-shard/(load|unaccounted)|(restore|backup|reader)/.*)"));
+                    "/v1/(stream/import-status|key-shard/(load|unaccounted)|(restore|backup|reader|source)/.*)"));
   }
 
   private void askEveryQuery() throws Exception {
