@@ -38,3 +38,33 @@ Only `--match` refuses a topic for a missing feature. The manual of 0.3.0 promot
 | **A row for each stream, and a driver that commits their steps together** | Chosen. It uses the same `Steps` and surveys as the routes. |
 
 The readers step of all the streams is one commit, so whatever would refuse one changes none, and no policy need be stored for later. The plan runs the same code on an edit that is never committed.
+
+### 200 streams beside one
+
+`EstateSpeed` migrates 2 million unevenly spread events as 200 streams, and as one stream of 200 partitions. These are single runs, on three cores of a busy machine for all seven processes.
+
+| build | 200 streams | one stream | ratio |
+|---|---|---|---|
+| The job alone | 52.1 s | 24.6 s | 2.1 |
+| The coordinator rests by all the partitions under way, and it and the disks gather their commits | 51.0 s, under a profiler | 18.3 s | 2.8 |
+| The scrub and the deletions group a node's replicas once for each look | 25.8 s | 20.6 s | 1.25 |
+
+**Wrong guess.** We blamed polling and conflicting commits, and that change showed no gain by itself. The profile had 43% of the shared loop in the scrub's tick, which sorted all of a node's replicas once for each stream.
+Not done: a partition of a small stream is still cut into eight ranges, where the wide stream's has three.
+
+## 500 topics
+
+`EstateRunbookTest -Dtopics=500` has 1,000 partitions, with Kafka on the same three cores. Through a kill of the controller in each, the import made its streams in 105 s and the migration took 248 s. Drafting took 75 s, and the plan 31 s. One node had 122 threads.
+
+Promotion was then refused. With two events a second in each topic, the import was behind, and 5 s did not drain it.
+
+We suspected the comparison, which read each topic's last event back whenever that topic had been quiet for 2 s. It is a broker that can be put back to an image, so silence is now judged for each broker.
+That was not enough. In the next run, at a load of 70 to 95 on 32 cores, the import still fell behind, and Kafka took most of a core. We have no profile of that run.
+
+With an event every 5 s in each topic it kept up. Promotion stopped writes for **9.7 s**, from the source's last acknowledgement until all 500 streams had acknowledged an event. That is one run, on the same cores, with unmigrated streams.
+
+| asking the source | draining | groups | history | closing | last look | commit |
+|---|---|---|---|---|---|---|
+| 1.0 s | 2.5 s | 1.1 s | 0.9 s | 0.3 s | 0.4 s | 0.2 s |
+
+The rest is the command's start, its checks of topics and features, and the producer's retries. A node logs these parts as "Timing of promoting".

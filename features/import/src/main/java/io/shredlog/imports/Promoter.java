@@ -20,18 +20,22 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Promotes some imports, all or none. Each check is made for all of them side by side, since writes
  * have stopped meanwhile. Its calls block.
  */
 final class Promoter implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Promoter.class);
   private static final String NOT_PROMOTED = "No stream is promoted.";
   private static final Duration DRAIN_WAIT = Duration.ofSeconds(5);
 
@@ -47,6 +51,8 @@ final class Promoter implements AutoCloseable {
   private final Map<String, List<Long>> ends = new HashMap<>();
 
   private final Map<String, Import.Groups> groups = new HashMap<>();
+  private final StringJoiner laps = new StringJoiner(", ");
+  private long lapNanos = System.nanoTime();
 
   /** None of the imports is promoted yet. */
   Promoter(NodeContext node, Positions positions, List<Import> rows) {
@@ -129,16 +135,24 @@ final class Promoter implements AutoCloseable {
   List<Status> drain() throws InterruptedException {
     connect();
     ends.putAll(sourceEnds());
+    lap("asking the source");
     awaitCaughtUp();
+    lap("draining");
     atEachSource(this::settleGroups);
+    lap("groups");
     atEachSource(this::requireSameHistory);
+    lap("history");
     barrier.raise(setbacks);
     requireNoRefusal();
+    lap("closing");
     requireNoGrowth();
     Reach.ask(node, rows)
         .forEach(reach -> setbacks.attempt(reach.row(), () -> requireSameEnds(reach)));
     requireNoRefusal();
+    lap("last look");
     commit(_ -> {});
+    lap("commit");
+    LOG.info("Timing of promoting {} streams: {}.", rows.size(), laps);
     return sources.entrySet().stream()
         .flatMap(
             at ->
@@ -173,6 +187,12 @@ final class Promoter implements AutoCloseable {
           }
         });
     return new Statuses(node).withoutSource(rows.stream().map(this::promoted).toList());
+  }
+
+  private void lap(String part) {
+    long now = System.nanoTime();
+    laps.add(part + " " + Duration.ofNanos(now - lapNanos).toMillis() + " ms");
+    lapNanos = now;
   }
 
   private void commit(Consumer<MetadataEdit> more) {

@@ -44,6 +44,11 @@ final class SourceChecker implements ImportTask {
   /** How long a step waits for the copier, before it leaves a partition for later. */
   private static final long COPY_WAIT_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** A time in which one broker was never silent for long. */
+  private static final class Spell {
+    long heardAtNanos = System.nanoTime();
+  }
+
   /** The comparison of one share. */
   private static final class Checking {
     final Share share;
@@ -52,17 +57,16 @@ final class SourceChecker implements ImportTask {
     /** Where each log ended before the source was first read. */
     final Map<Integer, Long> copiedFirst = new HashMap<>();
 
-    /** The partitions whose next events may not follow on from those that were compared. */
-    final Set<Integer> doubted;
+    /**
+     * The spell in which each partition's next events are known to follow on from those compared.
+     */
+    final Map<Integer, Spell> trusted = new HashMap<>();
 
     /** The partitions that wait for the copier, with where their logs ended then. */
     final Map<Integer, Long> waiting = new HashMap<>();
 
-    long heardAtNanos = System.nanoTime();
-
     Checking(Share share) {
       this.share = share;
-      this.doubted = new HashSet<>(share.partitions().keySet());
     }
   }
 
@@ -73,6 +77,7 @@ final class SourceChecker implements ImportTask {
   private final BooleanSupplier copierIsBusy;
   private final EventPage ours = new EventPage();
   private final Map<String, Checking> byTopic = new HashMap<>();
+  private final Map<Integer, Spell> spellsByBroker = new HashMap<>();
   private final HistoryCheck history;
   private @Nullable SourceReader reader;
   private CompletableFuture<Void> saving = Futures.done();
@@ -104,7 +109,7 @@ final class SourceChecker implements ImportTask {
     byTopic.values().forEach(checking -> resumeIfCopied(checking, open));
     long beganNanos = System.nanoTime();
     List<Run> runs = open.poll(setbacks);
-    requireSameHistory(runs, setbacks);
+    requireSameHistory(runs, open, setbacks);
     long deadlineNanos = System.nanoTime() + COPY_WAIT_NANOS;
     for (Run run : runs) {
       Checking checking = checkingOf(run);
@@ -135,21 +140,26 @@ final class SourceChecker implements ImportTask {
   }
 
   /** Comes after the reading, so that the source can't change unseen between the two. */
-  private void requireSameHistory(List<Run> runs, Setbacks setbacks) {
-    List<Checking> heard = runs.stream().map(this::checkingOf).distinct().toList();
-    heard.stream()
-        .filter(checking -> System.nanoTime() - checking.heardAtNanos > SILENCE_NANOS)
-        .forEach(checking -> checking.doubted.addAll(checking.progress.keySet()));
+  private void requireSameHistory(List<Run> runs, SourceReader from, Setbacks setbacks) {
+    spellsByBroker
+        .values()
+        .removeIf(spell -> System.nanoTime() - spell.heardAtNanos > SILENCE_NANOS);
+    Set<Spell> heard = new HashSet<>();
     Map<Import, List<CheckProgress>> due = new HashMap<>();
     for (Run run : runs) {
       Checking checking = checkingOf(run);
-      if (checking.doubted.remove(run.partition())) {
+      Spell spell =
+          from.leaderOf(run)
+              .map(broker -> spellsByBroker.computeIfAbsent(broker, _ -> new Spell()))
+              .orElseGet(Spell::new);
+      heard.add(spell);
+      if (!spell.equals(checking.trusted.put(run.partition(), spell))) {
         due.computeIfAbsent(checking.share.row(), _ -> new ArrayList<>())
             .add(checking.progress.get(run.partition()));
       }
     }
     history.require(due, setbacks);
-    heard.forEach(checking -> checking.heardAtNanos = System.nanoTime());
+    heard.forEach(spell -> spell.heardAtNanos = System.nanoTime());
   }
 
   /** A copier that is stuck in one partition must not keep the others from being compared. */
@@ -162,7 +172,7 @@ final class SourceChecker implements ImportTask {
       check(checking, run);
     } else {
       checking.waiting.put(run.partition(), copied);
-      checking.doubted.add(run.partition());
+      checking.trusted.remove(run.partition());
       from.putBack(run);
     }
   }

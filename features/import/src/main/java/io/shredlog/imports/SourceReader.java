@@ -11,6 +11,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.CloseOptions;
@@ -138,6 +139,14 @@ final class SourceReader implements AutoCloseable {
 
   private List<Import> rowsOf(Stream<String> topics) {
     return topics.distinct().flatMap(topic -> Stream.ofNullable(rowsByTopic.get(topic))).toList();
+  }
+
+  /** The broker that a run's partition is being read from, if the client knows of one. */
+  Optional<Integer> leaderOf(Run run) {
+    return consumer.partitionsFor(run.topic).stream()
+        .filter(info -> info.partition() == run.partition && info.leader() != null)
+        .map(info -> info.leader().id())
+        .findAny();
   }
 
   /** The size of what the last poll gave. */

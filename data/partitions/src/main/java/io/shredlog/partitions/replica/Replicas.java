@@ -144,6 +144,14 @@ public final class Replicas {
         .toList();
   }
 
+  /** Those of one stream, by number. */
+  public List<LocalPartition> of(String streamId) {
+    return open.values().stream()
+        .filter(replica -> replica.streamId().equals(streamId))
+        .sorted(Comparator.comparingInt(replica -> replica.id().index()))
+        .toList();
+  }
+
   int count() {
     return open.size();
   }

@@ -148,8 +148,7 @@ public final class StreamStatsHandler {
   }
 
   private CompletableFuture<Answer> answer(Question question) {
-    List<LocalPartition> here =
-        replicas.all().stream().filter(one -> one.streamId().equals(question.streamId())).toList();
+    List<LocalPartition> here = replicas.of(question.streamId());
     List<LocalPartition> led = here.stream().filter(LocalPartition::serves).toList();
     List<PartitionStats> stats = led.stream().map(this::statsOf).toList();
     if (!question.lags()) {

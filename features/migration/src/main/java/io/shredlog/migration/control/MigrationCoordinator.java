@@ -131,7 +131,9 @@ public final class MigrationCoordinator {
     long longest = REST_PER_PARTITION.multipliedBy(partitions).plus(base).toMillis();
     // One stream's survey takes longer as it has more partitions, but each of many is over at once.
     long least =
-        Math.max(LEAST_REST.toMillis(), LEAST_REST_PER_PARTITION.multipliedBy(stream.partitions()).toMillis())
+        Math.max(
+                LEAST_REST.toMillis(),
+                LEAST_REST_PER_PARTITION.multipliedBy(stream.partitions()).toMillis())
             + REST_PER_PARTITION.multipliedBy(partitions - stream.partitions()).toMillis();
     return Duration.ofMillis(Math.clamp(seen.millisAt(now()) / 20, least, longest));
   }

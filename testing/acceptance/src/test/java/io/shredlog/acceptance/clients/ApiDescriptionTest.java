@@ -74,7 +74,8 @@ class ApiDescriptionTest extends SharedCluster {
       producer.send(new ProducerRecord<>("orders", "{malformed")).get();
     }
     call("consumer/set", Map.of("name", "billing", "stream", "orders", "reads", "open"));
-    call("migrate/try-matching", Map.of("match", Set.of("*"), "policies", Map.of("orders", policy)));
+    call(
+        "migrate/try-matching", Map.of("match", Set.of("*"), "policies", Map.of("orders", policy)));
     call("migrate/readers", Map.of("stream", "orders", "policy", policy));
     cluster.shredlog().run("migrate", "readers", "orders", "--policy", policyFile, "--yes");
     cluster.shredlog().run("migrate", "writers", "orders", "--yes");

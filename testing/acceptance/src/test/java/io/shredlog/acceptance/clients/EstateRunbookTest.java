@@ -48,6 +48,7 @@ class EstateRunbookTest extends Importing {
       importAndMigrate();
       readOn(kafka.account("billing"), 100);
       readOn(Account.on(cluster, "billing"), 100);
+      awaitEach("offsets_behind", 4);
     } finally {
       writing.set(false);
     }
@@ -78,18 +79,22 @@ class EstateRunbookTest extends Importing {
   private void importAndMigrate() throws Exception {
     throughAKill(() -> http("stream/list").size() > TOPICS.size() / 2);
     next().orThrow();
-    Program.await(
-        () ->
-            http("stream/imports")
-                .path("imports")
-                .valueStream()
-                .allMatch(one -> one.path("offsets_to_copy").asLong(100) < 20),
-        () -> "the history");
+    awaitEach("offsets_to_copy", 19);
     next().orThrow();
     next().orThrow();
     assertThat(next().orThrow().text()).containsPattern("shop.t000 .* 0 of ");
     throughAKill(() -> http("stream/list").valueStream().anyMatch(stream -> stream.has("policy")));
     assertThat(next().orThrow().text()).contains("No plaintext is left", "import-source");
+  }
+
+  private static void awaitEach(String figure, int most) {
+    Program.await(
+        () ->
+            http("stream/imports")
+                .path("imports")
+                .valueStream()
+                .allMatch(one -> one.path(figure).asLong(most + 1L) <= most),
+        () -> figure + " of at most " + most);
   }
 
   private void throughAKill(BooleanSupplier begun) throws Exception {
