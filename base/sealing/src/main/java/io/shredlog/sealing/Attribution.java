@@ -76,6 +76,7 @@ final class Attribution {
   private final PersonalSpans found;
   private boolean namesAnyone;
   private boolean idsAreVerbatim;
+  private final int[] skeletonsLately = new int[128];
   private @Nullable DamagedEventSearch recovery;
   private @Nullable BothReadings readings;
 
@@ -202,6 +203,7 @@ final class Attribution {
         mayHaveProgram && entity.json() && classifier.unknownSchema == null
             ? classifier.shape
             : null;
+    boolean isFrequent = shape != null && shape.meet(skeletonsLately);
     EventProgram known =
         shape == null ? null : shape.programFor(events, event, isMasked, classifier.fit);
     if (known != null && follow(known, entity, events, event, holes)) {
@@ -222,7 +224,7 @@ final class Attribution {
     walk.value(events.valueStart(event), events.valueLength(event));
     walk.finish(events, event, headers);
     conclude(events, event, form, isMasked, holes);
-    if (shape != null && known == null && reason == null && shape.isDueForRecording()) {
+    if (shape != null && known == null && reason == null && shape.isDueForRecording(isFrequent)) {
       shape.add(new ProgramRecorder(this, shape, events, event, holes, first).record(headers));
     }
   }

@@ -32,13 +32,19 @@ final class SkeletonPlan {
   private final Spot[] spots;
   private final int[] gaps;
   private final @Nullable EventProgram[] programs = new EventProgram[MOST_PROGRAMS];
+
+  /** Tells it from most others, and is the same in every run of a simulation. */
+  private final int number;
+
   private int misses;
   private int missesDue = MISSES_BEFORE_RECORDING;
 
-  SkeletonPlan(Entity entity, Spot[] spots, int[] gaps) {
+  SkeletonPlan(Entity entity, Spot[] spots, int[] gaps, int lesson) {
     this.entity = entity;
     this.spots = spots;
     this.gaps = gaps;
+    this.number =
+        Integer.reverse(0x9e3779b9 * (Arrays.hashCode(gaps) + entity.name().hashCode() + lesson));
   }
 
   Entity entity() {
@@ -64,9 +70,21 @@ final class SkeletonPlan {
     return null;
   }
 
-  /** Counts a sound event that had no program, and says whether to record one now. */
-  boolean isDueForRecording() {
-    return programs[MOST_PROGRAMS - 1] == null && ++misses >= missesDue;
+  /**
+   * Counts a sound event that had no program, and says whether to record one now. A skeleton that
+   * is one of very many gets none, since it would have left the processor's cache before each use.
+   */
+  boolean isDueForRecording(boolean wasMetLately) {
+    misses = wasMetLately ? misses + 1 : Math.max(0, misses - 2);
+    return programs[MOST_PROGRAMS - 1] == null && misses >= missesDue;
+  }
+
+  /** Puts it in the caller's table of those last met, and returns whether it was still there. */
+  boolean meet(int[] lately) {
+    int place = number & (lately.length - 1);
+    boolean wasThere = lately[place] == number;
+    lately[place] = number;
+    return wasThere;
   }
 
   /** Takes what a recording gave. Some skeletons' events never allow a program. */

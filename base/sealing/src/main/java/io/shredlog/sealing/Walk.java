@@ -101,6 +101,7 @@ final class Walk {
   private boolean isOverridden;
 
   private int binaryWalks;
+  private int lessons;
   private int[] slots = new int[4];
   private byte[] bytes = new byte[0];
 
@@ -367,7 +368,8 @@ final class Walk {
     value(classifier.value.json);
     if (lesson != null) {
       var shape =
-          new SkeletonPlan(entity, lesson.toArray(SkeletonPlan.Spot[]::new), classifier.fit.gaps());
+          new SkeletonPlan(
+              entity, lesson.toArray(SkeletonPlan.Spot[]::new), classifier.fit.gaps(), lessons++);
       classifier.learn(bytes, shape);
       lesson = null;
     }

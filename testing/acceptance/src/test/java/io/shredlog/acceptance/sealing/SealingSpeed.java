@@ -45,7 +45,7 @@ public final class SealingSpeed {
   private final EventBatch served = new EventBatch();
   private final BatchWriter writer = new BatchWriter(Compression.SPLIT);
   private final KeyBatch keys = new KeyBatch();
-  private final SealPlan plan = new SealPlan();
+  private final SealPlan plan = new SealPlan().forBlocks();
   private final Opening opening = new Opening();
   private final int erasedPercent;
   private final BlockWriter blocks = new BlockWriter();
@@ -110,13 +110,13 @@ public final class SealingSpeed {
     resolve(keys);
     time("seal", () -> plan.seal(random, sealed.clear()));
     time("mask", () -> plan.mask(served.clear()));
+    time("write block", this::writeBlock);
     time("write sealed", () -> writer.clear().addAll(sealed).endBatch());
     storedBytes += writer.buffer().remaining();
     time("read sealed", () -> sealed.clear().read(writer.buffer()));
     time("collect", () -> opening.collect(sealed, keys.clear()));
     resolve(keys);
     time("open", () -> opening.open(true, served.clear()));
-    time("write block", this::writeBlock);
     time(
         "read block",
         () ->
@@ -131,7 +131,7 @@ public final class SealingSpeed {
 
   private void writeBlock() {
     blocks.begin(rules);
-    IntStream.range(0, sealed.count()).forEach(event -> blocks.add(sealed, event));
+    IntStream.range(0, sealed.count()).forEach(event -> blocks.add(sealed, event, plan.cuts()));
     block = blocks.finish();
   }
 
