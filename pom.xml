@@ -23,6 +23,7 @@
     <module>registry/key-shards</module>
     <module>data/kafka-protocol</module>
     <module>data/partitions</module>
+    <module>data/transactions</module>
     <module>features/backup</module>
     <module>features/erasure-topic</module>
     <module>features/import</module>

@@ -10,6 +10,7 @@ import io.shredlog.cli.policy.PolicyCommands;
 import io.shredlog.cli.recovery.RecoveryCommands;
 import io.shredlog.cli.schema.SchemaCommands;
 import io.shredlog.cli.stream.StreamCommands;
+import io.shredlog.cli.stream.TransactionCommands;
 import io.shredlog.env.Refusal;
 import io.shredlog.node.NativeCode;
 import java.io.IOException;
@@ -89,6 +90,7 @@ public final class Main {
     BackupCommands.addTo(tree);
     AccessCommands.addTo(tree);
     RecoveryCommands.addTo(tree);
+    TransactionCommands.addTo(tree);
     tree.add(List.of(CompletionCommand.class));
     tree.attachTo(root, args);
     // An id such as @alice is an id, not the name of a file of arguments.

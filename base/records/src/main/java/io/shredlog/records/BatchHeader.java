@@ -157,6 +157,17 @@ public final class BatchHeader {
     return (attributes(batch) & 16) != 0;
   }
 
+  /** Makes a sound batch of a transaction an ordinary one. Gives whether it was such a batch. */
+  public static boolean takeTransactionalFlag(ByteBuffer batch) {
+    if (!isSound(batch) || !isTransactional(batch)) {
+      return false;
+    }
+    ByteBuffer own = batch.slice();
+    own.putShort(ATTRIBUTES_AT, (short) (attributes(batch) & ~16));
+    own.putInt(CRC_AT, checksum(own));
+    return true;
+  }
+
   public static boolean isControl(ByteBuffer batch) {
     return (attributes(batch) & 32) != 0;
   }

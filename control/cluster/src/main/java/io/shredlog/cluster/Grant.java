@@ -13,6 +13,8 @@ public enum Grant {
   ADMIN,
   /** Seeing a stream in the metrics, and nothing else. */
   MONITOR,
+  /** Producing under a transactional id. Its pattern is of ids, not streams. */
+  TRANSACT,
   /** Making, changing, purging and deleting a stream that a {@link StreamRule} covers. */
   MANAGE,
   /** Looking at streams and groups through Kafka's calls, without reading or changing anything. */

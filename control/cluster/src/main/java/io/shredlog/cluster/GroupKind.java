@@ -9,7 +9,8 @@ public enum GroupKind {
   LEDGER("ledger", Role.KEEPER),
   KEY_SHARD("keys", Role.KEY_SHARD),
   GROUP_SHARD("groups", Role.LOG),
-  PARTITION("stream", Role.LOG);
+  PARTITION("stream", Role.LOG),
+  TRANSACTION_SHARD("txns", Role.LOG);
 
   private final String prefix;
   private final Role role;

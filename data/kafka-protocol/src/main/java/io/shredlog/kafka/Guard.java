@@ -129,6 +129,16 @@ public final class Guard implements Passwords {
     return allows(request, Grant.ADMIN, null) || allows(request, Grant.DESCRIBE, null);
   }
 
+  /** Whether the sender may produce under a transactional id. */
+  public boolean mayTransactAs(Request<?> request, String id) {
+    return sender(request, user -> user.mayTransactAs(id));
+  }
+
+  /** Whether the sender may look at a transactional id's state. */
+  public boolean maySeeTransactionsOf(Request<?> request, String id) {
+    return mayTransactAs(request, id) || maySeeCluster(request);
+  }
+
   private boolean sender(Request<?> request, Predicate<User> test) {
     Peer.Login login = request.peer().login();
     if (login == null) {

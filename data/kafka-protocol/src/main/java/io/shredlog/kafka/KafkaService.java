@@ -20,6 +20,8 @@ import io.shredlog.kafka.topics.LogDirsApi;
 import io.shredlog.kafka.topics.MetadataApi;
 import io.shredlog.kafka.topics.TopicAdminApi;
 import io.shredlog.kafka.topics.TopicAlterApi;
+import io.shredlog.kafka.transactions.TransactionApi;
+import io.shredlog.kafka.transactions.TransactionViewsApi;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.KafkaServer;
 import io.shredlog.kafka.wire.Limits;
@@ -109,7 +111,10 @@ public final class KafkaService implements AutoCloseable {
     var throttling = new Throttling(node);
     var readers = new GroupReaders(node, coordinator);
     shared.addAll(new GroupAdminApi(node, gate, readers).apis());
-    shared.addAll(new MembershipApi(node, gate, readers).apis());
+    shared.addAll(new MembershipApi(gate, readers).apis());
+    shared.addAll(new CoordinatorsApi(node, guard, coordinator::shardOf).apis());
+    shared.addAll(new TransactionViewsApi(node, guard, partitions).apis());
+    partitions.transactions().participants().add(coordinator);
     var late = new LateChanges(node, guard, coordinator, offsets, partitions::confirmAwake);
     Function<ReplyMemory, List<Api<?>>> forOneConnection =
         replies -> {
@@ -117,6 +122,7 @@ public final class KafkaService implements AutoCloseable {
           apis.addAll(new FetchApi(partitions, node.metadata(), guard, replies).apis());
           apis.addAll(new ProduceApi(partitions.appender(), node, guard).apis());
           apis.addAll(new OffsetsApi(node, gate, offsets, readers).apis());
+          apis.addAll(new TransactionApi(node, guard, partitions, coordinator::shardOf).apis());
           apis.replaceAll(late::guard);
           apis.replaceAll(throttling::limit);
           return apis;

@@ -81,8 +81,17 @@ public interface Appender {
    *
    * @param refusal why the caller won't have it written. It still takes its turn, since what its
    *     producer may be told of it, and of later batches, depends on the earlier ones.
+   * @param transactionalId present if it is part of a transaction. Its bytes don't say so.
    */
-  record Batch(PartitionId partition, ByteBuffer bytes, @Nullable Result refusal) {
+  record Batch(
+      PartitionId partition,
+      ByteBuffer bytes,
+      @Nullable Result refusal,
+      @Nullable String transactionalId) {
+    public Batch(PartitionId partition, ByteBuffer bytes, @Nullable Result refusal) {
+      this(partition, bytes, refusal, null);
+    }
+
     public Batch(PartitionId partition, ByteBuffer bytes) {
       this(partition, bytes, null);
     }

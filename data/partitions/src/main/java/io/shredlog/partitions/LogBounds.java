@@ -21,7 +21,7 @@ public final class LogBounds {
 
   static void serve(NodeContext node, Partitions partitions) {
     serve(node, START, group -> stateOf(partitions, group).startOffset());
-    serve(node, END, group -> stateOf(partitions, group).appendedEnd());
+    serve(node, END, group -> stateOf(partitions, group).stableEnd());
   }
 
   private static PartitionState stateOf(Partitions partitions, GroupId group) {

@@ -2,6 +2,7 @@ package io.shredlog.partitions;
 
 import io.shredlog.cluster.ClockPauseDetector;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.LedgerEnd;
@@ -12,6 +13,7 @@ import io.shredlog.partitions.holds.DeletionCheck;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.holds.HoldSearch;
 import io.shredlog.partitions.replica.LocalPartition;
+import io.shredlog.partitions.replica.PartitionParticipant;
 import io.shredlog.partitions.replica.Permit;
 import io.shredlog.partitions.replica.ProducerBudget;
 import io.shredlog.partitions.replica.Replicas;
@@ -20,6 +22,8 @@ import io.shredlog.partitions.watch.StreamStatsHandler;
 import io.shredlog.raft.GroupId;
 import io.shredlog.schemas.SchemaAdmin;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.transactions.coordinator.TransactionLimits;
+import io.shredlog.transactions.coordinator.Transactions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -38,6 +42,7 @@ public final class LogService implements Partitions {
   private final Replicas replicas;
   private final AppendPath appends;
   private final FetchPath fetches;
+  private final Transactions transactions;
 
   private LogService(NodeContext node, Keys keys, long segmentBytes, ProducerBudget producers) {
     this.keys = keys;
@@ -45,6 +50,9 @@ public final class LogService implements Partitions {
     pauseDetector = new ClockPauseDetector(node, LedgerCalls.LEASE);
     var permit = new Permit(keys, node.metadata(), pauseDetector);
     replicas = new Replicas(node, keys, permit, segmentBytes, producers);
+    transactions =
+        new Transactions(node, keys::leased, TransactionLimits.within(node.memoryBytes()));
+    transactions.participants().add(new PartitionParticipant.Among(replicas));
     appends = new AppendPath(node, keys, replicas);
     fetches = new FetchPath(node, replicas, pauseDetector, appends::recentAppendNanos);
   }
@@ -77,6 +85,19 @@ public final class LogService implements Partitions {
     new SchemaAdmin(node).serve();
     new StreamStatsHandler(node, service.replicas, service.fetches).start();
     return service;
+  }
+
+  @Override
+  public Transactions transactions() {
+    return transactions;
+  }
+
+  @Override
+  public CompletableFuture<List<ProducerView>> producers(PartitionId id) {
+    LocalPartition partition = replicas.find(id);
+    return partition == null || !partition.serves()
+        ? CompletableFuture.failedFuture(Refusal.notLeader(null))
+        : partition.participant().producers();
   }
 
   @Override

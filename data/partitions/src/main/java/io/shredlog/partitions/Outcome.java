@@ -26,6 +26,8 @@ public enum Outcome {
   OLD_PRODUCER_EPOCH(47),
   /** The disk is nearly full. Nothing was written. */
   DISK_FULL(56),
+  /** Not written. A transactional producer aborts, and asks for a new epoch. */
+  NEW_EPOCH_NEEDED(59),
   /** The offset cannot be looked up yet. */
   OFFSET_NOT_AVAILABLE(78),
   /** The batch breaks the policy, or uses a feature that is not offered. */

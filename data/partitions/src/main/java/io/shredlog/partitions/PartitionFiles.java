@@ -11,6 +11,9 @@ public interface PartitionFiles {
   /** Whether this disk has durably deleted all of its log below the generation's boundary. */
   boolean hasDeletedBefore(int generation);
 
+  /** Whether the log has aborted events, which no read reaches. */
+  boolean hasAbortedEvents();
+
   /** Whether no file of this disk's log has an event, committed or not. */
   boolean holdsNoEvents();
 
@@ -35,7 +38,8 @@ public interface PartitionFiles {
 
   /**
    * Reads the log's next entries from an index on, for a generation's events below an offset,
-   * deleted or not: as they were appended, kept for a hold, or assigned. Blocks on the disk.
+   * deleted or not: as they were appended, kept for a hold, or assigned. It gives aborted ones at
+   * any offset. Blocks on the disk.
    *
    * @param largestEventBytes the limit that {@link LargeEvents} gave the work
    * @return null at the end of what is committed

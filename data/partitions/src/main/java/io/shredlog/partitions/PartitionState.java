@@ -231,6 +231,11 @@ public record PartitionState(
     return generation == oldestGeneration ? movedOffset : startOffset;
   }
 
+  /** Below this, no read reaches an event in the entry that appended it. */
+  public long inPlaceFrom() {
+    return Math.max(movedOffset, boundary(oldestGeneration));
+  }
+
   /** The newest policy, if any. */
   public @Nullable AttachedPolicy policy() {
     return policies.isEmpty() ? null : policies.getLast();

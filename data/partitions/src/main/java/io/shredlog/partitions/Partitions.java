@@ -3,6 +3,7 @@ package io.shredlog.partitions;
 import io.shredlog.env.Refusal;
 import io.shredlog.raft.GroupId;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.transactions.coordinator.Transactions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -13,14 +14,25 @@ import java.util.function.LongConsumer;
  * committed events. Thread-safe; futures complete on any thread.
  */
 public interface Partitions {
-  /** For {@link #offsetAt}: the offset that the next event will get. */
+  /** For {@link #offsetAt}: where the log ends for its readers. */
   long LATEST = -1;
+
+  /** For {@link #offsetAt}: the offset that the next event will get, past any open transactions. */
+  long APPENDED_END = Long.MIN_VALUE;
 
   /** For {@link #offsetAt}: the first offset that can be read. */
   long EARLIEST = -2;
 
   /** For {@link #offsetAt}: the first event with the highest timestamp. */
   long MAX_TIMESTAMP = -3;
+
+  /** The coordinators of transactions on this node. */
+  Transactions transactions();
+
+  /**
+   * The producers that have lately written to a partition. It fails unless this node leads that.
+   */
+  CompletableFuture<List<ProducerView>> producers(PartitionId partition);
 
   /** A new ordered source of appends. */
   Appender appender();

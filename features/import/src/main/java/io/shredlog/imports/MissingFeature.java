@@ -12,9 +12,7 @@ import org.apache.kafka.common.config.TopicConfig;
  */
 public enum MissingFeature {
   COMPACTION(
-      "The topic is compacted and its stream is not, so it would keep every old value, and Connect would refuse it. See `shredlog stream alter --compact`."),
-  TRANSACTIONS(
-      "Transactions write to the topic, and there are none here, so its producers must drop their transactional.id.");
+      "The topic is compacted and its stream is not, so it would keep every old value, and Connect would refuse it. See `shredlog stream alter --compact`.");
 
   private final String consequence;
 
@@ -23,17 +21,14 @@ public enum MissingFeature {
   }
 
   /** Those of a topic, given the Kafka settings that its stream has or would have. */
-  static List<MissingFeature> of(
-      TopicSettings topic, boolean transactional, Map<String, String> ours) {
+  static List<MissingFeature> of(TopicSettings topic, Map<String, String> ours) {
     var missing = new ArrayList<MissingFeature>();
     if (topic.isCompacted()
         && !ours.getOrDefault(TopicConfig.CLEANUP_POLICY_CONFIG, "")
             .contains(TopicConfig.CLEANUP_POLICY_COMPACT)) {
       missing.add(COMPACTION);
     }
-    if (transactional) {
-      missing.add(TRANSACTIONS);
-    }
+
     return missing;
   }
 

@@ -106,18 +106,14 @@ final class Promoter implements AutoCloseable {
     atEachSource(
         (source, some) -> {
           var settings = source.settingsOf(Import.topicsOf(some).keySet());
-          var transactional = source.catalog().transactionalWriters(Import.topicsOf(some));
+
           setbacks.attemptEach(
               some,
               row -> {
                 var ours =
                     TopicConfigs.of(StreamInfo.require(node.metadata().image(), row.stream()));
                 String missing =
-                    MissingFeature.of(
-                            settings.apply(row.topic()),
-                            transactional.containsKey(row.topic()),
-                            ours)
-                        .stream()
+                    MissingFeature.of(settings.apply(row.topic()), ours).stream()
                         .filter(feature -> !without.contains(feature))
                         .map(MissingFeature::objection)
                         .collect(Collectors.joining(" "));

@@ -89,9 +89,7 @@ public final class SourceInspector {
           (name, topic) -> {
             String given = look.policies() == null ? null : look.policies().get(name);
             Outlook outlook = outlookOf(admission, topic, settings.apply(name), given);
-            var missing =
-                MissingFeature.of(
-                    settings.apply(name), transactional.contains(name), outlook.settings);
+            var missing = MissingFeature.of(settings.apply(name), outlook.settings);
             topics.add(
                 new SourceRoutes.Topic(
                     name,

@@ -173,8 +173,14 @@ public final class AccessCommands {
             "A consumer group besides the one named after the user, or a prefix and then *.")
     @Nullable String group;
 
+    @Option(
+        names = "--transactional-id",
+        paramLabel = "ID",
+        description = "A transactional id besides the user's name, or a prefix and then *.")
+    @Nullable String transactionalId;
+
     void change(Route<Change, Shown> route) {
-      Shown shown = client().call(route, new Change(user, grants, stream, group));
+      Shown shown = client().call(route, new Change(user, grants, stream, group, transactionalId));
       print(shown, () -> describe(shown));
     }
   }

@@ -59,6 +59,11 @@ public record User(
     return mayUseGroup(group) || has(Grant.DESCRIBE, Right.GROUPS + group);
   }
 
+  /** Whether it may produce under a transactional id, which fences whoever else has that. */
+  public boolean mayTransactAs(String id) {
+    return id.equals(name) || has(Grant.TRANSACT, id) || has(Grant.ADMIN, null);
+  }
+
   /** Whether it may join a consumer group, look at it and move its offsets. */
   public boolean mayUseGroup(String group) {
     return group.equals(name) || groups.stream().anyMatch(pattern -> Right.matches(pattern, group));

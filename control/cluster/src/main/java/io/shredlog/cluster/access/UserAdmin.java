@@ -239,8 +239,16 @@ public final class UserAdmin {
   }
 
   private static List<Right> rightsIn(Change change) {
+    return Stream.concat(
+            grantsIn(change).stream(),
+            Stream.ofNullable(change.transactionalId())
+                .map(ids -> new Right(Grant.TRANSACT, Right.requirePattern(ids))))
+        .toList();
+  }
+
+  private static List<Right> grantsIn(Change change) {
     List<Grant> grants = Objects.requireNonNullElse(change.grants(), List.of());
-    if (grants.isEmpty() && change.group() == null) {
+    if (grants.isEmpty() && change.group() == null && change.transactionalId() == null) {
       throw Refusal.invalid("Name at least one grant, or a consumer group with --group.");
     }
     if (onlyDescribesGroups(change)) {
@@ -260,6 +268,9 @@ public final class UserAdmin {
   private static String scopeOf(Grant grant, Change change) {
     String stream = change.stream();
     String word = Words.of(grant);
+    if (grant == Grant.TRANSACT) {
+      throw Refusal.invalid("Give --transactional-id in place of the transact grant.");
+    }
     if (CLUSTER_WIDE.contains(grant)) {
       if (stream != null && !stream.equals(Right.EVERYTHING)) {
         throw Refusal.invalid(

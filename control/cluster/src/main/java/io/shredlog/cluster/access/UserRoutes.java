@@ -1,5 +1,6 @@
 package io.shredlog.cluster.access;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
@@ -69,7 +70,19 @@ public final class UserRoutes {
    * @param group consumer groups that the user may use
    */
   public record Change(
-      String user, @Nullable List<Grant> grants, @Nullable String stream, @Nullable String group) {}
+      String user,
+      @Nullable List<Grant> grants,
+      @Nullable String stream,
+      @Nullable String group,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String transactionalId) {
+    public Change(
+        String user,
+        @Nullable List<Grant> grants,
+        @Nullable String stream,
+        @Nullable String group) {
+      this(user, grants, stream, group, null);
+    }
+  }
 
   /** A user, without verifiers. */
   public record Shown(String user, List<Right> rights, List<String> groups) {

@@ -124,7 +124,8 @@ public final class LeaderlessWatch {
     String which =
         switch (first.kind()) {
           case CONTROLLER, AUDIT, LEDGER -> "the " + what;
-          case KEY_SHARD, GROUP_SHARD, PARTITION -> what + (same.size() > 1 ? "s " : " ") + numbers;
+          case KEY_SHARD, GROUP_SHARD, PARTITION, TRANSACTION_SHARD ->
+              what + (same.size() > 1 ? "s " : " ") + numbers;
         };
     // A group with no sound majority waits even for a node that was only joining it.
     Set<NodeId> down = board.knownDown();
@@ -155,6 +156,7 @@ public final class LeaderlessWatch {
       case KEY_SHARD -> "key shard";
       case GROUP_SHARD -> "consumer-group shard";
       case PARTITION -> "partition";
+      case TRANSACTION_SHARD -> "transaction shard";
     };
   }
 }

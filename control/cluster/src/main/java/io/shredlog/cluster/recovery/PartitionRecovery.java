@@ -29,6 +29,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +112,12 @@ public final class PartitionRecovery {
           Nothing.class,
           Survey[].class);
 
+  /** Gives sentences that name the transactions which a group's recovery may have torn. */
+  public static final Method<Placement, String[]> TORN =
+      Method.of("recovery.torn", Method.Lane.LIVE, Placement.class, String[].class);
+
+  private static final String UNNAMED_TEARS =
+      "Transactions may have lost their part here, and their coordinators did not answer in time to name them. See `shredlog transaction list --all`.";
   private static final int GROUPS_AT_ONCE = 256;
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Method<GroupId, ReplicaStatus> STATUS =
@@ -294,7 +301,31 @@ public final class PartitionRecovery {
         .env()
         .rpc()
         .call(best, GO_ALONE, survey.group(), TIMEOUT)
-        .thenApply(done -> new Survey(survey.group(), views, survey.best(), done.doubts()));
+        .thenCompose(
+            done ->
+                withTears(new Survey(survey.group(), views, survey.best(), done.doubts()), best));
+  }
+
+  private CompletableFuture<Survey> withTears(Survey recovered, NodeId asked) {
+    Rows rows = context.metadata().image();
+    Placement placement = Placement.find(rows, recovered.group());
+    if (placement == null
+        || placement.kind().role() != Role.LOG
+        || Placement.find(rows, GroupKind.TRANSACTION_SHARD.group(0)) == null) {
+      return CompletableFuture.completedFuture(recovered);
+    }
+    return context
+        .env()
+        .rpc()
+        .call(asked, TORN, placement, TIMEOUT)
+        .exceptionally(_ -> new String[] {UNNAMED_TEARS})
+        .thenApply(
+            tears ->
+                new Survey(
+                    recovered.group(),
+                    recovered.replicas(),
+                    recovered.best(),
+                    Stream.concat(recovered.doubts().stream(), Stream.of(tears)).toList()));
   }
 
   /** Only if every replica says so, since one that is down may have the commits. */

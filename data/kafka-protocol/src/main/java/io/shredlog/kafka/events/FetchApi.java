@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
@@ -252,7 +253,7 @@ public final class FetchApi {
   }
 
   private CompletableFuture<ListOffsetsPartitionResponse> lookUp(
-      Request<?> request, String topic, ListOffsetsPartition asked) {
+      Request<ListOffsetsRequest> request, String topic, ListOffsetsPartition asked) {
     var line = new ListOffsetsPartitionResponse().setPartitionIndex(asked.partitionIndex());
     Errors refusal = Errors.NONE;
     if (!guard.maySee(request, topic)) {
@@ -266,9 +267,13 @@ public final class FetchApi {
       return completedFuture(line.setErrorCode(refusal.code()));
     }
     var id = new PartitionId(topic, asked.partitionIndex());
+    // Streams and Connect ask for the end past open transactions, and restore their state up to it.
+    boolean pastOpen =
+        asked.timestamp() == Partitions.LATEST
+            && request.body().data().isolationLevel() == IsolationLevel.READ_UNCOMMITTED.id();
     return (asked.timestamp() == Partitions.EARLIEST
             ? partitions.earliestFor(request.consumer(), id)
-            : partitions.offsetAt(id, asked.timestamp()))
+            : partitions.offsetAt(id, pastOpen ? Partitions.APPENDED_END : asked.timestamp()))
         .thenApply(
             found ->
                 line.setErrorCode(codeOf(found.outcome(), request.requestVersion()))

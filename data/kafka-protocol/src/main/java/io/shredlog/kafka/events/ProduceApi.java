@@ -19,6 +19,7 @@ import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.AppendTime;
+import io.shredlog.records.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,23 +31,19 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.common.errors.RetriableException;
-import org.apache.kafka.common.message.InitProducerIdResponseData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.message.ProduceResponseData.BatchIndexAndErrorMessage;
 import org.apache.kafka.common.message.ProduceResponseData.PartitionProduceResponse;
 import org.apache.kafka.common.message.ProduceResponseData.TopicProduceResponse;
 import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
-import org.apache.kafka.common.requests.InitProducerIdRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.jspecify.annotations.Nullable;
 
 /** One connection's appends, which enter each partition's log in the order in which they came. */
 public final class ProduceApi {
-  private static final int FIRST_VERSION_WITH_EPOCHS = 3;
 
   /** Retriable, so that producers can be moved here first, and wait for the promotion. */
   private static final Result MIRROR =
@@ -76,6 +73,7 @@ public final class ProduceApi {
   private final Streams streams;
   private final Guard guard;
   private final Env env;
+
   private final AgreedTime time;
   private final LeaderHints hints;
 
@@ -85,6 +83,7 @@ public final class ProduceApi {
     this.streams = node.streams();
     this.guard = guard;
     this.env = node.env();
+
     this.time = node.time();
     this.hints = new LeaderHints(node);
   }
@@ -92,20 +91,7 @@ public final class ProduceApi {
   public List<Api<?>> apis() {
     return List.of(
         // Versions 0 to 2 aren't served, but older librdkafka won't compress unless 0 is listed.
-        new Api<>(ApiKeys.PRODUCE, 0, 11, ProduceRequest.class, this::produce),
-        Api.immediate(ApiKeys.INIT_PRODUCER_ID, 0, 4, InitProducerIdRequest.class, this::newId));
-  }
-
-  /** Ids are random, so that producers can start while the controller is down. */
-  private ApiMessage newId(Request<InitProducerIdRequest> request) {
-    if (request.body().data().transactionalId() != null) {
-      return request.refuse(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
-    }
-    // A client that can't ask for a new epoch has no clean way to give up a batch. After any
-    // failure, kafkajs gives the batch's sequence to whichever send comes next.
-    long reuses =
-        request.requestVersion() < FIRST_VERSION_WITH_EPOCHS ? Appender.REUSES_SEQUENCES : 0;
-    return new InitProducerIdResponseData().setProducerId(reuses | env.entropy().nextLong() >>> 2);
+        new Api<>(ApiKeys.PRODUCE, 0, 11, ProduceRequest.class, this::produce));
   }
 
   private CompletableFuture<Reply> produce(Request<ProduceRequest> request) {
@@ -132,7 +118,10 @@ public final class ProduceApi {
           if (refusal == null && hasAppendTime(image, id)) {
             refusal = stamp(bytes);
           }
-          checked.add(new Appender.Batch(id, bytes, refusal));
+          boolean within =
+              data.transactionalId() != null && BatchHeader.takeTransactionalFlag(bytes);
+          checked.add(
+              new Appender.Batch(id, bytes, refusal, within ? data.transactionalId() : null));
         }
       }
     }
@@ -201,7 +190,7 @@ public final class ProduceApi {
   private static Appender.Batch heldBack(Appender.Batch batch) {
     return batch.refusal() != null
         ? batch
-        : new Appender.Batch(batch.partition(), batch.bytes(), HELD_BACK);
+        : new Appender.Batch(batch.partition(), batch.bytes(), HELD_BACK, batch.transactionalId());
   }
 
   private Errors check(Request<ProduceRequest> request, String topic) {
@@ -209,8 +198,8 @@ public final class ProduceApi {
     if (!guard.allows(request, Grant.WRITE, topic)) {
       return guard.denial(Errors.TOPIC_AUTHORIZATION_FAILED);
     }
-    if (data.transactionalId() != null) {
-      return Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED;
+    if (data.transactionalId() != null && !guard.mayTransactAs(request, data.transactionalId())) {
+      return guard.denial(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
     }
     return data.acks() < -1 || data.acks() > 1 ? Errors.INVALID_REQUIRED_ACKS : Errors.NONE;
   }

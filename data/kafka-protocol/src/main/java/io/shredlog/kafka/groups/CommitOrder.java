@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 
 /**
@@ -62,6 +63,21 @@ final class CommitOrder {
 
   synchronized CompletableFuture<OffsetCommitResponseData> commit(
       Request<?> request, OffsetCommitRequestData commit) {
+    tellWatches(commit);
+    return kafka.commitOffsets(request, commit, NO_CACHING);
+  }
+
+  /** The same, for those offsets of a transaction's request that may be committed. */
+  synchronized CompletableFuture<OffsetCommitResponseData> commitInTransaction(
+      Request<TxnOffsetCommitRequest> request, OffsetCommitRequestData allowed) {
+    tellWatches(allowed);
+    return kafka
+        .commitTransactionalOffsets(
+            request, TransactionalCommits.transactional(request.body().data(), allowed), NO_CACHING)
+        .thenApply(TransactionalCommits::plain);
+  }
+
+  private void tellWatches(OffsetCommitRequestData commit) {
     for (Watch watch : watches) {
       if (watch.group.equals(commit.groupId())) {
         for (var topic : commit.topics()) {
@@ -72,6 +88,5 @@ final class CommitOrder {
         }
       }
     }
-    return kafka.commitOffsets(request, commit, NO_CACHING);
   }
 }

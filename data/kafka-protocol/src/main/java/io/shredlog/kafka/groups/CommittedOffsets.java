@@ -276,7 +276,7 @@ public final class CommittedOffsets {
                       ? Committer.anyIn(group, rows)
                       : Committer.ADMIN;
               missed.add(
-                  committing.containsKey(group)
+                  committing.containsKey(group) || coordinator.hasPendingOffsets(group)
                       ? CompletableFuture.completedFuture(offsets)
                       : write(offsets, COPIED, as)
                           .handle((error, _) -> error == Errors.NONE ? List.of() : offsets));

@@ -11,8 +11,10 @@ import io.shredlog.env.Timer;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.groups.GroupRecords.Row;
+import io.shredlog.raft.GroupId;
 import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.Replica;
+import io.shredlog.transactions.Participant;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -43,6 +45,7 @@ import org.apache.kafka.coordinator.group.GroupConfigManager;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.apache.kafka.coordinator.group.GroupCoordinatorConfig;
 import org.apache.kafka.coordinator.group.GroupCoordinatorService;
+import org.apache.kafka.coordinator.group.generated.OffsetCommitKey;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorMetrics;
 import org.apache.kafka.coordinator.group.metrics.GroupCoordinatorRuntimeMetrics;
 import org.apache.kafka.coordinator.group.modern.share.ShareGroupConfig;
@@ -57,7 +60,7 @@ import org.apache.kafka.server.util.timer.SystemTimer;
 import org.apache.kafka.server.util.timer.SystemTimerReaper;
 
 /** Kafka's own group coordinator, running over this node's consumer-group shards. */
-public final class EmbeddedCoordinator implements AutoCloseable {
+public final class EmbeddedCoordinator implements AutoCloseable, Participant.Directory {
   private static final Map<String, Object> SETTINGS =
       Map.of(
           "group.coordinator.threads", 1,
@@ -72,6 +75,7 @@ public final class EmbeddedCoordinator implements AutoCloseable {
 
   private final ShardLogs logs = new ShardLogs();
   private final Map<Integer, GroupShard> led = new ConcurrentHashMap<>();
+  private final Map<GroupId, ShardParticipant> participants = new ConcurrentHashMap<>();
   private volatile IntConsumer onTaking = _ -> {};
   private final GroupCoordinator kafka;
   private final Supplier<CompletableFuture<Void>> awake;
@@ -169,6 +173,33 @@ public final class EmbeddedCoordinator implements AutoCloseable {
               Errors.forCode(found.errorCode()).maybeThrow();
               return found.topics().stream().flatMap(one -> one.partitions().stream()).toList();
             });
+  }
+
+  @Override
+  public Optional<Participant> find(GroupId shard) {
+    return Optional.ofNullable(participants.get(shard));
+  }
+
+  @Override
+  public List<Participant> led() {
+    return List.copyOf(participants.values());
+  }
+
+  /** What takes a group's offsets into transactions. */
+  ShardParticipant participantFor(String group) {
+    return Optional.ofNullable(participants.get(GroupKind.GROUP_SHARD.group(shardOf(group))))
+        .orElseThrow(Errors.NOT_COORDINATOR::exception);
+  }
+
+  /** Whether an open transaction has offsets of the group. Call it on the shard's loop. */
+  boolean hasPendingOffsets(String group) {
+    GroupShard shard = led.get(shardOf(group));
+    return shard != null
+        && shard.pending().saved().pending().stream()
+            .anyMatch(
+                write ->
+                    write.row().decoded().key() instanceof OffsetCommitKey key
+                        && key.group().equals(group));
   }
 
   /** Whether committed offsets have used up their share of this node's memory. */
@@ -276,6 +307,9 @@ public final class EmbeddedCoordinator implements AutoCloseable {
         if (!closed) {
           onTaking.accept(shard);
           led.put(shard, state);
+          participants.put(
+              GroupKind.GROUP_SHARD.group(shard),
+              new ShardParticipant(kafka, shard, state, tenure));
           logs.elect(shard, tenure);
           kafka.onElection(shard, ++elections);
         }
@@ -286,6 +320,7 @@ public final class EmbeddedCoordinator implements AutoCloseable {
     public void leave() {
       synchronized (EmbeddedCoordinator.this) {
         led.remove(shard);
+        participants.remove(GroupKind.GROUP_SHARD.group(shard));
         logs.resign(shard);
         if (!closed) {
           kafka.onResignation(shard, OptionalInt.empty());

@@ -1,6 +1,10 @@
 package io.shredlog.kafka.groups;
 
+import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
+import io.shredlog.transactions.Ending;
+import io.shredlog.transactions.Opening;
+import io.shredlog.transactions.ProducerEpoch;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;
@@ -16,7 +20,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored form of the coordinator's records, the same in a log entry and in a snapshot. */
 final class GroupRecords {
-  private static final int VERSION = 1;
+  private static final int ROWS_ONLY = 1;
+
+  /** It has {@link Steps} before the rows, and is written only where there are any. */
+  private static final int VERSION = 2;
+
+  private static final Codec<Steps> STEPS = Codec.cbor(Steps.class);
   private static final GroupCoordinatorRecordSerde SERDE = new GroupCoordinatorRecordSerde();
 
   /** A key and value in Kafka's {@code __consumer_offsets} format. No value deletes the key. */
@@ -26,11 +35,28 @@ final class GroupRecords {
     }
   }
 
+  /** An offset that an open transaction has written. */
+  record Pending(ProducerEpoch producer, Row row) {}
+
+  /** What transactions do, in this order, after the rows that are stored with it. */
+  record Steps(List<Opening> opened, List<Pending> pending, List<Ending> ended) {
+    static final Steps NONE = new Steps(List.of(), List.of(), List.of());
+  }
+
+  record Contents(List<Row> rows, Steps steps) {}
+
   private GroupRecords() {}
 
-  static void write(List<Row> rows, OutputStream stream) throws IOException {
+  static void write(List<Row> rows, Steps steps, OutputStream stream) throws IOException {
     var out = new DataOutputStream(stream);
-    out.writeByte(VERSION);
+    if (steps.equals(Steps.NONE)) {
+      out.writeByte(ROWS_ONLY);
+    } else {
+      byte[] encoded = STEPS.encode(steps);
+      out.writeByte(VERSION);
+      out.writeInt(encoded.length);
+      out.write(encoded);
+    }
     out.writeInt(rows.size());
     for (Row row : rows) {
       out.writeInt(row.key().length);
@@ -43,19 +69,20 @@ final class GroupRecords {
     out.flush();
   }
 
-  static List<Row> read(InputStream stream) throws IOException {
+  static Contents read(InputStream stream) throws IOException {
     var in = new DataInputStream(stream);
     int version = in.readUnsignedByte();
     if (version > VERSION) {
       throw new StoredFormat.NewerFormatException("A consumer-group shard", version, VERSION);
     }
+    Steps steps = version == VERSION ? STEPS.decode(readBytes(in, in.readInt())) : Steps.NONE;
     List<Row> rows = new ArrayList<>();
     for (int left = in.readInt(); left > 0; left--) {
       byte[] key = readBytes(in, in.readInt());
       int valueLength = in.readInt();
       rows.add(new Row(key, valueLength < 0 ? null : readBytes(in, valueLength)));
     }
-    return rows;
+    return new Contents(rows, steps);
   }
 
   private static byte[] readBytes(DataInputStream in, int length) throws IOException {

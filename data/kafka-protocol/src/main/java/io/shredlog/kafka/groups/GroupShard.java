@@ -1,10 +1,12 @@
 package io.shredlog.kafka.groups;
 
+import io.shredlog.env.Loop;
 import io.shredlog.env.Nothing;
 import io.shredlog.kafka.groups.GroupRecords.Row;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.StateMachine;
+import io.shredlog.transactions.Turns;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -38,6 +40,8 @@ final class GroupShard implements StateMachine<Nothing> {
   private final Office office;
   private SequencedMap<ByteBuffer, Row> rows = new LinkedHashMap<>();
   private volatile long heapBytes;
+  private volatile PendingRows pending = new PendingRows();
+  private @Nullable Turns<Long> turns;
   private @Nullable Replica<Nothing> replica;
   private @Nullable ShardTerm tenure;
 
@@ -48,12 +52,14 @@ final class GroupShard implements StateMachine<Nothing> {
   @Override
   public void attach(Replica<Nothing> own) {
     replica = own;
+    turns = new Turns<>(own.loop());
   }
 
   @Override
   public Nothing apply(Entry command) {
     try {
-      long grown = putAll(rows, GroupRecords.read(new ByteArrayInputStream(command.payload())));
+      long grown =
+          putAll(rows, pending, GroupRecords.read(new ByteArrayInputStream(command.payload())));
       heapBytes = heapBytes() + grown;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -64,15 +70,18 @@ final class GroupShard implements StateMachine<Nothing> {
   @Override
   public Snapshot snapshot() {
     List<Row> copy = List.copyOf(rows.values());
-    return out -> GroupRecords.write(copy, out);
+    GroupRecords.Steps open = pending.saved();
+    return out -> GroupRecords.write(copy, open, out);
   }
 
   @Override
   public Runnable restore(long index, InputStream in) throws IOException {
     var restored = new LinkedHashMap<ByteBuffer, Row>();
-    long bytes = putAll(restored, GroupRecords.read(in));
+    var open = new PendingRows();
+    long bytes = putAll(restored, open, GroupRecords.read(in));
     return () -> {
       rows = restored;
+      pending = open;
       heapBytes = bytes;
     };
   }
@@ -81,7 +90,11 @@ final class GroupShard implements StateMachine<Nothing> {
   public void becameLeader(long term) {
     tenure =
         new ShardTerm(
-            Objects.requireNonNull(replica), term, List.copyOf(rows.values()), this::renew);
+            Objects.requireNonNull(replica),
+            term,
+            List.copyOf(rows.values()),
+            pending.saved().pending(),
+            this::renew);
     office.take(this, tenure);
   }
 
@@ -100,6 +113,19 @@ final class GroupShard implements StateMachine<Nothing> {
     return own.confirmLeadership().thenApplyAsync(_ -> reader.apply(rows.values()), own.loop());
   }
 
+  PendingRows pending() {
+    return pending;
+  }
+
+  /** Transactional producers' turns, which outlast a tenure. */
+  Turns<Long> turns() {
+    return Objects.requireNonNull(turns);
+  }
+
+  Loop loop() {
+    return Objects.requireNonNull(replica).loop();
+  }
+
   /** About how much memory the rows take. Any thread may ask. */
   long heapBytes() {
     return heapBytes;
@@ -112,6 +138,12 @@ final class GroupShard implements StateMachine<Nothing> {
   }
 
   /** Gives how much more memory the rows now take. */
+  private static long putAll(
+      SequencedMap<ByteBuffer, Row> into, PendingRows pending, GroupRecords.Contents changes) {
+    changes.rows().forEach(pending::supersededBy);
+    return putAll(into, changes.rows()) + putAll(into, pending.take(changes.steps()));
+  }
+
   private static long putAll(SequencedMap<ByteBuffer, Row> into, List<Row> changes) {
     long grown = 0;
     for (Row row : changes) {

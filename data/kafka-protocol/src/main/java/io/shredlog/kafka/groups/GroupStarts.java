@@ -183,7 +183,8 @@ final class GroupStarts {
         .thenApply(
             now ->
                 now.stream()
-                    .filter(one -> one.committedOffset() < 0)
+                    .filter(
+                        one -> one.committedOffset() < 0 && one.errorCode() == Errors.NONE.code())
                     .map(one -> byPartition.get(one.partitionIndex()))
                     .toList());
   }

@@ -3,33 +3,22 @@ package io.shredlog.kafka.groups;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
-import io.shredlog.cluster.GroupKind;
-import io.shredlog.cluster.Leaders;
-import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.Futures;
-import io.shredlog.kafka.Directions;
 import io.shredlog.kafka.wire.Api;
-import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
-import io.shredlog.raft.GroupId;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.apache.kafka.clients.consumer.internals.ConsumerProtocol;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
-import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.protocol.types.SchemaException;
 import org.apache.kafka.common.requests.ConsumerGroupHeartbeatRequest;
-import org.apache.kafka.common.requests.FindCoordinatorRequest;
-import org.apache.kafka.common.requests.FindCoordinatorRequest.CoordinatorType;
 import org.apache.kafka.common.requests.HeartbeatRequest;
 import org.apache.kafka.common.requests.JoinGroupRequest;
 import org.apache.kafka.common.requests.JoinGroupResponse;
@@ -39,21 +28,21 @@ import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 
 /**
- * Finding, joining and leaving a consumer group, by the classic protocol and by KIP-848.
+ * Joining and leaving a consumer group, by the classic protocol and by KIP-848.
  *
  * <p>A member whose positions are in doubt waits to join. Clients retry that for ever, whereas
  * Connect gives up on a partition that it has been given and has no position for.
  */
 public final class MembershipApi {
-  private final NodeContext node;
+
   private final GroupGate gate;
   private final GroupReaders readers;
   private final GroupCoordinator kafka;
   private final ProtocolChanges changes;
 
-  public MembershipApi(NodeContext node, GroupGate gate, GroupReaders readers) {
+  public MembershipApi(GroupGate gate, GroupReaders readers) {
     this.readers = readers;
-    this.node = node;
+
     this.gate = gate;
     this.kafka = gate.coordinator().kafka();
     this.changes = new ProtocolChanges(kafka);
@@ -61,7 +50,6 @@ public final class MembershipApi {
 
   public List<Api<?>> apis() {
     return List.of(
-        new Api<>(ApiKeys.FIND_COORDINATOR, 0, 4, FindCoordinatorRequest.class, this::find),
         Api.of(ApiKeys.JOIN_GROUP, 0, 9, JoinGroupRequest.class, this::join),
         Api.of(ApiKeys.SYNC_GROUP, 0, 5, SyncGroupRequest.class, this::sync),
         Api.of(ApiKeys.HEARTBEAT, 0, 4, HeartbeatRequest.class, this::heartbeat),
@@ -72,57 +60,6 @@ public final class MembershipApi {
             1,
             ConsumerGroupHeartbeatRequest.class,
             this::consumerHeartbeat));
-  }
-
-  private CompletableFuture<Reply> find(Request<FindCoordinatorRequest> request) {
-    var data = request.body().data();
-    boolean batched = request.requestVersion() >= FindCoordinatorRequest.MIN_BATCHED_VERSION;
-    List<String> keys = batched ? data.coordinatorKeys() : List.of(data.key());
-    return node.leaders()
-        .locate(keys.stream().map(this::shardOf).distinct().toList())
-        .thenCompose(
-            leaders -> {
-              var found = keys.stream().map(key -> find(request, key, leaders)).toList();
-              var response = new FindCoordinatorResponseData();
-              if (batched) {
-                response.setCoordinators(found);
-              } else {
-                var only = found.getFirst();
-                response
-                    .setErrorCode(only.errorCode())
-                    .setErrorMessage(only.errorMessage())
-                    .setNodeId(only.nodeId())
-                    .setHost(only.host())
-                    .setPort(only.port());
-              }
-              return Directions.give(node, request, response, !keys.isEmpty() && leaders.isEmpty());
-            });
-  }
-
-  private FindCoordinatorResponseData.Coordinator find(
-      Request<FindCoordinatorRequest> request, String key, Map<GroupId, Leaders.Leader> leaders) {
-    var found = new FindCoordinatorResponseData.Coordinator().setKey(key).setNodeId(-1).setPort(-1);
-    if (request.body().data().keyType() != CoordinatorType.GROUP.id()) {
-      // On any other code, librdkafka goes on asking until its time-out.
-      return found
-          .setErrorCode(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED.code())
-          .setErrorMessage("Shredlog has no transactions. Remove transactional.id.");
-    }
-    if (!gate.guard().maySeeGroup(request, key)) {
-      return found.setErrorCode(gate.guard().denial(Errors.GROUP_AUTHORIZATION_FAILED).code());
-    }
-    Leaders.Leader leader = leaders.get(shardOf(key));
-    NodeInfo host = leader == null ? null : NodeInfo.find(node.metadata().image(), leader.node());
-    return host == null
-        ? found.setErrorCode(Errors.COORDINATOR_NOT_AVAILABLE.code())
-        : found
-            .setNodeId(host.id().value())
-            .setHost(host.forClients().getHostString())
-            .setPort(host.forClients().getPort());
-  }
-
-  private GroupId shardOf(String group) {
-    return GroupKind.GROUP_SHARD.group(gate.coordinator().shardOf(group));
   }
 
   private CompletableFuture<ApiMessage> join(Request<JoinGroupRequest> request) {

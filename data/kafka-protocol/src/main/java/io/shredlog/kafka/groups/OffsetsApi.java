@@ -15,6 +15,8 @@ import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.partitions.LogBounds;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.transactions.Caller;
+import io.shredlog.transactions.ProducerEpoch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -23,9 +25,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopics;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseGroup;
@@ -37,6 +41,7 @@ import org.apache.kafka.common.requests.OffsetCommitResponse;
 import org.apache.kafka.common.requests.OffsetDeleteRequest;
 import org.apache.kafka.common.requests.OffsetFetchRequest;
 import org.apache.kafka.common.requests.OffsetFetchResponse;
+import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +63,12 @@ public final class OffsetsApi {
   private final GroupAudit audit;
   private final GroupStarts starts;
   private final GroupCoordinator kafka;
+  private final long connection = Caller.nextConnection();
+
+  /** Gives the coordinator the offsets that have passed the checks. */
+  private interface Writer {
+    CompletableFuture<OffsetCommitResponseData> write(OffsetCommitRequestData allowed);
+  }
 
   /** Each connection needs its own. */
   public OffsetsApi(NodeContext node, GroupGate gate, CommittedOffsets book, GroupReaders readers) {
@@ -74,6 +85,12 @@ public final class OffsetsApi {
   public List<Api<?>> apis() {
     return List.of(
         Api.of(ApiKeys.OFFSET_COMMIT, 1, 9, OffsetCommitRequest.class, this::commit),
+        Api.of(
+            ApiKeys.TXN_OFFSET_COMMIT,
+            0,
+            3,
+            TxnOffsetCommitRequest.class,
+            this::commitInTransaction),
         new Api<>(ApiKeys.OFFSET_FETCH, 1, 9, OffsetFetchRequest.class, this::fetch)
             .whenRecent(node.metadata()),
         Api.of(ApiKeys.OFFSET_DELETE, 0, 0, OffsetDeleteRequest.class, this::delete));
@@ -84,26 +101,58 @@ public final class OffsetsApi {
     return gate.pass(
         request,
         data.groupId(),
-        () -> {
-          OffsetCommitResponse.Builder response = OffsetCommitResponse.newBuilder(false);
-          var allowed =
-              data.duplicate()
-                  .setTopics(sift(request, response))
-                  .setRetentionTimeMs(OffsetCommitRequest.DEFAULT_RETENTION_TIME);
-          return allowed.topics().isEmpty() || !gate.coordinator().isFull()
-              ? store(request, allowed, response)
-              : addsNothing(request, allowed)
-                  .thenCompose(
-                      fits ->
-                          fits
-                              ? store(request, allowed, response)
-                              : CompletableFuture.completedFuture(
-                                  request.refuse(Errors.INVALID_COMMIT_OFFSET_SIZE)));
-        });
+        () ->
+            check(request, data, allowed -> gate.coordinator().commits().commit(request, allowed)));
   }
 
-  private CompletableFuture<ApiMessage> store(
-      Request<?> request, OffsetCommitRequestData allowed, OffsetCommitResponse.Builder response) {
+  private CompletableFuture<ApiMessage> commitInTransaction(
+      Request<TxnOffsetCommitRequest> request) {
+    var data = request.body().data();
+    if (!guard.mayTransactAs(request, data.transactionalId())) {
+      return CompletableFuture.completedFuture(
+          request.refuse(guard.denial(Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED)));
+    }
+    var producer = new ProducerEpoch(data.producerId(), data.producerEpoch());
+    var caller = new Caller(connection, request.peer().hasGreeted());
+    Supplier<CompletableFuture<ApiMessage>> commit =
+        () ->
+            check(
+                    request,
+                    TransactionalCommits.plain(data),
+                    allowed -> gate.coordinator().commits().commitInTransaction(request, allowed))
+                .thenApply(TransactionalCommits::transactional);
+    return gate.pass(
+        request,
+        data.groupId(),
+        () ->
+            gate.coordinator()
+                .participantFor(data.groupId())
+                .within(data.transactionalId(), producer, caller, commit));
+  }
+
+  private CompletableFuture<OffsetCommitResponseData> check(
+      Request<?> request, OffsetCommitRequestData data, Writer writer) {
+    OffsetCommitResponse.Builder response = OffsetCommitResponse.newBuilder(false);
+    var allowed =
+        data.duplicate()
+            .setTopics(sift(request, data, response))
+            .setRetentionTimeMs(OffsetCommitRequest.DEFAULT_RETENTION_TIME);
+    return allowed.topics().isEmpty() || !gate.coordinator().isFull()
+        ? store(request, allowed, response, writer)
+        : addsNothing(request, allowed)
+            .thenCompose(
+                fits ->
+                    fits
+                        ? store(request, allowed, response, writer)
+                        : CompletableFuture.failedFuture(
+                            Errors.INVALID_COMMIT_OFFSET_SIZE.exception()));
+  }
+
+  private CompletableFuture<OffsetCommitResponseData> store(
+      Request<?> request,
+      OffsetCommitRequestData allowed,
+      OffsetCommitResponse.Builder response,
+      Writer writer) {
     if (allowed.topics().isEmpty()) {
       return CompletableFuture.completedFuture(response.build().data());
     }
@@ -114,7 +163,7 @@ public final class OffsetsApi {
                     request,
                     allowed,
                     () -> storedFor(request, allowed),
-                    () -> gate.coordinator().commits().commit(request, allowed)))
+                    () -> writer.write(allowed)))
         .thenApply(
             committed -> {
               readers.committed(request, allowed, committed);
@@ -174,10 +223,10 @@ public final class OffsetsApi {
 
   /** The offsets that may be committed. The others go into the response as errors. */
   private List<OffsetCommitRequestTopic> sift(
-      Request<OffsetCommitRequest> request, OffsetCommitResponse.Builder response) {
+      Request<?> request, OffsetCommitRequestData data, OffsetCommitResponse.Builder response) {
     Image image = node.metadata().image();
     List<OffsetCommitRequestTopic> allowed = new ArrayList<>();
-    for (OffsetCommitRequestTopic topic : request.body().data().topics()) {
+    for (OffsetCommitRequestTopic topic : data.topics()) {
       String name = topic.name();
       boolean mayCommit = mayMoveOffsets(request, name);
       var kept = new OffsetCommitRequestTopic().setName(name);

@@ -3,6 +3,7 @@ package io.shredlog.kafka.groups;
 import static org.apache.kafka.common.requests.OffsetCommitRequest.DEFAULT_TIMESTAMP;
 
 import io.shredlog.kafka.groups.GroupRecords.Row;
+import io.shredlog.transactions.ProducerEpoch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.EndTransactionMarker;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.Record;
 import org.apache.kafka.common.record.internal.RecordBatch;
@@ -65,6 +67,13 @@ final class ShardLogs implements PartitionWriter, CoordinatorLoader<CoordinatorR
             RecordBatch.NO_PRODUCER_EPOCH,
             timeless(row.decoded()));
       }
+      for (GroupRecords.Pending write : tenure.pending()) {
+        playback.replay(
+            offset++,
+            write.producer().id(),
+            write.producer().epoch(),
+            timeless(write.row().decoded()));
+      }
       if (offset > 0) {
         playback.updateLastWrittenOffset(offset);
         playback.updateLastCommittedOffset(offset);
@@ -93,11 +102,19 @@ final class ShardLogs implements PartitionWriter, CoordinatorLoader<CoordinatorR
   @Override
   public long append(
       TopicPartition shard, VerificationGuard guard, MemoryRecords records, short txnVersion) {
+    ShardTerm tenure = require(loaded, shard);
+    RecordBatch batch = records.firstBatch();
+    if (batch.isControlBatch()) {
+      return tenure.appendEnd(
+          EndTransactionMarker.deserialize(batch.iterator().next()).coordinatorEpoch());
+    }
     List<Row> rows = new ArrayList<>();
     for (Record record : records.records()) {
       rows.add(new Row(Utils.toArray(record.key()), Utils.toNullableArray(record.value())));
     }
-    return require(loaded, shard).append(rows);
+    return batch.isTransactional()
+        ? tenure.appendPending(new ProducerEpoch(batch.producerId(), batch.producerEpoch()), rows)
+        : tenure.append(rows);
   }
 
   @Override
@@ -117,10 +134,11 @@ final class ShardLogs implements PartitionWriter, CoordinatorLoader<CoordinatorR
     return config;
   }
 
+  /** {@link ShardParticipant} has seen to that. */
   @Override
   public CompletableFuture<VerificationGuard> maybeStartTransactionVerification(
       TopicPartition shard, String transactionalId, long producer, short epoch, int version) {
-    return CompletableFuture.failedFuture(Errors.UNSUPPORTED_VERSION.exception());
+    return CompletableFuture.completedFuture(VerificationGuard.SENTINEL);
   }
 
   @Override

@@ -1,12 +1,22 @@
 package io.shredlog.kafka.groups;
 
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.kafka.groups.GroupRecords.Pending;
 import io.shredlog.kafka.groups.GroupRecords.Row;
+import io.shredlog.kafka.groups.GroupRecords.Steps;
 import io.shredlog.raft.Replica;
+import io.shredlog.transactions.Ending;
+import io.shredlog.transactions.Opening;
+import io.shredlog.transactions.ProducerEpoch;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 
@@ -25,16 +35,25 @@ final class ShardTerm {
 
   // The coordinator's threads use these, one at a time.
   private final List<Row> startingRows;
+  private final List<Pending> startingPending;
   private long endOffset;
+  private final Map<Integer, Ending> expected = new HashMap<>();
+  private int lastToken;
 
   private volatile LongConsumer onCommit = _ -> {};
   private volatile boolean ended;
 
-  ShardTerm(Replica<Nothing> replica, long term, List<Row> startingRows, LongConsumer renew) {
+  ShardTerm(
+      Replica<Nothing> replica,
+      long term,
+      List<Row> startingRows,
+      List<Pending> startingPending,
+      LongConsumer renew) {
     this.replica = replica;
     this.term = term;
     this.startingRows = startingRows;
-    this.endOffset = startingRows.size();
+    this.startingPending = startingPending;
+    this.endOffset = (long) startingRows.size() + startingPending.size();
     this.renew = renew;
   }
 
@@ -48,11 +67,43 @@ final class ShardTerm {
    * date: this throws, and a new tenure follows once those writes are applied.
    */
   synchronized List<Row> load() {
-    if (endOffset == startingRows.size()) {
+    if (endOffset == startingRows.size() + startingPending.size()) {
       return startingRows;
     }
-    propose(List.of(), () -> renew.accept(term));
+    propose(List.of(), Steps.NONE, () -> renew.accept(term));
     throw new NotLeaderOrFollowerException("The shard is being reloaded.");
+  }
+
+  /** The open transactions' offsets, to replay after the rows. */
+  List<Pending> pending() {
+    return startingPending;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  /** Succeeds if no other tenure had begun by the time of this call. */
+  CompletableFuture<Void> confirm() {
+    return replica
+        .confirmLeadership()
+        .thenRun(
+            () -> {
+              if (ended) {
+                throw Refusal.notLeader(null);
+              }
+            });
+  }
+
+  /** The coordinator need not know of this, so it takes no offset. */
+  CompletableFuture<Nothing> open(Opening opening) {
+    return propose(List.of(), new Steps(List.of(opening), List.of(), List.of()));
+  }
+
+  /** Gives a token by which the coordinator's marker can name this end. */
+  synchronized int expect(Ending ending) {
+    expected.put(++lastToken, ending);
+    return lastToken;
   }
 
   /** Sets who is told the end offset of each write that commits. */
@@ -61,13 +112,32 @@ final class ShardTerm {
   }
 
   /** Starts replicating the rows, and returns the offset after them. */
-  synchronized long append(List<Row> rows) {
+  long append(List<Row> rows) {
+    return append(rows, Steps.NONE);
+  }
+
+  /** The same, for a transaction's. */
+  long appendPending(ProducerEpoch producer, List<Row> rows) {
+    return append(
+        List.of(),
+        new Steps(
+            List.of(), rows.stream().map(row -> new Pending(producer, row)).toList(), List.of()));
+  }
+
+  /** The same, for the end that a token stands for. */
+  synchronized long appendEnd(int token) {
+    return append(
+        List.of(),
+        new Steps(List.of(), List.of(), List.of(Objects.requireNonNull(expected.remove(token)))));
+  }
+
+  private synchronized long append(List<Row> rows, Steps steps) {
     if (ended) {
       throw new NotLeaderOrFollowerException("This node no longer leads the shard.");
     }
-    endOffset += rows.size();
+    endOffset += rows.size() + steps.pending().size() + steps.ended().size();
     long end = endOffset;
-    propose(rows, () -> onCommit.accept(end));
+    propose(rows, steps, () -> onCommit.accept(end));
     return end;
   }
 
@@ -76,18 +146,22 @@ final class ShardTerm {
     ended = true;
   }
 
-  private void propose(List<Row> rows, Runnable committed) {
+  private CompletableFuture<Nothing> propose(List<Row> rows, Steps steps) {
     var command = new ByteArrayOutputStream();
     try {
-      GroupRecords.write(rows, command);
+      GroupRecords.write(rows, steps, command);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    return replica.propose(term, command.toByteArray());
+  }
+
+  private void propose(List<Row> rows, Steps steps, Runnable committed) {
     // A failure needs nothing here: the replica then stops leading, which ends the tenure.
     replica
         .loop()
         .when(
-            replica.propose(term, command.toByteArray()),
+            propose(rows, steps),
             _ -> {
               if (!ended) {
                 committed.run();

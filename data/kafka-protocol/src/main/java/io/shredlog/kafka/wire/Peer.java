@@ -46,4 +46,9 @@ public record Peer(InetAddress address, @Nullable Login login, String library) {
         || library.equals("karafka")
         || library.equals("ClickHouse");
   }
+
+  /** Whether it has named itself or logged in here, and so has waited for an answer. */
+  public boolean hasGreeted() {
+    return login != null || !library.isEmpty();
+  }
 }

@@ -97,14 +97,14 @@ class GroupShardTest {
     byte[] stored =
         HexFormat.of().parseHex("01" + "00000002" + "00000001610000000131" + "0000000162ffffffff");
 
-    List<Row> rows = GroupRecords.read(new ByteArrayInputStream(stored));
+    List<Row> rows = GroupRecords.read(new ByteArrayInputStream(stored)).rows();
 
     assertThat(rows).usingRecursiveComparison().isEqualTo(List.of(row("a", "1"), row("b", null)));
   }
 
   @Test
   void aSnapshotOfANewerFormatIsRefused() {
-    var newer = new ByteArrayInputStream(new byte[] {2, 0, 0, 0, 0});
+    var newer = new ByteArrayInputStream(new byte[] {3, 0, 0, 0, 0});
 
     assertThatThrownBy(() -> GroupRecords.read(newer))
         .isInstanceOf(StoredFormat.NewerFormatException.class);

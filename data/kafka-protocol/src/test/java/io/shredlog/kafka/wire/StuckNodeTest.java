@@ -18,6 +18,8 @@ import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.KafkaService;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.segmentlog.SegmentLog;
+import io.shredlog.transactions.coordinator.TransactionLimits;
+import io.shredlog.transactions.coordinator.Transactions;
 import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
@@ -26,6 +28,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.SocketTimeoutException;
 import java.util.List;
+import java.util.Map;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.junit.jupiter.api.Test;
 
@@ -121,11 +124,14 @@ class StuckNodeTest {
   }
 
   private static KafkaService listen(NodeContext node, InetSocketAddress address) {
+    var transactions =
+        new Transactions(node, () -> true, TransactionLimits.within(node.memoryBytes()));
     return KafkaService.start(
         node,
         stub(
             Partitions.class,
-            (_, method, _) -> method.getName().equals("hosted") ? List.of() : null),
+            (_, method, _) ->
+                Map.of("hosted", List.of(), "transactions", transactions).get(method.getName())),
         GrantLease.start(node),
         new KafkaService.Listener(address, null),
         _ -> stub(KafkaService.Imports.class, (_, _, _) -> null));

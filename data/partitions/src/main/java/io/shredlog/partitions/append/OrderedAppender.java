@@ -34,6 +34,7 @@ final class OrderedAppender implements Appender {
 
   private final AppendPath path;
   private final ProducerTrails trails;
+  private final TransactionGate gate = new TransactionGate();
   private final long connection;
   private final ByteBudget.Share share = new ByteBudget.Share();
 
@@ -52,7 +53,9 @@ final class OrderedAppender implements Appender {
     List<Submission> batches =
         request.stream().map(b -> new Submission(b, path.replicas.find(b.partition()))).toList();
     for (Submission batch : batches) {
-      batch.renumbers = renumbers;
+      // In a transaction, the Java client can renumber only by aborting.
+      batch.renumbers = renumbers && batch.transactionalId == null;
+      batch.abortsCleanly = renumbers;
       LocalPartition partition = batch.partition;
       if (partition != null && partition.isUnregistered() && takesAppends()) {
         turn = CompletableFuture.allOf(turn, partition.register());
@@ -166,6 +169,7 @@ final class OrderedAppender implements Appender {
         sequence.first() == 0
             && sequence.idempotent()
             && !batch.renumbers
+            && batch.transactionalId == null
             && batch.offer().content() instanceof Offer.Ready;
     LastBatches earlier = suspect ? inDoubt(batch, partition) : LastBatches.NONE;
     if (earlier.stretches().isEmpty() || earlier.equals(compared)) {
@@ -198,9 +202,12 @@ final class OrderedAppender implements Appender {
       batch.postpone("The stream takes no more of this load.");
     }
     boolean stale = batch.renumbers && path.renumberings.hasLeft(Producer.of(batch), connection);
+    Result barred = gate.refusal(batch, partition);
     Offer.Reply reply =
-        partition.offer(
-            stale ? batch.offer().declined(SUPERSEDED) : batch.offer(), trails.senderOf(batch));
+        barred != null
+            ? new Offer.Answered(CompletableFuture.completedFuture(barred), false, true)
+            : partition.offer(
+                stale ? batch.offer().declined(SUPERSEDED) : batch.offer(), trails.senderOf(batch));
     if (reply instanceof Offer.Answered(var pending, boolean repeat, boolean known)) {
       if (batch.renumbers
           && pending.isDone()

@@ -255,7 +255,8 @@ final class Preparer {
     } else if (BatchHeader.hasOwnCodec(bytes)) {
       fault = "The record batch names an unknown codec.";
     } else if (BatchHeader.isTransactional(bytes) || BatchHeader.isControl(bytes)) {
-      fault = "Transactions are not offered. Use an idempotent producer.";
+      fault =
+          "A producer may send no control batch, and a transactional one only under its transactional id.";
     } else if (count < 1
         || BatchHeader.lastOffset(bytes) - BatchHeader.baseOffset(bytes) != count - 1) {
       fault = "A batch must have records, numbered from 0 with no gaps.";

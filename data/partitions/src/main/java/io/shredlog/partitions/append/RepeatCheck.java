@@ -4,6 +4,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.EventPage;
+import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.ServedEvents;
@@ -60,6 +61,7 @@ record RepeatCheck(LocalPartition partition, Submission batch, AppendPath path) 
     var view = new View(partition.state().oldestGeneration(), true, true);
     var page = new EventPage(largestEventBytes);
     return partition
+        .asOf(LogCut.at(end))
         .readInto(page, view, offset, end, batch.bytes.remaining())
         .thenApplyAsync(
             _ ->

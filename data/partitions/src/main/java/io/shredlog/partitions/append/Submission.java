@@ -39,6 +39,12 @@ final class Submission {
   /** Whether its client answers a gap by numbering its batches afresh. */
   boolean renumbers;
 
+  /** See {@link Appender.Batch}. */
+  final @Nullable String transactionalId;
+
+  /** Whether its client takes a new epoch after it has given up a batch of a transaction. */
+  boolean abortsCleanly;
+
   /** See {@link Appender#load(Appender.Load, BooleanSupplier)}. */
   BooleanSupplier wanted = () -> true;
 
@@ -61,6 +67,7 @@ final class Submission {
     offer = new Offer(origin, new Offer.Declined(UNPREPARED));
     id = batch.partition();
     bytes = batch.bytes();
+    transactionalId = batch.transactionalId();
     this.partition = partition;
     refusal = batch.refusal();
     if (refusal != null) {

@@ -35,11 +35,13 @@ record Applied(
     List<KeptEvents> kept,
     List<KeptEvents> spent,
     boolean trimOwed,
-    CompactionState compaction) {
+    CompactionState compaction,
+    AbortedSpans aborted) {
   /** Release 0.1.0 stored no kept events, and none before 0.4.0 compacted. */
   Applied {
     compaction = Objects.requireNonNullElse(compaction, CompactionState.NONE);
     kept = Objects.requireNonNullElse(kept, List.of());
+    aborted = Objects.requireNonNullElse(aborted, AbortedSpans.NONE);
     spent = Objects.requireNonNullElse(spent, List.of());
   }
 
@@ -81,7 +83,25 @@ record Applied(
         List.of(),
         List.of(),
         false,
-        CompactionState.NONE);
+        CompactionState.NONE,
+        AbortedSpans.NONE);
+  }
+
+  /** With another stable end, or other aborted events. */
+  Applied hiding(PartitionState next, AbortedSpans spans) {
+    return new Applied(
+        next,
+        index,
+        boundaryIndexes,
+        keepFrom,
+        maxTimestamp,
+        tally,
+        appendTerm,
+        kept,
+        spent,
+        trimOwed,
+        compaction,
+        spans);
   }
 
   long boundaryIndex(int generation) {
@@ -103,7 +123,8 @@ record Applied(
         kept,
         spent,
         trimOwed,
-        compaction);
+        compaction,
+        aborted);
   }
 
   /** The {@link Sequencer} has seen to it that they fit. */
@@ -121,7 +142,8 @@ record Applied(
         Copies.replacing(kept, from, to, survivors.keptAt(entryIndex)),
         spentAfter(Copies.within(kept, from, to), keepFrom),
         trimOwed,
-        compaction.afterSurvivors(from, to, state.startOffset()));
+        compaction.afterSurvivors(from, to, state.startOffset()),
+        aborted);
   }
 
   Applied after(long entryIndex, StateChange control) {
@@ -178,7 +200,8 @@ record Applied(
         left,
         spentAfter(replaced, keep),
         owed,
-        compacted);
+        compacted,
+        aborted);
   }
 
   private static long firstNeeded(List<KeptEvents> copies, long otherwise) {

@@ -12,8 +12,10 @@ import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Deletions;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.LargeEvents;
+import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionCommands;
+import io.shredlog.partitions.PartitionEvents;
 import io.shredlog.partitions.PartitionFiles;
 import io.shredlog.partitions.PartitionHistory;
 import io.shredlog.partitions.PartitionId;
@@ -54,6 +56,7 @@ public final class LocalPartition implements Partition {
   private final PartitionReader reads;
   private final PartitionCommands commands;
   private final PartitionFiles files;
+  private final PartitionParticipant participant;
   private final PartitionMachine machine;
   private final Repair repair;
   private final Successions successions;
@@ -91,7 +94,8 @@ public final class LocalPartition implements Partition {
                 : stream.originOf(placement.number()));
     machine = new PartitionMachine(new MachineOwner(), initial, host.producerRoom);
     var reader = new LogReader(log);
-    reads = new PartitionReader(host, env, this, reader, machine);
+    reads = new PartitionReader(host, env, this, reader, machine, null);
+    participant = new PartitionParticipant(host, this, machine);
     commands = new Proposals(env, this, machine);
     files = new SegmentFiles(env, log, reader, machine);
   }
@@ -350,6 +354,20 @@ public final class LocalPartition implements Partition {
   public CompletableFuture<Void> readInto(
       EventPage page, View view, long offset, long endOffset, int maxBytes) {
     return reads.readInto(page, view, offset, endOffset, maxBytes);
+  }
+
+  @Override
+  public CompletableFuture<LogCut> cut() {
+    return participant.cut();
+  }
+
+  @Override
+  public PartitionEvents asOf(LogCut cut) {
+    return reads.asOf(cut);
+  }
+
+  public PartitionParticipant participant() {
+    return participant;
   }
 
   @Override

@@ -53,7 +53,7 @@ final class LogReader {
           if (events.baseOffset() > next) {
             throw lacking();
           }
-          if (events.hasBatch()) {
+          if (events.hasBatch() && !applied.aborted().have(events)) {
             batches.add(events.batch());
           }
           next = events.endOffset();

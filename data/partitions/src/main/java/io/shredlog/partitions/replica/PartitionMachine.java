@@ -49,10 +49,15 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       Producers.@Nullable Tenure tenure,
       StateChange.@Nullable Absent absent,
       @Nullable Long firstOffset,
-      @Nullable List<long[]> shelvedProducers) {}
+      @Nullable List<long[]> shelvedProducers,
+      @Nullable List<OpenTransactions.Open> transactions) {}
 
   private static final StoredFormat<Saved> SAVED =
-      new StoredFormat<>("PART", 1, Codec.cbor(Saved.class));
+      new StoredFormat<>("PART", 2, Codec.cbor(Saved.class));
+
+  /** For a partition with no transactions to hide, whose snapshot release 0.3.0 can take. */
+  private static final StoredFormat<Saved> FIRST_SAVED =
+      new StoredFormat<>(SAVED.magic(), 1, SAVED.codec());
 
   private final Owner owner;
   private volatile Applied applied;
@@ -61,6 +66,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   private volatile Assignments assignments = new Assignments(List.of());
   private final AtomicLong assignmentChanges = new AtomicLong();
   private final Producers producers;
+  private final OpenTransactions transactions = new OpenTransactions();
 
   PartitionMachine(Owner owner, Applied initial, ProducerBudget room) {
     producers = new Producers(room);
@@ -93,6 +99,11 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     return firstOffset;
   }
 
+  /** Any thread may ask. */
+  OpenTransactions transactions() {
+    return transactions;
+  }
+
   Producers producers() {
     return producers;
   }
@@ -113,7 +124,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
         return applied.state();
       }
       producers.add(events, command.term());
-      applied = before.after(command.index(), command.term(), events);
+      applied = transactions.after(events, before.after(command.index(), command.term(), events));
       owner.committed(events);
       return applied.state();
     }
@@ -130,8 +141,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     } else if (control instanceof StateChange.Forget forget) {
       producers.forget(forget);
     }
-    applied = before.after(command.index(), control);
-    if (!applied.state().equals(before.state())) {
+    applied = transactions.after(control, before.after(command.index(), control));
+    if (!(control instanceof StateChange.End) && !applied.state().equals(before.state())) {
       assignments.prune(applied.state());
       owner.changed(applied.state());
     }
@@ -150,8 +161,10 @@ final class PartitionMachine implements StateMachine<PartitionState> {
             producers.tenure(),
             absent,
             firstOffset == 0 ? null : firstOffset,
-            producers.shelved());
-    return out -> out.write(SAVED.encode(saved));
+            producers.shelved(),
+            transactions.all());
+    boolean hides = !transactions.all().isEmpty() || !applied.aborted().isEmpty();
+    return out -> out.write((hides ? SAVED : FIRST_SAVED).encode(saved));
   }
 
   @Override
@@ -164,6 +177,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       assignmentChanges.incrementAndGet();
       absent = Objects.requireNonNullElse(saved.absent(), StateChange.Absent.NOTHING_KNOWN);
       firstOffset = Objects.requireNonNullElse(saved.firstOffset(), 0L);
+      transactions.restore(Objects.requireNonNullElse(saved.transactions(), List.of()));
       applied = saved.applied();
       owner.history().restore(saved.history());
       owner.changed(saved.applied().state());

@@ -5,8 +5,10 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.partitions.BatchScrubber;
 import io.shredlog.partitions.EventPage;
+import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionEvents;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
@@ -23,19 +25,22 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a replica's committed events, from its log or its history, as stored or in a view. */
-public final class PartitionReader {
+public final class PartitionReader implements PartitionEvents {
   private final Replicas host;
   private final Env env;
   private final LocalPartition partition;
   private final LogReader reader;
   private final PartitionMachine machine;
+  private final @Nullable LogCut cut;
 
   PartitionReader(
       Replicas host,
       Env env,
       LocalPartition partition,
       LogReader reader,
-      PartitionMachine machine) {
+      PartitionMachine machine,
+      @Nullable LogCut cut) {
+    this.cut = cut;
     this.host = host;
     this.env = env;
     this.partition = partition;
@@ -43,11 +48,19 @@ public final class PartitionReader {
     this.machine = machine;
   }
 
-  CompletableFuture<StoredPage> readStored(
+  PartitionReader asOf(LogCut other) {
+    return new PartitionReader(host, env, partition, reader, machine, other);
+  }
+
+  private Applied applied() {
+    return cut == null ? machine.applied() : OpenTransactions.asOf(cut, machine.applied());
+  }
+
+  @Override
+  public CompletableFuture<StoredPage> readStored(
       int generation, long offset, int maxBytes, int largestEventBytes) {
     Workers bulk = env.threads().bulk();
-    return stored(
-        machine.applied(), generation, offset, Long.MAX_VALUE, maxBytes, largestEventBytes, bulk);
+    return stored(applied(), generation, offset, Long.MAX_VALUE, maxBytes, largestEventBytes, bulk);
   }
 
   CompletableFuture<StoredPage> stored(
@@ -107,7 +120,8 @@ public final class PartitionReader {
             () -> reader.read(applied, offset, endOffset, maxBytes, largestEventBytes));
   }
 
-  CompletableFuture<ViewPage> read(View view, long offset, long endOffset, int maxBytes) {
+  @Override
+  public CompletableFuture<ViewPage> read(View view, long offset, long endOffset, int maxBytes) {
     return page(view, offset, endOffset, maxBytes, Priority.BULK, PageMaker::make);
   }
 
@@ -135,7 +149,8 @@ public final class PartitionReader {
         workers, limit -> read(view, offset, endOffset, maxBytes, limit, priority, making));
   }
 
-  CompletableFuture<Void> readInto(
+  @Override
+  public CompletableFuture<Void> readInto(
       EventPage page, View view, long offset, long endOffset, int maxBytes) {
     Workers bulk = env.threads().bulk();
     Making<Void> filling = (maker, order, stored) -> maker.fill(order, stored, page);
@@ -170,7 +185,7 @@ public final class PartitionReader {
           Refusal.unavailable(
               "This cluster serves nothing: it is being restored, or is a drill that is out of date. See `shredlog alarms`."));
     }
-    Applied applied = machine.applied();
+    Applied applied = applied();
     Workers workers = priority.workers(env.threads());
     // Asked before the read, since a range that is sealed again only gets a newer policy.
     PageMaker.Newer newer = newerThanStored(applied.state(), view, offset);
@@ -275,7 +290,11 @@ public final class PartitionReader {
       return CompletableFuture.completedFuture(
           new FoundOffset(Outcome.OFFSET_NOT_AVAILABLE, -1, -1));
     }
-    Applied applied = machine.applied();
+    Applied applied = applied();
+    if (timestamp == Partitions.APPENDED_END) {
+      return CompletableFuture.completedFuture(
+          new FoundOffset(Outcome.OK, applied.state().appendedEnd(), -1));
+    }
     if (timestamp == Partitions.EARLIEST || timestamp == Partitions.LATEST) {
       PartitionState state = applied.state();
       long offset = timestamp == Partitions.EARLIEST ? state.startOffset() : state.stableEnd();
@@ -292,7 +311,7 @@ public final class PartitionReader {
   }
 
   private CompletableFuture<Long> timestampAt(long offset, int largestEventBytes) {
-    Applied applied = machine.applied();
+    Applied applied = OpenTransactions.asOf(LogCut.at(offset + 1), machine.applied());
     int generation = applied.state().oldestGeneration();
     return stored(applied, generation, offset, Long.MAX_VALUE, 1, largestEventBytes, Runnable::run)
         .thenApply(

@@ -133,7 +133,9 @@ public final class Replicas {
 
   public @Nullable LocalPartition find(GroupId group) {
     Placement placement = Placement.find(node.metadata().image(), group);
-    return placement == null ? null : open.get(keyOf(placement));
+    return placement == null || placement.kind() != GroupKind.PARTITION
+        ? null
+        : open.get(keyOf(placement));
   }
 
   /** Every replica, by stream id and number. */

@@ -43,6 +43,11 @@ final class SegmentFiles implements PartitionFiles {
   }
 
   @Override
+  public boolean hasAbortedEvents() {
+    return !machine.applied().aborted().isEmpty();
+  }
+
+  @Override
   public boolean holdsNoEvents() {
     return log.spans().stream().allMatch(file -> file.endOffset() == Layout.NONE)
         && hasNothingBeforeStart();
@@ -123,8 +128,11 @@ final class SegmentFiles implements PartitionFiles {
     for (Entry entry : entries) {
       if (Rewriting.hasBatch(entry)) {
         EventsEntry events = EventsEntry.in(entry);
-        if (events.baseOffset() < offset && events.generationIn(applied.state()) == generation) {
-          if (events.isSurvivors()) {
+        if ((events.baseOffset() < offset || applied.aborted().have(events))
+            && events.generationIn(applied.state()) == generation) {
+          if (applied.aborted().have(events)) {
+            pages.add(new StoredPage(List.of(events.batch()), events.endOffset()));
+          } else if (events.isSurvivors()) {
             pages.add(new StoredPage(List.of(events.batch()), offset));
           } else {
             appended.add(events.batch());

@@ -48,7 +48,8 @@ final class Sequencer {
     this.term = term;
     this.machine = machine;
     replica = partition.replica();
-    draft = machine.applied().state();
+    // The draft leaves transactions out: whatever must stop at them goes by what is applied.
+    draft = machine.applied().state().openFrom(null);
     termStart = draft.appendedEnd();
     hasClientEvents = machine.applied().hasClientEvents();
     recoveries = machine.applied().recoveriesBy(term);

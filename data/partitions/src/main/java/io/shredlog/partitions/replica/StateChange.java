@@ -10,6 +10,8 @@ import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.raft.Entry;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.transactions.Ending;
+import io.shredlog.transactions.Opening;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
@@ -231,6 +233,21 @@ sealed interface StateChange {
    */
   record Assign(int generation, long offset, List<KeyId> owners, byte[] batch)
       implements StateChange {
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      return state;
+    }
+  }
+
+  /** See {@link OpenTransactions}. */
+  record Open(Opening opening) implements StateChange {
+    @Override
+    public PartitionState applyTo(PartitionState state) {
+      return state;
+    }
+  }
+
+  record End(Ending ending) implements StateChange {
     @Override
     public PartitionState applyTo(PartitionState state) {
       return state;

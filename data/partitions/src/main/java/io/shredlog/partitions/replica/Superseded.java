@@ -9,9 +9,9 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * The events that an entry still has though no read can reach them there, since compaction has
- * dropped or moved them. Nothing would list one that can't be attributed, so a scrub takes them
- * out.
+ * The events that an entry still has though no read can reach them there, since they were aborted,
+ * or compaction has dropped or moved them. Nothing would list one that can't be attributed, so a
+ * scrub takes them out.
  */
 final class Superseded {
   private Superseded() {}
@@ -38,6 +38,9 @@ final class Superseded {
 
   private static long firstInForce(Entry entry, Applied applied) {
     EventsEntry events = EventsEntry.in(entry);
+    if (applied.aborted().have(events)) {
+      return Long.MAX_VALUE;
+    }
     if (!events.isSurvivors()) {
       return applied.compaction().rewrites() == 0 ? 0 : applied.state().movedOffset();
     }

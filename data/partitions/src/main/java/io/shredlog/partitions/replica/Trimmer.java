@@ -120,7 +120,10 @@ final class Trimmer {
                 applied,
                 new Retention.Reach(
                     partition.settledIndex(),
-                    SourceStarts.of(node.metadata().image(), stream.id(), partition.id().index())),
+                    Math.min(
+                        partition.state().stableEnd(),
+                        SourceStarts.of(
+                            node.metadata().image(), stream.id(), partition.id().index()))),
                 partition.log().spans(),
                 partition.history(),
                 agreed.getAsLong(),

@@ -1,14 +1,18 @@
 package io.shredlog.backup.api;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.backup.api.Manifest.Outline;
 import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.partitions.Deletions;
+import io.shredlog.partitions.LogCut;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -62,8 +66,28 @@ public final class BackupRoutes {
   /**
    * Asks for a chunk of the events from an offset, which must be below the partition's end. It
    * times out only while the leader is still making the chunk, and asking again joins that work.
+   *
+   * @param cut the partition in the backup's {@link Moment}, if it has one
    */
-  public record EventsFrom(Place place, long offset) {}
+  public record EventsFrom(
+      Place place, long offset, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LogCut cut) {}
+
+  /** Names some streams by their ids. */
+  public record OfStreams(List<String> streamIds) {}
+
+  /**
+   * The cluster at a moment when every transaction was committed everywhere or nowhere.
+   *
+   * @param needed false, with nothing else, if it has never had a transaction
+   * @param cuts each partition, by its stream's id. A stream that has been deleted is left out.
+   */
+  public record Moment(
+      boolean needed, Map<String, List<LogCut>> cuts, List<OffsetRoutes.Committed> offsets) {
+    public @Nullable LogCut cutOf(Place place) {
+      List<LogCut> ofStream = cuts.get(place.stream().info().id());
+      return ofStream == null ? null : ofStream.get(place.partition());
+    }
+  }
 
   /**
    * An encrypted chunk, with every event from {@code from} up to but not including {@code to}.
@@ -149,6 +173,13 @@ public final class BackupRoutes {
       Route.query(
           "backup/bounds", "Give a partition's offsets.", Grant.ADMIN, Place.class, Bounds.class);
 
+  public static final Route<OfStreams, Moment> MOMENT =
+      Route.query(
+          "backup/moment",
+          "Give ends and offsets that have only whole transactions.",
+          Grant.ADMIN,
+          OfStreams.class,
+          Moment.class);
   public static final Route<EventsFrom, Events> EVENTS =
       Route.query(
           "backup/events",

@@ -8,6 +8,7 @@ import io.shredlog.cluster.admin.OffsetRoutes.Committed;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.partitions.Deletions;
+import io.shredlog.partitions.LogCut;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -75,8 +76,8 @@ public record Manifest(
           : consumers.stream().filter(one -> one.generation() > 0).map(ConsumerInfo::name).toList();
     }
 
-    /** With only those of its streams. */
-    public Outline withOnly(List<SavedStream> kept) {
+    /** With only those of its streams, and their offsets among these. */
+    public Outline withOnly(List<SavedStream> kept, List<Committed> committed) {
       List<String> ids = kept.stream().map(stream -> stream.info.id()).toList();
       List<String> names = kept.stream().map(stream -> stream.info.name()).toList();
       return new Outline(
@@ -88,7 +89,7 @@ public record Manifest(
           keyShards,
           kept,
           consumers.stream().filter(consumer -> ids.contains(consumer.streamId())).toList(),
-          offsets.stream().filter(offset -> names.contains(offset.stream())).toList(),
+          committed.stream().filter(offset -> names.contains(offset.stream())).toList(),
           skipped,
           recipients);
     }
@@ -143,15 +144,46 @@ public record Manifest(
    * @param past as the partition's {@link BackupRoutes.Bounds} gave it before the chunks were read
    * @param assigned likewise; absent if there are none
    * @param deletions likewise
+   * @param withOpen present, in place of the past, if it left out transactions that were open
    */
   public record Run(
       long start,
       List<Chunk> chunks,
       @Nullable String past,
       @Nullable List<Assigned> assigned,
-      @Nullable Deletions deletions) {
+      @Nullable Deletions deletions,
+      @Nullable WithOpen withOpen) {
+    /**
+     * A later backup may share only the chunks below the stable end. Earlier releases share none.
+     */
+    public record WithOpen(@Nullable String past, long stableEnd) {}
+
     public Run(long start, List<Chunk> chunks) {
       this(start, chunks, null, null, null);
+    }
+
+    public Run(
+        long start,
+        List<Chunk> chunks,
+        @Nullable String past,
+        @Nullable List<Assigned> assigned,
+        @Nullable Deletions deletions) {
+      this(start, chunks, past, assigned, deletions, null);
+    }
+
+    /** The same, as it was read at a cut. */
+    public Run at(@Nullable LogCut cut) {
+      return cut == null || cut.open().isEmpty()
+          ? this
+          : new Run(start, chunks, null, assigned, deletions, new WithOpen(past, cut.stableEnd()));
+    }
+
+    /** The chunks that still fit a partition with that past. */
+    public List<Chunk> fitting(String present) {
+      WithOpen sound = Objects.requireNonNullElse(withOpen, new WithOpen(past, Long.MAX_VALUE));
+      return chunks.stream()
+          .filter(chunk -> present.equals(sound.past) && chunk.to <= sound.stableEnd)
+          .toList();
     }
 
     /** The first offset or row that it lacks. */

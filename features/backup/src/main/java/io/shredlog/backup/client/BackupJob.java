@@ -4,6 +4,7 @@ import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
+import io.shredlog.backup.api.BackupRoutes.Moment;
 import io.shredlog.backup.api.BackupRoutes.Place;
 import io.shredlog.backup.api.BackupRoutes.RowsFrom;
 import io.shredlog.backup.api.Manifest;
@@ -15,10 +16,12 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
 import io.shredlog.keyshards.KeyTables;
+import io.shredlog.partitions.LogCut;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,6 +40,7 @@ public final class BackupJob {
   static final int ROWS_PER_CHUNK = 1 << 16;
 
   private static final int SHARED_AT_ONCE = 10_000;
+  private static final Moment NO_MOMENT = new Moment(false, Map.of(), List.of());
 
   /** How often a partition's end moves on, when retention overtakes its copy. */
   private static final int MOST_EXTENSIONS = 3;
@@ -55,6 +59,7 @@ public final class BackupJob {
   private final Set<String> intact = new HashSet<>();
   private final Set<String> deletedStreams = ConcurrentHashMap.newKeySet();
   private @Nullable Manifest parent;
+  private Moment moment = NO_MOMENT;
 
   public BackupJob(AdminCalls admin, Repository repository, JobHost host) {
     this.admin = admin;
@@ -89,7 +94,7 @@ public final class BackupJob {
       List<SavedStream> kept = outline.streams().stream().filter(this::survives).toList();
       var manifest =
           new Manifest(
-              outline.withOnly(kept),
+              outline.withOnly(kept, moment.needed() ? moment.offsets() : outline.offsets()),
               events,
               copyKeys(outline),
               List.of(admin.call(BackupRoutes.COPIES, Nothing.NOTHING)),
@@ -151,18 +156,25 @@ public final class BackupJob {
     List<Place> places = placesOf(outline.id(), outline.streams());
     List<Bounds> bounds =
         host.all(places.stream().<Supplier<Bounds>>map(place -> () -> boundsOf(place)).toList());
+    moment = momentOf(outline.streams());
     var tasks = new ArrayList<Supplier<Run>>();
     long missing = 0;
     for (int i = 0; i < places.size(); i++) {
       Place place = places.get(i);
       Bounds first = bounds.get(i);
-      long end = first.end();
+      LogCut cut = moment.cutOf(place);
+      long end = cut == null ? first.end() : cut.end();
       Run shared = sharedEvents(place, first);
       missing += end - shared.end();
-      tasks.add(() -> unlessCompacted(place, first, shared, copyPartition(place, shared, end)));
+      tasks.add(
+          () -> unlessCompacted(place, first, shared, copyPartition(place, shared, end).at(cut)));
     }
     host.stage("Copying events", missing);
     var runs = host.all(tasks).iterator();
+    if (!moment.needed() && momentOf(List.of()).needed()) {
+      throw Refusal.conflict(
+          "The cluster had its first transaction during the backup. Run it again.");
+    }
     var byStream = new ArrayList<List<Run>>();
     for (SavedStream stream : outline.streams()) {
       List<Run> ofStream = Stream.generate(runs::next).limit(stream.info().partitions()).toList();
@@ -190,6 +202,20 @@ public final class BackupJob {
   /** Whether the stream has not been found deleted during the backup, which then leaves it out. */
   private boolean survives(SavedStream stream) {
     return !deletedStreams.contains(stream.info().id());
+  }
+
+  private Moment momentOf(List<SavedStream> streams) {
+    try {
+      return admin.call(
+          BackupRoutes.MOMENT,
+          new BackupRoutes.OfStreams(streams.stream().map(one -> one.info().id()).toList()));
+    } catch (Refusal refusal) {
+      // Release 0.3.0 has neither the route nor transactions.
+      if (refusal.kind() != Refusal.Kind.NOT_FOUND) {
+        throw refusal;
+      }
+      return NO_MOMENT;
+    }
   }
 
   private Bounds boundsOf(Place place) {
@@ -224,7 +250,9 @@ public final class BackupJob {
       long from = offset;
       Events events;
       try {
-        events = admin.call(BackupRoutes.EVENTS, new BackupRoutes.EventsFrom(place, from));
+        events =
+            admin.call(
+                BackupRoutes.EVENTS, new BackupRoutes.EventsFrom(place, from, moment.cutOf(place)));
       } catch (Refusal refusal) {
         Bounds now = boundsOf(place);
         if (now.start() <= from && survives(place.stream())) {
@@ -238,7 +266,7 @@ public final class BackupJob {
         chunks.clear();
         start = Math.max(from, now.start());
         offset = start;
-        end = overtaken++ < MOST_EXTENSIONS ? now.end() : end;
+        end = !moment.needed() && overtaken++ < MOST_EXTENSIONS ? now.end() : end;
         host.advance(Math.min(offset, firstEnd) - Math.min(from, firstEnd));
         continue;
       }
@@ -298,10 +326,10 @@ public final class BackupJob {
         || place.stream().sharing() == null
         || earlier.placeOf(place).stream().sound() == null // All its chunks have one key.
         || wanted.past() == null
-        || !wanted.past().equals(earlier.eventsOf(place).past())) {
+        || earlier.eventsOf(place).fitting(wanted.past()).isEmpty()) {
       return shared(List.of(), wanted);
     }
-    List<Chunk> chunks = shared(earlier.eventsOf(place).chunks(), wanted).chunks();
+    List<Chunk> chunks = shared(earlier.eventsOf(place).fitting(wanted.past()), wanted).chunks();
     var keyed = new ArrayList<Chunk>();
     try {
       for (List<Chunk> some :

@@ -15,7 +15,9 @@ import io.shredlog.env.Sha256;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.partitions.Deletions;
+import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionEvents;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.Sealing;
 import io.shredlog.partitions.StoredBatch;
@@ -39,6 +41,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads a chunk of a stream's newest generation from a replica. History that a migration has yet to
@@ -68,15 +71,34 @@ final class ChunkReader {
   }
 
   /** Kafka batches, not yet encrypted, that start at the offset. */
-  CompletableFuture<Events> read(Partition partition, StreamInfo stream, long offset) {
+  CompletableFuture<Events> read(
+      Partition partition, StreamInfo stream, long offset, @Nullable LogCut cut) {
     return partition
         .largeEvents()
-        .run(env.threads().bulk(), limit -> read(partition, stream, offset, limit));
+        .run(env.threads().bulk(), limit -> read(partition, stream, offset, cut, limit))
+        .thenApply(
+            events -> {
+              // Events that have been copied elsewhere no longer say whose they are.
+              if (cut != null
+                  && Math.min(events.to(), partition.state().inPlaceFrom())
+                      > Math.max(offset, cut.stableEnd())) {
+                throw Refusal.conflict(
+                    "Stream '%s' was retired or trimmed during the backup. Run it again."
+                        .formatted(stream.name()));
+              }
+              return events;
+            });
   }
 
   private CompletableFuture<Events> read(
-      Partition partition, StreamInfo stream, long offset, int largestEventBytes) {
+      Partition partition,
+      StreamInfo stream,
+      long offset,
+      @Nullable LogCut cut,
+      int largestEventBytes) {
     PartitionState state = partition.state();
+    PartitionEvents source = cut == null ? partition : partition.asOf(cut);
+    long last = cut == null ? state.stableEnd() : cut.end();
     int generation = stream.newestGeneration();
     if (generation > 0
         && state.oldestGeneration() <= generation
@@ -92,17 +114,19 @@ final class ChunkReader {
         generation <= state.oldestGeneration()
             || (generation <= state.generation() && offset >= state.boundary(generation));
     if (stored && !mayBeOutdated(partition, stream, offset)) {
-      return partition
+      return source
           .readStored(generation, offset, STORED_BYTES, largestEventBytes)
           .thenApplyAsync(
               page -> copy(stream, offset, page, largestEventBytes), env.threads().bulk());
     }
     long end =
-        stored || state.generation() < generation ? state.stableEnd() : state.boundary(generation);
+        stored || state.generation() < generation
+            ? last
+            : Math.min(last, state.boundary(generation));
     var quarantine =
         new StoredQuarantine(
-            partition, generation, quarantines.currentKey(stream.id()), largestEventBytes);
-    return partition
+            source, generation, quarantines.currentKey(stream.id()), largestEventBytes);
+    return source
         .readPlaintext(
             stored ? generation : generation - 1, offset, end, UNSEALED_BYTES, largestEventBytes)
         .thenCompose(

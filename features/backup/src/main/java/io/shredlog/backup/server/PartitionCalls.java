@@ -80,6 +80,7 @@ final class PartitionCalls {
 
   void serve() {
     Rpc rpc = node.env().rpc();
+    new WholeTransactions(node, partitions).serve();
     rpc.serve(
         BOUNDS,
         (_, place) ->
@@ -108,7 +109,8 @@ final class PartitionCalls {
 
   private CompletableFuture<Events> makeChunk(EventsFrom read) {
     return leading(read.place())
-        .thenCompose(found -> reader.read(found, read.place().stream().info(), read.offset()))
+        .thenCompose(
+            found -> reader.read(found, read.place().stream().info(), read.offset(), read.cut()))
         .thenCompose(batches -> cipher.encrypt(read.place(), batches));
   }
 

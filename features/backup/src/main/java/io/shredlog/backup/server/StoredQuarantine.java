@@ -3,7 +3,7 @@ package io.shredlog.backup.server;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.partitions.EventPage;
-import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionEvents;
 import io.shredlog.partitions.View;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch;
@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 final class StoredQuarantine {
   private static final int PAGE_BYTES = 1 << 20;
 
-  private final Partition partition;
+  private final PartitionEvents partition;
   private final View view;
   private final KeyId key;
   private final EventPage page;
@@ -29,7 +29,7 @@ final class StoredQuarantine {
   private long next;
 
   /** Take the key before the events are opened, since it may be destroyed meanwhile. */
-  StoredQuarantine(Partition partition, int generation, KeyId key, int largestEventBytes) {
+  StoredQuarantine(PartitionEvents partition, int generation, KeyId key, int largestEventBytes) {
     this.partition = partition;
     this.view = new View(generation, false, false).masking(View.Masking.NONE);
     this.key = key;

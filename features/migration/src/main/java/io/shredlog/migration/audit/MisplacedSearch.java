@@ -60,11 +60,18 @@ public final class MisplacedSearch {
    *
    * @param whole whether the partition has never deleted or lost an event
    * @param deletedBefore the offset below which a {@link RemainsSearch} has yet to look, or 0
+   * @param aborted whether it has yet to look at aborted events
    */
   public record Answer(
-      boolean found, boolean done, long next, long endOffset, boolean whole, long deletedBefore) {
+      boolean found,
+      boolean done,
+      long next,
+      long endOffset,
+      boolean whole,
+      long deletedBefore,
+      boolean aborted) {
     public Answer withFind() {
-      return new Answer(true, true, next, endOffset, whole, deletedBefore);
+      return new Answer(true, true, next, endOffset, whole, deletedBefore, aborted);
     }
   }
 
@@ -159,7 +166,15 @@ public final class MisplacedSearch {
                     : step().thenApply(_ -> true))
         .thenCompose(_ -> declareGuesses(node, partition, misplacement))
         .thenApplyAsync(
-            _ -> new Answer(found, found || next >= end, next, end, isWhole(), deletedBefore()),
+            _ ->
+                new Answer(
+                    found,
+                    found || next >= end,
+                    next,
+                    end,
+                    isWhole(),
+                    deletedBefore(),
+                    partition.files().hasAbortedEvents() && isInDoubt(0)),
             bulk);
   }
 
@@ -180,6 +195,7 @@ public final class MisplacedSearch {
     // A takeover's loss shows in the offsets only from the next append.
     return now.startOffset() == 0
         && now.movedOffset() == 0
+        && !partition.files().hasAbortedEvents()
         && now.appendedEnd() < LostOffsets.SKIP
         && !LostOffsets.marked(node.metadata().image(), partition.streamId());
   }

@@ -213,7 +213,7 @@ public final class MisplacedCheck {
   /** The replicas come last, since the leader passes over what is deleted while it searches. */
   private CompletableFuture<MisplacedSearch.Answer> withRemains(
       StreamInfo stream, MisplacedSearch.Query query, MisplacedSearch.Answer answer) {
-    if (answer.found() || !answer.done() || answer.deletedBefore() == 0) {
+    if (answer.found() || !answer.done() || (answer.deletedBefore() == 0 && !answer.aborted())) {
       return CompletableFuture.completedFuture(answer);
     }
     MisplacedValues before = node.metadata().image().get(MisplacedValues.TABLE, stream.id());

@@ -130,9 +130,12 @@ public final class Reconciler {
     BackfillState build = history.build(generation);
     Migration.Orders orders = migration.orders();
     if (build == null) {
-      return partition
-          .commands()
-          .note(MigrationRecord.FORMAT.encode(plan(history, generation, orders.round())));
+      // A transaction may span the boundary, and range files hold only committed events.
+      return state.stableEnd() < state.boundary(generation)
+          ? null
+          : partition
+              .commands()
+              .note(MigrationRecord.FORMAT.encode(plan(history, generation, orders.round())));
     }
     if (build.round() < orders.round()) {
       boolean discard = build.round() < orders.discardBefore();

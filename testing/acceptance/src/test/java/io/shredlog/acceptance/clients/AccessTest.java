@@ -53,7 +53,8 @@ class AccessTest {
       EnumSet.of(
           Errors.CLUSTER_AUTHORIZATION_FAILED,
           Errors.TOPIC_AUTHORIZATION_FAILED,
-          Errors.GROUP_AUTHORIZATION_FAILED);
+          Errors.GROUP_AUTHORIZATION_FAILED,
+          Errors.TRANSACTIONAL_ID_AUTHORIZATION_FAILED);
 
   private static LocalCluster cluster;
 
@@ -111,7 +112,13 @@ class AccessTest {
           Set.of("none", "only-group", "no-admin");
       case OFFSET_COMMIT, OFFSET_FETCH, OFFSET_DELETE, CONSUMER_GROUP_HEARTBEAT ->
           Set.of("none", "only-group", "no-group");
-      case INIT_PRODUCER_ID, LIST_GROUPS, DESCRIBE_CLUSTER, DESCRIBE_LOG_DIRS -> Set.of();
+      case ADD_PARTITIONS_TO_TXN -> Set.of("none", "only-group", "no-admin", "no-write");
+      case ADD_OFFSETS_TO_TXN, TXN_OFFSET_COMMIT ->
+          Set.of("none", "only-group", "no-admin", "no-group");
+      case END_TXN, DESCRIBE_TRANSACTIONS -> Set.of("none", "only-group", "no-admin");
+      case DESCRIBE_PRODUCERS -> Set.of("none", "only-group");
+      case INIT_PRODUCER_ID, LIST_GROUPS, LIST_TRANSACTIONS, DESCRIBE_CLUSTER, DESCRIBE_LOG_DIRS ->
+          Set.of();
       default -> Set.of("none", "no-group");
     };
   }

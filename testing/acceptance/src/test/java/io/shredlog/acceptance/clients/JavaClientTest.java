@@ -24,7 +24,6 @@ import org.apache.kafka.common.errors.InvalidRequestException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.TopicExistsException;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -67,10 +66,6 @@ class JavaClientTest extends SharedCluster {
         .hasCauseInstanceOf(InvalidRequestException.class);
     assertThatThrownBy(admin.describeAcls(AclBindingFilter.ANY).values()::get)
         .hasCauseInstanceOf(SecurityDisabledException.class);
-    try (var producer = account.producer("transactional.id=t")) {
-      assertThatThrownBy(producer::initTransactions)
-          .isInstanceOf(TransactionalIdAuthorizationException.class);
-    }
   }
 
   @Test

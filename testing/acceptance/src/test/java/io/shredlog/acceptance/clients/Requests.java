@@ -10,6 +10,9 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.compress.Compression;
+import org.apache.kafka.common.message.AddOffsetsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData;
+import org.apache.kafka.common.message.AddPartitionsToTxnRequestData.AddPartitionsToTxnTopic;
 import org.apache.kafka.common.message.AlterClientQuotasRequestData;
 import org.apache.kafka.common.message.AlterConfigsRequestData;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
@@ -26,6 +29,9 @@ import org.apache.kafka.common.message.DescribeClusterRequestData;
 import org.apache.kafka.common.message.DescribeConfigsRequestData;
 import org.apache.kafka.common.message.DescribeGroupsRequestData;
 import org.apache.kafka.common.message.DescribeLogDirsRequestData;
+import org.apache.kafka.common.message.DescribeProducersRequestData;
+import org.apache.kafka.common.message.DescribeTransactionsRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FindCoordinatorRequestData;
 import org.apache.kafka.common.message.HeartbeatRequestData;
@@ -35,12 +41,16 @@ import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.LeaveGroupRequestData;
 import org.apache.kafka.common.message.ListGroupsRequestData;
 import org.apache.kafka.common.message.ListOffsetsRequestData;
+import org.apache.kafka.common.message.ListTransactionsRequestData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SyncGroupRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -62,6 +72,36 @@ record Requests(String topic, String group) {
       case METADATA ->
           new MetadataRequestData()
               .setTopics(List.of(new MetadataRequestData.MetadataRequestTopic().setName(topic)));
+      case ADD_PARTITIONS_TO_TXN -> {
+        var data = new AddPartitionsToTxnRequestData().setV3AndBelowTransactionalId(group);
+        data.v3AndBelowTopics()
+            .add(new AddPartitionsToTxnTopic().setName(topic).setPartitions(List.of(0)));
+        yield data;
+      }
+      case ADD_OFFSETS_TO_TXN ->
+          new AddOffsetsToTxnRequestData().setTransactionalId(group).setGroupId(group);
+      case END_TXN -> new EndTxnRequestData().setTransactionalId(group);
+      case TXN_OFFSET_COMMIT ->
+          new TxnOffsetCommitRequestData()
+              .setTransactionalId(group)
+              .setGroupId(group)
+              .setTopics(
+                  List.of(
+                      new TxnOffsetCommitRequestTopic()
+                          .setName(topic)
+                          .setPartitions(List.of(new TxnOffsetCommitRequestPartition()))));
+      case LIST_TRANSACTIONS -> new ListTransactionsRequestData();
+      case DESCRIBE_TRANSACTIONS ->
+          new DescribeTransactionsRequestData().setTransactionalIds(List.of(group));
+      case DESCRIBE_PRODUCERS -> {
+        var data = new DescribeProducersRequestData();
+        data.topics()
+            .add(
+                new DescribeProducersRequestData.TopicRequest()
+                    .setName(topic)
+                    .setPartitionIndexes(List.of(0)));
+        yield data;
+      }
       case INIT_PRODUCER_ID -> new InitProducerIdRequestData().setTransactionalId(null);
       case CREATE_TOPICS -> validateTopic();
       case DELETE_TOPICS ->

@@ -1,0 +1,310 @@
+package io.shredlog.partitions;
+
+import static io.shredlog.partitions.LogWorld.order;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.partitions.holds.EventDeletion;
+import io.shredlog.partitions.replica.LocalPartition;
+import io.shredlog.raft.GroupId;
+import io.shredlog.records.Event;
+import io.shredlog.transactions.Caller;
+import io.shredlog.transactions.Opening;
+import io.shredlog.transactions.TransactionCalls;
+import io.shredlog.transactions.TransactionNumber;
+import io.shredlog.transactions.TransactionShards;
+import io.shredlog.transactions.coordinator.PausedCommits;
+import io.shredlog.transactions.coordinator.TransactionRoutes;
+import io.shredlog.transactions.coordinator.Verdict;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Transactions on a sealed stream, one fault or feature at a time. */
+class TransactionTest {
+  private static final Duration TIMEOUT = ofSeconds(30);
+
+  private final LogWorld log = LogWorld.sealed(1);
+  private final SimProducer producer = SimProducer.started(log, "job", TIMEOUT);
+
+  static List<String> valuesIn(LogWorld log, PartitionEvents source, long end) {
+    var values = new ArrayList<String>();
+    var page = new EventPage();
+    var view = new View(log.replica(log.leader()).state().generation(), true, true);
+    for (long offset = 0; offset < end; offset = page.endOffset()) {
+      log.world.await(source.readInto(page, view, offset, end, 1 << 20));
+      page.events().events().forEach(event -> values.add(event.valueText()));
+    }
+    return values;
+  }
+
+  private void assertReads(String... buyers) {
+    assertThat(log.values("reader")).isEqualTo(Stream.of(buyers).map(LogWorld::order).toList());
+  }
+
+  private NodeContext node() {
+    return log.cluster.context(log.leader());
+  }
+
+  private GroupId group() {
+    return GroupKind.partition(log.streamId(), 0);
+  }
+
+  private Opening opening() {
+    return ((LocalPartition) log.replica(log.leader()))
+        .participant()
+        .openingOf(producer.epoch.id());
+  }
+
+  @Test
+  void readersWaitAtAnOpenOneThroughAnElectionAndThenMissNothing() {
+    log.append(order("ada"));
+    producer.write(0, order("ben"));
+    log.append(order("cy"));
+    log.declare("picky", ConsumerInfo.Reads.OPEN, 1, "order");
+    log.cluster.machine(log.leader()).cutPower();
+
+    assertReads("ada");
+    for (long offset = 1; offset <= 3; offset++) {
+      Fetch.Part part = log.fetch("picky", offset);
+      assertThat(part.outcome()).isEqualTo(Outcome.OK);
+      assertThat(part.batches()).isEmpty();
+    }
+    assertThat(producer.end(true)).isEqualTo(Verdict.OK);
+    log.world.runFor(ofSeconds(1));
+    assertReads("ada", "ben", "cy");
+  }
+
+  @Test
+  void abortedAndOpenEventsStayHiddenAfterASnapshotAndARestart() {
+    producer.write(0, order("ada"));
+    log.append(order("ben"));
+    producer.end(false);
+    producer.write(0, order("cy"));
+    LogWorld.NODES.forEach(node -> log.world.await(log.replica(node).replica().snapshotNow()));
+    LogWorld.NODES.forEach(node -> log.cluster.machine(node).cutPower());
+    log.cluster.startAll();
+    log.world.runFor(ofSeconds(10));
+
+    assertReads("ben");
+    assertThat(producer.end(true)).isEqualTo(Verdict.OK);
+    assertReads("ben", "cy");
+  }
+
+  @Test
+  void aNewInstanceFencesTheOldAndAbortsItsTransaction() {
+    producer.write(0, order("ada"));
+    var next = SimProducer.started(log, "job", TIMEOUT);
+    next.write(0, order("ben"));
+
+    assertThat(producer.epoch.epoch()).isZero();
+    assertThat(producer.send(0, order("cy"), 9)).isEqualTo(Outcome.OLD_PRODUCER_EPOCH);
+    assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
+    assertThat(producer.init(TIMEOUT, producer.epoch)).isEqualTo(Verdict.FENCED);
+    next.end(true);
+    assertReads("ben");
+  }
+
+  @Test
+  void oneThatTimesOutIsAbortedAndItsProducerMayTakeANewEpoch() {
+    producer.write(0, order("ada"));
+    log.append(order("ben"));
+    log.world.runFor(TIMEOUT.plusSeconds(2));
+
+    assertReads("ben");
+    assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
+    assertThat(producer.init(TIMEOUT, producer.epoch)).isEqualTo(Verdict.OK);
+  }
+
+  @Test
+  void timeWithoutTheKeepersDoesNotCount() {
+    producer.write(0, order("ada"));
+    log.stopKeepers();
+    var caller = new Caller(Caller.nextConnection(), true);
+    assertThat(
+            log.world.await(
+                log.partitions(producer.coordinator())
+                    .transactions()
+                    .end("job", producer.epoch, true, caller)))
+        .isEqualTo(Verdict.ASK_AGAIN);
+    log.world.runFor(TIMEOUT.multipliedBy(2));
+    log.cluster.startAll();
+
+    assertThat(producer.end(true)).isEqualTo(Verdict.OK);
+    log.world.runFor(ofSeconds(3));
+    assertReads("ada");
+  }
+
+  @Test
+  void anAbortedBatchIsNotAcknowledgedForTheNextTransaction() {
+    producer.write(0, order("ada"));
+    producer.end(false);
+    producer.sequences[0] = 0;
+    producer.add(0);
+
+    assertThat(producer.send(0, order("ada"), 9)).isEqualTo(Outcome.NEW_EPOCH_NEEDED);
+  }
+
+  @Test
+  void aLateOpeningOrEndTouchesNoOtherTransaction() {
+    producer.write(0, order("ada"));
+    Opening first = opening();
+    producer.end(true);
+    log.world.await(
+        node()
+            .leaders()
+            .call(group(), TransactionCalls.OPEN, new TransactionCalls.Open(group(), first)));
+    producer.write(0, order("ben"));
+    log.world.await(
+        node()
+            .leaders()
+            .call(group(), TransactionCalls.OPEN, new TransactionCalls.Open(group(), first)));
+    log.world.await(
+        node()
+            .leaders()
+            .call(
+                group(),
+                TransactionCalls.END,
+                new TransactionCalls.End(group(), first.ending(true))));
+
+    assertReads("ada");
+    producer.end(false);
+    log.append(order("cy"));
+    assertReads("ada", "cy");
+  }
+
+  @Test
+  void oneThatNoCoordinatorKnowsIsAbortedWithAnAlarm() {
+    var lost = new Opening("job", new TransactionNumber(1, 99), producer.epoch, 0);
+    log.world.await(
+        node()
+            .leaders()
+            .call(group(), TransactionCalls.OPEN, new TransactionCalls.Open(group(), lost)));
+    assertThat(producer.send(0, order("ada"), 9)).isEqualTo(Outcome.OK);
+    log.append(order("ben"));
+    log.world.runFor(ofSeconds(12));
+
+    assertReads("ben");
+    assertThat(log.alarms()).extracting(Alarm::kind).contains("transaction-lost");
+  }
+
+  @Test
+  void aDeposedCoordinatorDoesNotCallOneUnknown() {
+    int old = producer.coordinator();
+    log.world.network().isolate(new NodeId(old));
+    var successors = new Opening("job", new TransactionNumber(99, 1), producer.epoch, 0);
+
+    assertThatThrownBy(
+            () ->
+                log.world.await(
+                    log.cluster
+                        .context(old)
+                        .env()
+                        .rpc()
+                        .call(new NodeId(old), TransactionCalls.ASK, successors, ofSeconds(9))))
+        .isInstanceOf(Refusal.class);
+  }
+
+  @Test
+  void anOperatorIsToldOfALongOneAndCanAbortIt() {
+    producer.init(ofMinutes(60), null);
+    producer.write(0, order("ada"));
+    log.append(order("ben"));
+    log.world.runFor(ofSeconds(130));
+
+    assertThat(log.alarms()).extracting(Alarm::kind).contains("transaction-long");
+    assertThat(
+            log.world.await(
+                node()
+                    .admin()
+                    .call("admin", TransactionRoutes.LIST, new TransactionRoutes.Which(false))))
+        .singleElement()
+        .extracting(TransactionRoutes.Listed::participants)
+        .isEqualTo(List.of("orders-0"));
+    log.world.await(
+        node().admin().call("admin", TransactionRoutes.ABORT, new TransactionRoutes.Named("job")));
+    assertReads("ben");
+    assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
+  }
+
+  @Test
+  void aTrimStopsAtAnOpenOne() {
+    log.append(order("ada"));
+    producer.write(0, order("ben"));
+
+    assertThat(
+            log.world
+                .await(
+                    node()
+                        .admin()
+                        .call(
+                            "admin",
+                            EventDeletion.TRIM,
+                            new EventDeletion.Trim("orders", 0, EventDeletion.END, null)))
+                .startOffset())
+        .isEqualTo(1);
+    producer.end(true);
+    assertThat(log.read("reader", 1)).extracting(Event::valueText).containsExactly(order("ben"));
+  }
+
+  @Test
+  void aCutLeavesOutWhatWasOpenThoughItIsCommittedSince() {
+    producer.write(0, order("ada"));
+    log.append(order("ben"));
+    Partition partition = log.replica(log.leader());
+    LogCut cut = log.world.await(PausedCommits.during(node(), partition::cut));
+    producer.write(0, order("cy"));
+    producer.end(true);
+
+    assertThat(valuesIn(log, partition.asOf(cut), cut.end())).containsExactly(order("ben"));
+  }
+
+  @Test
+  void aDeletedStreamHoldsNoProducerUp() {
+    producer.write(0, order("ada"));
+    log.world.await(node().streams().delete("orders"));
+    log.world.runFor(ofSeconds(2));
+
+    assertThat(producer.end(true)).isEqualTo(Verdict.OK);
+    assertThat(producer.init(TIMEOUT, null)).isEqualTo(Verdict.OK);
+  }
+
+  @Test
+  void aRecoveryNamesTheIdsAndFencesTheirProducers() {
+    producer.write(0, order("ada"));
+    GroupId partition = group();
+    for (int node : List.of(2, 3)) {
+      log.cluster.machine(node).cutPower();
+      Stream.of(partition, TransactionShards.of("job"))
+          .forEach(lost -> log.cluster.machine(node).disk().remove(lost.folder()));
+    }
+    log.world.runFor(ofSeconds(6));
+    log.cluster.startAll();
+    log.world.runFor(ofSeconds(10));
+
+    var recovered =
+        log.world.await(
+            log.cluster
+                .context(1)
+                .admin()
+                .call("admin", PartitionRecovery.RECOVER_ALL, Nothing.NOTHING));
+
+    assertThat(recovered)
+        .filteredOn(one -> one.best() != null)
+        .hasSize(2)
+        .allSatisfy(one -> assertThat(one.doubts()).anyMatch(doubt -> doubt.contains("'job'")));
+    assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
+  }
+}

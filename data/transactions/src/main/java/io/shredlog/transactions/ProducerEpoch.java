@@ -1,0 +1,4 @@
+package io.shredlog.transactions;
+
+/** One instance of a transactional producer. */
+public record ProducerEpoch(long id, short epoch) {}

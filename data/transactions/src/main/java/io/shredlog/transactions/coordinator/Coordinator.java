@@ -1,0 +1,473 @@
+package io.shredlog.transactions.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Placement;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Loop;
+import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Timer;
+import io.shredlog.raft.GroupId;
+import io.shredlog.raft.Replica;
+import io.shredlog.raft.core.Terms;
+import io.shredlog.transactions.Caller;
+import io.shredlog.transactions.Challenge;
+import io.shredlog.transactions.Opening;
+import io.shredlog.transactions.ProducerEpoch;
+import io.shredlog.transactions.TransactionCalls.Fate;
+import io.shredlog.transactions.TransactionNumber;
+import io.shredlog.transactions.Turns;
+import io.shredlog.transactions.coordinator.IdState.Holder;
+import io.shredlog.transactions.coordinator.Transactions.Claim;
+import io.shredlog.transactions.coordinator.Transactions.Granted;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Coordinates one shard's transactions during one term of leadership, on the replica's loop.
+ *
+ * <p>An id's steps take turns, so each decides on committed state. No answer is final until a write
+ * has been committed or the leadership confirmed, since a deposed leader's state may be old.
+ */
+final class Coordinator {
+  private static final Duration TICK = Duration.ofMillis(500);
+
+  /** How long a producer's request waits for the participants. */
+  private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+  /** Partitions take a much higher epoch for an earlier one, so the producer id changes here. */
+  private static final short LAST_EPOCH = 30_000;
+
+  private static final int FORGOTTEN_AT_ONCE = 1000;
+
+  /** What the coordinators of a node share. */
+  record Host(NodeContext node, BooleanSupplier leased, TransactionLimits limits) {}
+
+  private final Host host;
+  private final IdTable table;
+  private final Replica<Nothing> replica;
+  private final long term;
+  private final Loop loop;
+  private final Courier courier;
+  private final Turns<String> turns;
+  private final CommitPause pause;
+  private final Timer ticks;
+  private final Map<String, Underway> underway = new LinkedHashMap<>();
+  private long serial;
+
+  Coordinator(Host host, IdTable table, Replica<Nothing> replica, long term) {
+    this.host = host;
+    this.table = table;
+    this.replica = replica;
+    this.term = term;
+    loop = replica.loop();
+    courier = new Courier(host.node);
+    turns = new Turns<>(loop);
+    pause = new CommitPause(loop);
+    for (IdState state : table.all()) {
+      Transaction unfinished = state.unfinished();
+      if (unfinished != null) {
+        underway.put(state.id(), new Underway(unfinished.number(), new Challenge()));
+      }
+    }
+    ticks = loop.every(TICK, this::tick);
+  }
+
+  void resign() {
+    ticks.cancel();
+  }
+
+  /** See {@link Transactions#init}. */
+  CompletableFuture<Granted> init(Claim claim) {
+    return inTurn(
+        claim.id(),
+        () -> {
+          IdState state = table.get(claim.id());
+          if (state == null) {
+            return table.heapBytes() >= host.limits.idBytes()
+                ? overLimit(
+                        "transactional ids",
+                        "Ids expire after seven idle days. Use fewer, or raise memory_mb.")
+                    .thenApply(Granted::refused)
+                : grant(IdState.of(claim.id(), holderFor(claim, newProducer(claim.marks()))));
+          }
+          Holder holder = state.holder();
+          ProducerEpoch had = claim.had();
+          if (had == null || holds(state, had)) {
+            return grant(state.heldBy(holderFor(claim, after(holder.producer(), claim.marks()))));
+          }
+          return had.equals(holder.previous()) && isSound(holder)
+              ? grant(state)
+              : confirmed(Verdict.FENCED).thenApply(Granted::refused);
+        });
+  }
+
+  private CompletableFuture<Granted> grant(IdState state) {
+    return write(state)
+        .thenCompose(_ -> awaitEnd(state))
+        .thenApply(
+            ended ->
+                ended
+                    ? new Granted(Verdict.OK, state.holder().producer())
+                    : Granted.refused(Verdict.BUSY));
+  }
+
+  private Holder holderFor(Claim claim, ProducerEpoch producer) {
+    return new Holder(producer, claim.had(), claim.timeoutMillis(), Terms.recoveries(term), 0);
+  }
+
+  private ProducerEpoch after(ProducerEpoch last, long marks) {
+    return last.epoch() < LAST_EPOCH && (last.id() & Claim.MARKS) == marks
+        ? new ProducerEpoch(last.id(), (short) (last.epoch() + 1))
+        : newProducer(marks);
+  }
+
+  private ProducerEpoch newProducer(long marks) {
+    return new ProducerEpoch(
+        marks | (host.node.env().entropy().nextLong() & ~Claim.MARKS), (short) 0);
+  }
+
+  private boolean holds(IdState state, ProducerEpoch producer) {
+    return state.holder().producer().equals(producer) && isSound(state.holder());
+  }
+
+  /** A recovery may have lost part of what the holder has done, so it must start afresh. */
+  private boolean isSound(Holder holder) {
+    return holder.recoveries() == Terms.recoveries(term);
+  }
+
+  /** See {@link Transactions#add}. */
+  CompletableFuture<Verdict> add(
+      String id, ProducerEpoch producer, List<Placement> participants, Caller caller) {
+    return inTurn(
+        id,
+        () -> {
+          IdState state = table.get(id);
+          if (state == null || !holds(state, producer)) {
+            return confirmed(state == null ? Verdict.UNKNOWN_ID : Verdict.FENCED);
+          }
+          Transaction open = state.open();
+          return open != null
+              ? join(state, open, participants)
+              : awaitEnd(state)
+                  .thenCompose(
+                      ended ->
+                          ended ? begin(state, participants, caller) : confirmed(Verdict.BUSY));
+        });
+  }
+
+  private CompletableFuture<Verdict> begin(
+      IdState state, List<Placement> participants, Caller caller) {
+    if (participants.size() > TransactionLimits.MOST_PARTICIPANTS) {
+      return tooManyParticipants();
+    }
+    if (underway.size() >= host.limits.mostOpen() && !underway.containsKey(state.id())) {
+      return overLimit("open transactions", "See `shredlog transaction list`.");
+    }
+    ProducerEpoch producer = state.holder().producer();
+    var number = new TransactionNumber(term, ++serial);
+    underway.put(state.id(), new Underway(number, Challenge.answering(caller)));
+    return join(
+        state,
+        new Transaction(
+            number,
+            producer,
+            Transaction.Stage.OPEN,
+            List.of(),
+            host.node.time().bestGuess(),
+            state.latestOf(producer) == null),
+        participants);
+  }
+
+  /**
+   * The participants open it while the shard commits them. If only they succeed, the producer is
+   * not told to write there, and they later ask what became of it.
+   */
+  private CompletableFuture<Verdict> join(
+      IdState state, Transaction open, List<Placement> participants) {
+    List<GroupId> groups = participants.stream().map(Placement::group).toList();
+    Transaction joined = open.joinedBy(groups);
+    if (joined.participants().size() > TransactionLimits.MOST_PARTICIPANTS) {
+      return tooManyParticipants();
+    }
+    CompletableFuture<?> written =
+        write(state.with(joined).writingTo(participants.stream().map(IdState::streamOf)));
+    CompletableFuture<Boolean> opened =
+        patiently(
+            courier.open(
+                groups,
+                new Opening(state.id(), open.number(), open.producer(), state.holder().aborts())));
+    return written.thenCombine(opened, (_, all) -> all ? Verdict.OK : Verdict.BUSY);
+  }
+
+  /** See {@link Transactions#end}. */
+  CompletableFuture<Verdict> end(String id, ProducerEpoch producer, boolean commit, Caller caller) {
+    return inTurn(
+        id,
+        () -> {
+          IdState state = table.get(id);
+          if (state == null) {
+            return confirmed(Verdict.UNKNOWN_ID);
+          }
+          Transaction latest = state.latestOf(producer);
+          if (!holds(state, producer)) {
+            boolean abortedForIt =
+                !commit
+                    && producer.equals(state.holder().previous())
+                    && latest != null
+                    && !latest.commits();
+            return confirmed(abortedForIt ? Verdict.OK : Verdict.FENCED);
+          }
+          if (latest == null || !latest.isOpen()) {
+            boolean repeated = commit == (latest != null && latest.commits());
+            return repeated
+                ? confirmed(state).thenCompose(_ -> acknowledge(state, commit))
+                : confirmed(Verdict.WRONG_STATE);
+          }
+          if (!latest.first() && !underwayOf(state).challenge.admits(caller)) {
+            return confirmed(Verdict.ASK_AGAIN);
+          }
+          return commit
+              ? commit(state.with(latest.decided(true)))
+              : decide(state.heldBy(state.holder().afterAbort()), false);
+        });
+  }
+
+  private CompletableFuture<Verdict> commit(IdState decided) {
+    if (pause.holds()) {
+      return pause.over().thenCompose(_ -> commit(decided));
+    }
+    return host.leased.getAsBoolean() ? decide(decided, true) : confirmed(Verdict.ASK_AGAIN);
+  }
+
+  private CompletableFuture<Verdict> decide(IdState decided, boolean commit) {
+    return write(decided).thenCompose(_ -> acknowledge(decided, commit));
+  }
+
+  /** Once the lease has lapsed another cluster may have taken over, and it lacks this commit. */
+  private CompletableFuture<Verdict> acknowledge(IdState decided, boolean commit) {
+    boolean vouched = !commit || host.leased.getAsBoolean();
+    return awaitEnd(decided).thenApply(_ -> vouched ? Verdict.OK : Verdict.ASK_AGAIN);
+  }
+
+  /** Aborts an id's open transaction, and fences its producer. Gives whether one was open. */
+  CompletableFuture<Boolean> abort(String id, TransactionNumber number) {
+    return inTurn(
+        id,
+        () -> {
+          IdState state = table.get(id);
+          Fate fate = state == null ? Fate.UNKNOWN : state.fateOf(number);
+          return state != null && fate == Fate.UNDECIDED
+              ? fence(state).thenApply(_ -> true)
+              : confirmed(fate == Fate.ABORTED);
+        });
+  }
+
+  /** The producer may go on by asking for a new epoch, unless another has taken the id by then. */
+  private CompletableFuture<Verdict> fence(IdState state) {
+    Holder holder = state.holder();
+    ProducerEpoch last = holder.producer();
+    return decide(
+        state.heldBy(
+            new Holder(
+                after(last, last.id() & Claim.MARKS),
+                last,
+                holder.timeoutMillis(),
+                holder.recoveries(),
+                0)),
+        false);
+  }
+
+  /** It takes no turn, since the id's present step may be waiting for the one who asks. */
+  CompletableFuture<Fate> fateOf(Opening opening) {
+    return read(
+        ids -> {
+          IdState state = ids.get(opening.id());
+          Fate stored = state == null ? Fate.UNKNOWN : state.fateOf(opening.number());
+          Underway begun = underway.get(opening.id());
+          return stored == Fate.UNKNOWN && begun != null && begun.number.equals(opening.number())
+              ? Fate.UNDECIDED
+              : stored;
+        });
+  }
+
+  /** Some ids' states. A transaction shows as over as soon as it is, before that is stored. */
+  CompletableFuture<List<IdState>> describe(Function<IdTable, Stream<IdState>> choose) {
+    return read(
+        ids ->
+            choose
+                .apply(ids)
+                .map(
+                    state -> {
+                      Transaction latest = state.unfinished();
+                      return latest != null && underwayOf(state).hasEnded()
+                          ? state.with(latest.finished())
+                          : state;
+                    })
+                .toList());
+  }
+
+  /** Looks at the ids, once they hold every step that has been answered. */
+  private <T> CompletableFuture<T> read(Function<IdTable, T> reader) {
+    return loop.compose(() -> confirmed(table).thenApply(reader));
+  }
+
+  /** Holds commits back, and succeeds once every earlier one has reached all its participants. */
+  CompletableFuture<?> pauseCommits(long token) {
+    return loop.compose(
+        () -> {
+          pause.begin(token);
+          return propose(new IdTable.Change(List.of(), List.of()))
+              .thenCompose(
+                  _ ->
+                      CompletableFuture.allOf(
+                          underway.keySet().stream()
+                              .flatMap(id -> Stream.ofNullable(table.get(id)))
+                              .filter(IdState::isCommitting)
+                              .map(this::tellEnd)
+                              .toArray(CompletableFuture[]::new)));
+        });
+  }
+
+  /** Gives whether no commit has been decided since that pause began. */
+  CompletableFuture<Boolean> resumeCommits(long token) {
+    return loop.compose(() -> confirmed(pause.end(token)));
+  }
+
+  private void tick() {
+    boolean leased = host.leased.getAsBoolean();
+    underway.forEach(
+        (id, transaction) -> {
+          transaction.openMillis += leased ? TICK.toMillis() : 0;
+          if (!turns.isBusy(id)) {
+            inTurn(id, () -> tend(id));
+          }
+        });
+    host.node
+        .time()
+        .known()
+        .ifPresent(now -> forgetIdleSince(now - host.limits.idleFor().toMillis()));
+  }
+
+  private CompletableFuture<?> tendDecided(IdState state, Transaction decided) {
+    if (!underwayOf(state).hasEnded()) {
+      host.node.alarms().watch("end the transactions of " + replica.id(), tellEnd(state));
+      return Futures.done();
+    }
+    return write(state.with(decided.finished())).thenRun(() -> underway.remove(state.id()));
+  }
+
+  private CompletableFuture<Void> tend(String id) {
+    IdState state = table.get(id);
+    Transaction latest = state == null ? null : state.unfinished();
+    if (state == null || latest == null) {
+      return Futures.done();
+    }
+    if (!latest.isOpen()) {
+      return tendDecided(state, latest).thenAccept(_ -> {});
+    }
+    // The first tick may have come just after it began.
+    boolean late = underwayOf(state).openMillis - TICK.toMillis() >= state.holder().timeoutMillis();
+    return late || !isSound(state.holder()) ? fence(state).thenAccept(_ -> {}) : Futures.done();
+  }
+
+  private void forgetIdleSince(long millis) {
+    table.all().stream()
+        .takeWhile(state -> state.usedAtMillis() < millis)
+        .filter(state -> state.unfinished() == null && !turns.isBusy(state.id()))
+        .limit(FORGOTTEN_AT_ONCE)
+        .forEach(
+            idle ->
+                inTurn(
+                    idle.id(),
+                    () ->
+                        idle.equals(table.get(idle.id()))
+                            ? propose(new IdTable.Change(List.of(), List.of(idle.id())))
+                            : completedFuture(Nothing.NOTHING)));
+  }
+
+  private Underway underwayOf(IdState state) {
+    return Objects.requireNonNull(underway.get(state.id()));
+  }
+
+  private CompletableFuture<?> tellEnd(IdState state) {
+    Transaction latest = state.unfinished();
+    return latest == null || latest.isOpen()
+        ? Futures.done()
+        : underwayOf(state).end(courier, latest);
+  }
+
+  /** Whether the participants have, or soon have, ended the id's decided transaction. */
+  private CompletableFuture<Boolean> awaitEnd(IdState state) {
+    return patiently(tellEnd(state));
+  }
+
+  private CompletableFuture<Boolean> patiently(CompletableFuture<?> calls) {
+    return calls.state() == Future.State.SUCCESS
+        ? completedFuture(true)
+        : loop.within(PATIENCE, calls, "").handleAsync((_, error) -> error == null, loop);
+  }
+
+  private CompletableFuture<Nothing> write(IdState state) {
+    return propose(
+        new IdTable.Change(List.of(state.usedAt(host.node.time().bestGuess())), List.of()));
+  }
+
+  private CompletableFuture<Nothing> propose(IdTable.Change change) {
+    return replica.propose(term, IdTable.FORMAT.encode(change));
+  }
+
+  /** The replica may by now lead in a later term, with another coordinator. */
+  private <T> CompletableFuture<T> confirmed(T answer) {
+    return replica
+        .confirmLeadership()
+        .thenApplyAsync(
+            _ -> {
+              requireInOffice();
+              return answer;
+            },
+            loop);
+  }
+
+  private <T> CompletableFuture<T> inTurn(String id, Supplier<CompletableFuture<T>> step) {
+    return turns.take(
+        id,
+        () -> {
+          requireInOffice();
+          return step.get();
+        });
+  }
+
+  private void requireInOffice() {
+    if (!equals(table.coordinator())) {
+      throw Refusal.notLeader(null);
+    }
+  }
+
+  private CompletableFuture<Verdict> tooManyParticipants() {
+    return overLimit(
+        "partitions in one transaction",
+        "It may have " + TransactionLimits.MOST_PARTICIPANTS + ".");
+  }
+
+  private CompletableFuture<Verdict> overLimit(String what, String advice) {
+    String message =
+        "A producer was refused, since there are too many %s. %s".formatted(what, advice);
+    host.node
+        .alarms()
+        .raise(Alarm.of("transactions-refused", message).about(what), Duration.ofMinutes(5));
+    return confirmed(Verdict.OVER_LIMIT);
+  }
+}

@@ -1,0 +1,238 @@
+package io.shredlog.transactions.coordinator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Method;
+import io.shredlog.env.Refusal;
+import io.shredlog.raft.GroupId;
+import io.shredlog.transactions.NamedPartition;
+import io.shredlog.transactions.TransactionNumber;
+import io.shredlog.transactions.TransactionShards;
+import io.shredlog.transactions.coordinator.TransactionRoutes.Listed;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers operators about the whole cluster's transactions, from any log node. */
+final class TransactionAdmin {
+  /**
+   * A page of one shard's ids, in order.
+   *
+   * @param after the last of the page before
+   */
+  private record Query(int shard, Filter filter, String after) {}
+
+  private record Filter(@Nullable String id, boolean unfinishedOnly, @Nullable String streamId) {
+    boolean passes(IdState state) {
+      return (id == null || id.equals(state.id()))
+          && !(unfinishedOnly && state.unfinished() == null)
+          && (streamId == null || state.streamIds().contains(streamId));
+    }
+  }
+
+  private record Page(List<IdState> ids) {}
+
+  private record Abort(String id, TransactionNumber number) {}
+
+  private static final Method<Query, Page> LIST =
+      Method.of("transaction.list", Method.Lane.BULK, Query.class, Page.class);
+  private static final Method<Abort, Boolean> ABORT =
+      Method.of("transaction.abort", Method.Lane.LIVE, Abort.class, Boolean.class).asChange();
+  private static final int PAGE = 5000;
+  private static final int MOST_NAMED = 100;
+
+  private final NodeContext node;
+  private final IntFunction<Coordinator> coordinators;
+
+  TransactionAdmin(NodeContext node, IntFunction<Coordinator> coordinators) {
+    this.node = node;
+    this.coordinators = coordinators;
+  }
+
+  void serve() {
+    node.env().rpc().serve(LIST, (_, query) -> pageHere(query));
+    node.env()
+        .rpc()
+        .serve(
+            ABORT,
+            (_, abort) ->
+                coordinators
+                    .apply(TransactionShards.numberOf(abort.id()))
+                    .abort(abort.id(), abort.number()));
+    node.env().rpc().serve(PartitionRecovery.TORN, (_, recovered) -> tornBy(recovered));
+    node.admin().serve(TransactionRoutes.LIST, (_, which) -> list(which.all()));
+    node.admin().serve(TransactionRoutes.ABORT, (_, named) -> abort(named.id()));
+  }
+
+  private CompletableFuture<Page> pageHere(Query query) {
+    return coordinators
+        .apply(query.shard())
+        .describe(ids -> ids.all().stream().filter(query.filter()::passes))
+        .thenApplyAsync(
+            all ->
+                new Page(
+                    all.stream()
+                        .filter(
+                            state ->
+                                query.filter().passes(state)
+                                    && state.id().compareTo(query.after()) > 0)
+                        .sorted(Comparator.comparing(IdState::id))
+                        .limit(PAGE)
+                        .toList()),
+            node.env().threads().bulk());
+  }
+
+  private CompletableFuture<List<IdState>> find(Filter filter) {
+    String id = filter.id();
+    return node.metadata()
+        .recent()
+        .thenCompose(
+            rows ->
+                Futures.all(
+                    IntStream.range(0, TransactionShards.all(rows).size())
+                        .filter(shard -> id == null || shard == TransactionShards.numberOf(id))
+                        .mapToObj(shard -> findIn(shard, filter, new ArrayList<>()))
+                        .toList()))
+        .thenApply(all -> all.stream().flatMap(List::stream).toList());
+  }
+
+  private CompletableFuture<List<IdState>> findIn(int shard, Filter filter, List<IdState> found) {
+    var query = new Query(shard, filter, found.isEmpty() ? "" : found.getLast().id());
+    return node.leaders()
+        .call(GroupKind.TRANSACTION_SHARD.group(shard), LIST, query)
+        .thenCompose(
+            page -> {
+              found.addAll(page.ids());
+              return page.ids().size() < PAGE
+                  ? completedFuture(found)
+                  : findIn(shard, filter, found);
+            });
+  }
+
+  private CompletableFuture<Listed[]> list(boolean all) {
+    return find(new Filter(null, !all, null))
+        .thenApply(
+            found ->
+                found.stream()
+                    .map(this::listed)
+                    .sorted(
+                        Comparator.comparingLong(
+                                (Listed one) -> -Objects.requireNonNullElse(one.ageMillis(), -1L))
+                            .thenComparing(Listed::id))
+                    .toArray(Listed[]::new));
+  }
+
+  private CompletableFuture<IdState> require(String id) {
+    return find(new Filter(id, false, null))
+        .thenApply(
+            found ->
+                found.stream()
+                    .findAny()
+                    .orElseThrow(
+                        () ->
+                            Refusal.notFound(
+                                "There is no transactional id '"
+                                    + id
+                                    + "'. See `shredlog transaction list`.")));
+  }
+
+  /** The call names the transaction, so that a repeat of it aborts no later one. */
+  private CompletableFuture<Listed> abort(String id) {
+    return require(id)
+        .thenCompose(
+            state -> {
+              Transaction open = state.open();
+              return open == null
+                  ? completedFuture(false)
+                  : node.leaders()
+                      .call(TransactionShards.of(id), ABORT, new Abort(id, open.number()));
+            })
+        .thenCompose(
+            aborted -> {
+              if (!aborted) {
+                throw Refusal.conflict(
+                    "'"
+                        + id
+                        + "' has no open transaction. One that is committing or aborting ends once all its partitions have leaders.");
+              }
+              return Futures.afterCommit(require(id));
+            })
+        .thenApply(this::listed);
+  }
+
+  private Listed listed(IdState state) {
+    Transaction latest = state.latest();
+    Transaction unfinished = state.unfinished();
+    Rows rows = node.metadata().image();
+    return new Listed(
+        state.id(),
+        state.holder().producer().id(),
+        state.holder().producer().epoch(),
+        latest == null ? null : latest.stage(),
+        unfinished == null
+            ? null
+            : Math.max(0, node.time().bestGuess() - unfinished.startedAtMillis()),
+        state.holder().timeoutMillis(),
+        unfinished == null
+            ? List.of()
+            : unfinished.participants().stream().map(group -> nameOf(rows, group)).toList());
+  }
+
+  private static String nameOf(Rows rows, GroupId group) {
+    return NamedPartition.of(rows, group)
+        .map(one -> one.stream() + "-" + one.index())
+        .orElse(group.name());
+  }
+
+  /**
+   * What was lost is not known, so this names every id that has written there, the latest first.
+   */
+  private CompletableFuture<String[]> tornBy(Placement recovered) {
+    if (recovered.kind() == GroupKind.TRANSACTION_SHARD) {
+      return findIn(recovered.number(), new Filter(null, false, null), new ArrayList<>())
+          .thenApply(
+              ids ->
+                  Stream.concat(
+                          naming(
+                              "Its producers are fenced. The last transaction of each of these ids may be committed in only some of its partitions",
+                              ids),
+                          Stream.of(
+                              "The alarm `transaction-lost` will name any open transaction that it has forgotten."))
+                      .toArray(String[]::new));
+    }
+    return find(new Filter(null, false, IdState.streamOf(recovered)))
+        .thenApply(
+            ids ->
+                naming(
+                        "Transactions of these ids may have lost their part here, and kept the rest",
+                        ids)
+                    .toArray(String[]::new));
+  }
+
+  private static Stream<String> naming(String doubt, List<IdState> ids) {
+    String names =
+        ids.stream()
+            .sorted(Comparator.comparingLong(IdState::usedAtMillis).reversed())
+            .limit(MOST_NAMED)
+            .map(state -> "'" + state.id() + "'")
+            .collect(Collectors.joining(", "));
+    String more =
+        ids.size() > MOST_NAMED
+            ? ", and %d that were used less recently".formatted(ids.size() - MOST_NAMED)
+            : "";
+    return ids.isEmpty() ? Stream.empty() : Stream.of(doubt + ": " + names + more + ".");
+  }
+}

@@ -1,0 +1,156 @@
+package io.shredlog.backup;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.Step;
+import io.shredlog.partitions.Appender;
+import io.shredlog.partitions.Fetch;
+import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.PartitionId;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import io.shredlog.transactions.Caller;
+import io.shredlog.transactions.ProducerEpoch;
+import io.shredlog.transactions.TransactionShards;
+import io.shredlog.transactions.coordinator.Transactions;
+import io.shredlog.transactions.coordinator.Verdict;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Transactions where they meet backups and migrations. */
+class WholeTransactionsTest {
+  private final MemoryStore store = new MemoryStore();
+
+  private static final class Writer {
+    private final Site site;
+    private final Caller caller = new Caller(Caller.nextConnection(), true);
+    private Transactions coordinator;
+    private ProducerEpoch epoch;
+    private int sequence;
+
+    Writer(Site site) {
+      this.site = site;
+      site.world.await(TransactionShards.place(site.node().metadata()));
+      site.sleep(ofSeconds(3));
+      for (int node : site.logNodes()) {
+        Transactions here = site.services(node).partitions().transactions();
+        var granted =
+            site.world.await(here.init(new Transactions.Claim("job", 3_600_000, null, 0)));
+        if (granted.verdict() == Verdict.OK) {
+          coordinator = here;
+          epoch = granted.producer();
+        }
+      }
+    }
+
+    Writer visit(String person) {
+      return write("{\"type\":\"visit\",\"id\":\"%s\",\"name\":\"%S\"}".formatted(person, person));
+    }
+
+    Writer write(String value) {
+      Image image = site.node().metadata().image();
+      assertThat(
+              site.world.await(
+                  coordinator.add(
+                      "job",
+                      epoch,
+                      Placement.of(image, StreamInfo.require(image, Site.STREAM)),
+                      caller)))
+          .isEqualTo(Verdict.OK);
+      var bytes =
+          new BatchWriter(Compression.NONE)
+              .addAll(EventBatch.of(List.of(Event.of(0, null, value))))
+              .producer(epoch.id(), epoch.epoch(), sequence++)
+              .buffer();
+      var batch = new Appender.Batch(new PartitionId(Site.STREAM, 0), bytes, null, "job");
+      assertThat(
+              site.world
+                  .await(
+                      site.services(site.leader())
+                          .partitions()
+                          .appender()
+                          .append(List.of(batch), true))
+                  .getFirst()
+                  .outcome())
+          .isEqualTo(Outcome.OK);
+      return this;
+    }
+
+    Writer end(boolean commit) {
+      assertThat(site.world.await(coordinator.end("job", epoch, commit, caller)))
+          .isEqualTo(Verdict.OK);
+      return this;
+    }
+  }
+
+  private static List<String> namesIn(Site site) {
+    var events = new EventBatch();
+    site.eventually(
+        "the last event is read",
+        () -> {
+          Fetch.Part part = site.fetch(site.leader(), 0);
+          events.clear();
+          part.batches().forEach(batch -> events.readAll(batch.duplicate()));
+          return events.count() > 0
+              && events.offset(events.count() - 1) + 1 == part.highWatermark();
+        });
+    return events.events().stream().map(Site::nameIn).toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupLeavesOutAnOpenOneAndTheNextHasItWhole(boolean next) {
+    Site owner = Site.owner(1, Site.POLICY).visit("ada");
+    Writer writer = new Writer(owner).visit("aborted").end(false).visit("bea");
+    owner.visit("cy").backUp(store);
+    writer.visit("dee").end(true);
+    if (next) {
+      owner.backUp(store);
+    }
+
+    assertThat(namesIn(owner.attached().restore(store)))
+        .isEqualTo(next ? List.of("ADA", "BEA", "CY", "DEE") : List.of("ADA", "CY"));
+  }
+
+  @Test
+  void oneMaySpanTheMarkerAndAbortedPlaintextIsScrubbedThoughItIsBroken() {
+    Site owner = Site.owner(2, null).visit("ada");
+    Writer writer =
+        new Writer(owner)
+            .visit("zebedee")
+            .write("{broken")
+            .end(false)
+            .visit("quentin")
+            .visit("bea");
+    owner.migrate(Site.POLICY, Step.READERS, Step.READERS);
+    var visits = new MigrationRoutes.Of(Site.STREAM);
+    owner.call(MigrationRoutes.WRITERS, visits);
+    owner.sleep(ofSeconds(10));
+    assertThat(owner.call(MigrationRoutes.STATUS, visits).hasFinished(Step.WRITERS)).isFalse();
+    writer.visit("cy").end(true);
+    owner.eventually(
+        "the step ends",
+        () -> owner.call(MigrationRoutes.STATUS, visits).hasFinished(Step.WRITERS));
+    owner.erase("zebedee", ErasureState.ERASED);
+    owner.erase("quentin", ErasureState.ERASED);
+
+    assertThat(
+            owner.images().stream()
+                .flatMap(disk -> disk.contents().values().stream())
+                .map(bytes -> new String(bytes, StandardCharsets.ISO_8859_1)))
+        .noneMatch(file -> file.contains("ZEBEDEE") || file.contains("QUENTIN"));
+    owner.migrate(Site.POLICY, Step.BACKFILL, Step.RETIRE);
+    assertThat(namesIn(owner)).containsExactly("ADA", "null", "BEA", "CY");
+  }
+}

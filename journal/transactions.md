@@ -1,0 +1,45 @@
+# Transactions
+
+**Problem.** A transactional producer, and so `exactly_once_v2`, was refused at its first call. An estate that had one could not move.
+
+## The coordinator
+
+Kafka's is Scala, bound to its own log, so we wrote one to KIP-98. Its groups are placed at the first use, and other clusters have none.
+
+| weighed | verdict |
+|---|---|
+| Commit the participant, and then open it | Two commits in a row. Doing both at once is safe: if only the participant succeeds, the producer isn't told to write, and the participant later asks. The gain was not timed by itself. |
+| Answer a commit once it is decided, as Kafka does | The next transaction waits for the ends anyway. We wait up to 2 s, so that what is acknowledged can be read. |
+| Mark each entry as transactional | Not needed. An entry belongs to whatever its producer has open at that place in the log. |
+| Serve aborted events to `read_uncommitted` | Every feature would have two logs to get right, and there would be two page caches. |
+
+## Delayed requests
+
+In the protocol that most clients speak, a request names no transaction, so a delayed one counts for the next (KAFKA-17754). KIP-890's cure needs new clients.
+Ours is the *challenge*: a request on a connection that may have been given up is refused once, retriably, and only a live client asks again.
+
+The design challenged every request to the coordinator, and trusted any connection opened since the last. It did not hold as written:
+
+- **A proxy can delay a connection together with its first request.** A new connection is trusted only if its client has waited for an answer there. kafkajs doesn't on an open cluster.
+- **It assumed that librdkafka takes a new epoch after a batch of unknown outcome.** Its source shows otherwise: an abort purges the retry queue and moves `epoch_base_msgid`, so the next transaction uses the same sequences.
+  A delayed batch would join that transaction, and the real one be acknowledged as its repeat. So after an abort batches are challenged too, and a sequence that an earlier transaction used gets error 59.
+- **Only an end needs the challenge,** and not in an epoch's first transaction. A delayed request to add a partition tears nothing.
+
+`TransactionModelTest` holds back 15% of requests, loses 5% of answers and cuts the power four times in each run. Its four seeds show no fault.
+With the challenge of ends defeated it finds aborted reads, torn transactions and lost writes. Without that of batches it finds aborted reads.
+
+With real clients and a killed node, one of kafkajs's 200 transfers had only one of its two events. Both partitions had as many hidden offsets, so the other was never stored.
+That fits a known fault of the client, whose retry leaves out any node that answered the first try. No server can see that, so the manual and the test keep each `send` to one partition.
+
+## Backups
+
+| weighed | verdict |
+|---|---|
+| Take the ends, and wait for the stable offsets to reach them | A transaction that commits between two partitions' ends is torn, and one that stays open for an hour holds the backup up. |
+| Hold new transactions until none is open | Some jobs always have one open. |
+| Number the commits, and cut at a number | Partitions would have to remember where every committed transaction lies. |
+| Hold commits for a moment, and leave out what is open | Chosen. It stores nothing, waits for no producer, and gets the offsets of the same moment. The next backup copies afresh from the first open event. |
+
+## Cost to other streams
+
+They store no more bytes and make no more calls. An append tests an empty map twice and an empty list once, and a read compares two numbers for each entry. This was not timed.

@@ -1,0 +1,146 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.TransactionState;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.ProducerFencedException;
+import org.junit.jupiter.api.Test;
+
+/** Stock clients' transactions, on real processes. */
+class TransactionalClientsTest extends SharedCluster {
+  private static Account withTopics(String name, String... topics) throws Exception {
+    Account account = Account.on(cluster, name);
+    try (var admin = account.admin()) {
+      admin
+          .createTopics(Stream.of(topics).map(topic -> new NewTopic(topic, 2, (short) 3)).toList())
+          .all()
+          .get();
+    }
+    return account;
+  }
+
+  @Test
+  void offsetsAndEventsShareTheirTransactionsFateThroughARestart() throws Exception {
+    Account account = withTopics("java", "ledger");
+    var ledger = new TopicPartition("ledger", 0);
+    try (var admin = account.admin();
+        var consumer = account.consumer();
+        var producer = account.producer("transactional.id=java", "transaction.timeout.ms=3600000");
+        var next = account.producer("transactional.id=java")) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("ledger", 0, null, "aborted")).get();
+      producer.sendOffsetsToTransaction(
+          Map.of(ledger, new OffsetAndMetadata(7)), consumer.groupMetadata());
+      var open = admin.describeTransactions(List.of("java")).description("java").get();
+      assertThat(open.state()).isEqualTo(TransactionState.ONGOING);
+      assertThat(open.topicPartitions()).containsExactly(ledger);
+      assertThat(admin.listTransactions().all().get())
+          .anyMatch(one -> one.transactionalId().equals("java"));
+      assertThat(
+              admin
+                  .describeProducers(List.of(ledger))
+                  .partitionResult(ledger)
+                  .get()
+                  .activeProducers()
+                  .getFirst()
+                  .currentTransactionStartOffset())
+          .hasValue(0);
+
+      cluster.nodes().subList(0, 3).forEach(node -> node.kill());
+      cluster.restart();
+      producer.abortTransaction();
+      assertThat(consumer.committed(Set.of(ledger)).get(ledger)).isNull();
+
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("ledger", 0, null, "committed"));
+      producer.sendOffsetsToTransaction(
+          Map.of(ledger, new OffsetAndMetadata(1)), consumer.groupMetadata());
+      producer.commitTransaction();
+      assertThat(consumer.committed(Set.of(ledger)).get(ledger).offset()).isEqualTo(1);
+      consumer.assign(List.of(ledger));
+      consumer.seek(ledger, 0);
+      assertThat(Polls.values(consumer, 1)).containsExactly("committed");
+
+      next.initTransactions();
+      producer.beginTransaction();
+      assertThatThrownBy(producer.send(new ProducerRecord<>("ledger", 0, null, "fenced"))::get)
+          .hasCauseInstanceOf(ProducerFencedException.class);
+    }
+  }
+
+  @Test
+  void transfersStayWholeAndStreamsCountsThemExactlyThroughKills() throws Exception {
+    Account account = withTopics("bank", "transfers", "counts");
+    List<String> job =
+        Program.kafka(
+            Program.CLIENTS.resolve("ExactCountJob.java").toString(),
+            List.of(
+                cluster.bootstrap(),
+                "transfers",
+                "counts",
+                cluster.scratch().resolve("exact").toString()));
+    Program counting = start(account, job);
+    Program python = start(account, script("/usr/bin/python3", "transfers.py"));
+    Program js = start(account, script("node", "transfers.js"));
+    Map<String, List<String>> counts = new HashMap<>();
+    try (var consumer = account.consumer()) {
+      consumer.subscribe(List.of("counts"));
+      Runnable poll =
+          () ->
+              consumer
+                  .poll(Polls.BRIEFLY)
+                  .forEach(
+                      one ->
+                          counts
+                              .computeIfAbsent(one.key(), _ -> new ArrayList<>())
+                              .add(one.value()));
+      Program.await(
+          () -> {
+            poll.run();
+            return !counts.isEmpty();
+          },
+          counting::errors);
+      counting.close();
+      cluster.nodes().get(1).kill();
+      Program again = start(account, job);
+      cluster.restart();
+
+      List<String> acknowledged =
+          Stream.concat(
+                  python.succeed().lines().stream().map(number -> "librdkafka-" + number),
+                  js.succeed().lines().stream())
+              .toList();
+      Program.await(
+          () -> {
+            poll.run();
+            return counts.keySet().containsAll(acknowledged)
+                && counts.values().stream().allMatch(seen -> seen.size() >= 2);
+          },
+          () -> counts + again.errors());
+    }
+    assertThat(counts)
+        .doesNotContainKey("aborted")
+        .allSatisfy((_, seen) -> assertThat(seen).containsExactly("1", "2"));
+  }
+
+  private static List<String> script(String interpreter, String file) {
+    return List.of(interpreter, Program.CLIENTS.resolve(file).toString(), "transfers", "200");
+  }
+
+  private Program start(Account account, List<String> command) {
+    programs.add(new Program(cluster.scratch(), command, account.environment(), List.of()));
+    return programs.getLast();
+  }
+}
