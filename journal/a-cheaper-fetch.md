@@ -38,7 +38,8 @@ Reading the state through on the sockets' threads came later, and is untimed. Th
 | Pages only off the heap, with counted references | Not built. Every waiting fetch and abandoned answer would have to give its references back. |
 | Pages stay on the heap, and the first reply makes a copy that the others borrow | Chosen (`SharedBatch`). Only a reply that is being written holds a loan. With no room, or after the page has gone, a reply copies for itself as before. |
 
-**Its gain has not been measured**, with or without TLS or compression. The one try, at 30,000 appends a second, overloaded three cores of a busy machine. By arithmetic, at the full rate it copies about 3.4 times the appended bytes and wipes as much, where replies copied 20 times.
+**Its gain has not been measured**, with or without TLS or compression. In two tries, at a load average of over 100, the consumers fell far behind. In the second the clients' cores were full and the servers' were not. No earlier build was run beside them.
+A small run with TLS got every answer right, but missed the lag gate at 1.5 s, and had five retries after a change of leader. By arithmetic, at the full rate it copies about 3.4 times the appended bytes and wipes as much, where replies copied 20 times.
 Under TLS each reply is still encrypted by itself, so expect less there.
 
 Not built: decoding a page once for both forms (an estimated 0.25 cores), and spreading answers over a beat. A prototype of that took the append p99 from 120 to 98 ms, for 0.27 cores more.
