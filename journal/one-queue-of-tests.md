@@ -19,4 +19,6 @@ The classes that run in one process add up to only about 15 minutes of one core,
 - `IntakeLoopTest` had a race that only a busy machine showed.
 - With three cores counted for a cluster and one for a JVM, a run with a warm build took 18.4 minutes, and ended at a load near 100. [One test](bug-squalls-3-kafkajs-runs-out-of-retries.md) then lost a race with a restart. They now count four and two.
 
+**Result.** On 32 idle cores, 3,037 tests took 16 min 25 s, and the quick tier 5 min 19 s from cold (one run each).
+
 **What is left.** The linters bound the quick tier: from cold they took six minutes on twelve busy cores. Linting each module apart, against the classes that are built already, would end that. A whole run on two cores has not been repeated.
