@@ -45,7 +45,7 @@ class NewerFormatsTest {
     byte[] ledger = new StoredFormat<>("SLLS", 4, Codec.BYTES).encode(new byte[9]);
     return Stream.of(
         arguments("controller", newer("SLMD")),
-        arguments("stream", newer("PART")),
+        arguments("stream", new StoredFormat<>("PART", 3, Codec.BYTES).encode(new byte[9])),
         arguments("keys", new byte[] {2}),
         arguments(
             "ledger",
