@@ -89,7 +89,7 @@ final class Certificates {
     for (X509CRL list : lists) {
       if (authorities.stream().noneMatch(authority -> signed(authority, list))) {
         throw Refusal.invalid(
-            "No certificate in --ca signed the list of %s. Add that one to the file."
+            "No certificate in --ca signed the list of %s. Add that one at the end of the file."
                 .formatted(list.getIssuerX500Principal()));
       }
       Objects.requireNonNullElse(list.getRevokedCertificates(), Set.<X509CRLEntry>of())

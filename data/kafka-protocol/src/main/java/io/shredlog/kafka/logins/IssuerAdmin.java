@@ -56,6 +56,7 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
     String name = nameOf("mtls", authorities.getFirst().getPublicKey().getEncoded());
     return enforce(
         tx -> {
+          requireNoOtherTrusts(tx, name, authorities);
           var issuer = new CertificateIssuer(name, asked.ca(), usersOf(tx, name, asked.users()));
           tx.put(CertificateIssuer.TABLE, name, issuer);
           revoked.forEach(id -> tx.put(CertificateIssuer.REVOKED, id, true));
@@ -90,6 +91,21 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
                       tx.put(TokenIssuer.TABLE, name, issuer);
                       return issuer.shown();
                     }));
+  }
+
+  /** Under two names, an authority would get past one's {@code --user}, and outlast its removal. */
+  private static void requireNoOtherTrusts(
+      Rows rows, String name, List<X509Certificate> authorities) {
+    var given = authorities.stream().map(X509Certificate::getPublicKey).toList();
+    for (CertificateIssuer other : rows.all(CertificateIssuer.TABLE)) {
+      List<X509Certificate> theirs = Certificates.parse(other.ca());
+      if (!other.name().equals(name)
+          && theirs.stream().map(X509Certificate::getPublicKey).anyMatch(given::contains)) {
+        throw Refusal.conflict(
+            "'%s' already trusts a certificate in that file. To change it, begin the file with the certificate of %s. Otherwise leave out what they share."
+                .formatted(other.name(), theirs.getFirst().getSubjectX500Principal()));
+      }
+    }
   }
 
   /** One that is already gone may have been removed by a call that failed to enforce it. */

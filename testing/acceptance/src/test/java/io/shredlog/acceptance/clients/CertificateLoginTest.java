@@ -107,6 +107,22 @@ class CertificateLoginTest extends LoginCluster {
         .doesNotContain(name);
   }
 
+  @Test
+  void anAuthorityIsNotWidenedByAFileThatBeginsOtherwise() {
+    found("old");
+    found("new");
+    shell("cat new/ca.pem old/ca.pem >new-first.pem; cat old/ca.pem new/ca.pem >old-first.pem");
+    var shredlog = cluster.shredlog();
+    var narrow = shredlog.json("auth", "add", "mtls", "--ca", file("old/ca.pem"), "--user", "cy");
+    var before = shredlog.json("auth", "list");
+
+    var refused = shredlog.attempt("auth", "add", "mtls", "--ca", file("new-first.pem"));
+    shredlog.run("auth", "add", "mtls", "--ca", file("old-first.pem"));
+
+    assertThat(refused.err()).contains(narrow.get("name").asString(), "already trusts");
+    assertThat(shredlog.json("auth", "list")).isEqualTo(before);
+  }
+
   private static Path file(String name) {
     return cluster.scratch().resolve(name);
   }
