@@ -21,3 +21,5 @@ We did not let lenders claim ranges themselves. That would have needed a partiti
 While a backfill runs with no limit, its replicas are not moved merely to even the nodes. A paused or limited backfill lets them move, for the operator who adds machines for their disks.
 
 Only sealing is lent, and only in a first migration. The audit must read a replica's disk, so it bounds the gain.
+
+Later, [nodes that have finished](what-the-backfill-waits-for.md) began to lend too.
