@@ -2,6 +2,7 @@ package io.shredlog.migration;
 
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo;
@@ -13,6 +14,7 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
+import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -91,6 +93,27 @@ entities:
         .contains(Orders.secretOf(1), Orders.secretOf(4))
         .doesNotContain(Orders.secretOf(2), Orders.secretOf(3));
     assertThat(quayside.copies()).isEmpty();
+  }
+
+  /** Someone was erased before the amendment: a stranger, or the courier by her other form. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anErasureFindsAnotherFormOfAnIdThatOnlyTheAmendmentReads(boolean askedBefore) {
+    String stored = "0a1b2c3d-0000-4000-8000-00000000000f";
+    String asked = stored.replace("-", "");
+    var quayside = new Quayside(110, 1);
+    String delivery = delivered(1, 2).valueText().replace(":2,", ":\"" + stored + "\",");
+    quayside.append(0, List.of(Orders.event(0, delivery), delivered(3, 4)));
+    quayside.readers(BUYERS).writers().erase(ErasureState.ERASED, askedBefore ? asked : "3");
+    quayside.amend(COURIERS).world.runFor(Duration.ofSeconds(30));
+
+    var request = new ErasureRoutes.Erase(List.of(asked), null, ErasureState.ERASED);
+    assertThatThrownBy(
+            () -> {
+              quayside.erase(ErasureState.ERASED, asked);
+              quayside.call(ErasureRoutes.ERASE, request);
+            })
+        .hasMessageContaining("another form");
   }
 
   @Test

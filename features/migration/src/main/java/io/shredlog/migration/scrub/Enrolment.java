@@ -1,8 +1,10 @@
 package io.shredlog.migration.scrub;
 
+import io.shredlog.cluster.Rows;
 import io.shredlog.env.Futures;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.model.Migration;
+import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.sealing.KeyBatch;
 import java.util.concurrent.CompletableFuture;
@@ -14,9 +16,14 @@ import java.util.concurrent.CompletableFuture;
 final class Enrolment {
   private final KeyBatch met = new KeyBatch();
 
-  /** An urgent pass repeats one that has been made, and must not wait for the key shards. */
-  static boolean isNeeded(Migration migration, Keys keys, boolean urgent) {
-    return migration.stage().isBefore(Stage.VERIFIED) && !urgent && !keys.readOnly();
+  /**
+   * An urgent pass repeats one that has been made, and needn't wait for the key shards. Under an
+   * amended policy, though, it may meet people whom that one didn't.
+   */
+  static boolean isNeeded(Rows rows, Migration migration, Keys keys, boolean urgent) {
+    OrderedPolicy policy = OrderedPolicy.find(rows, migration.streamId());
+    boolean repeats = urgent && (policy == null || !policy.amended());
+    return migration.stage().isBefore(Stage.VERIFIED) && !repeats && !keys.readOnly();
   }
 
   void add(KeyBatch people) {

@@ -151,7 +151,7 @@ public final class Scrubber {
           copy,
           wanted,
           new ScrubStamp(stampVersion, wanted.position),
-          Enrolment.isNeeded(migration, keys, urgent));
+          Enrolment.isNeeded(image, migration, keys, urgent));
     }
   }
 
