@@ -2,16 +2,24 @@ package io.shredlog.backup;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Fetch;
+import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
@@ -30,23 +38,31 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions where they meet backups and migrations. */
 class WholeTransactionsTest {
+  private static final String QUARANTINING = "version: 2\nunattributed: quarantine\n" + Site.POLICY;
+  private static final ExportRoutes.Place START = new ExportRoutes.Place(Site.STREAM, 0, 0, null);
+
   private final MemoryStore store = new MemoryStore();
 
   private static final class Writer {
     private final Site site;
+    private final String id;
     private final Caller caller = new Caller(Caller.nextConnection(), true);
     private Transactions coordinator;
     private ProducerEpoch epoch;
     private int sequence;
 
     Writer(Site site) {
+      this(site, "job");
+    }
+
+    Writer(Site site, String id) {
+      this.id = id;
       this.site = site;
       site.world.await(TransactionShards.place(site.node().metadata()));
       site.sleep(ofSeconds(3));
       for (int node : site.logNodes()) {
         Transactions here = site.services(node).partitions().transactions();
-        var granted =
-            site.world.await(here.init(new Transactions.Claim("job", 3_600_000, null, 0)));
+        var granted = site.world.await(here.init(new Transactions.Claim(id, 3_600_000, null, 0)));
         if (granted.verdict() == Verdict.OK) {
           coordinator = here;
           epoch = granted.producer();
@@ -63,7 +79,7 @@ class WholeTransactionsTest {
       assertThat(
               site.world.await(
                   coordinator.add(
-                      "job",
+                      id,
                       epoch,
                       Placement.of(image, StreamInfo.require(image, Site.STREAM)),
                       caller)))
@@ -73,7 +89,7 @@ class WholeTransactionsTest {
               .addAll(EventBatch.of(List.of(Event.of(0, null, value))))
               .producer(epoch.id(), epoch.epoch(), sequence++)
               .buffer();
-      var batch = new Appender.Batch(new PartitionId(Site.STREAM, 0), bytes, null, "job");
+      var batch = new Appender.Batch(new PartitionId(Site.STREAM, 0), bytes, null, id);
       assertThat(
               site.world
                   .await(
@@ -88,7 +104,7 @@ class WholeTransactionsTest {
     }
 
     Writer end(boolean commit) {
-      assertThat(site.world.await(coordinator.end("job", epoch, commit, caller)))
+      assertThat(site.world.await(coordinator.end(id, epoch, commit, caller)))
           .isEqualTo(Verdict.OK);
       return this;
     }
@@ -152,5 +168,85 @@ class WholeTransactionsTest {
         .noneMatch(file -> file.contains("ZEBEDEE") || file.contains("QUENTIN"));
     owner.migrate(Site.POLICY, Step.BACKFILL, Step.RETIRE);
     assertThat(namesIn(owner)).containsExactly("ADA", "null", "BEA", "CY");
+  }
+
+  @Test
+  void aReadOfStoredEventsStopsAtAnOpenOneAndAtACutThoughTheMarkerLiesBeyond() {
+    Site owner = Site.owner(3, null).visit("ada");
+    var writer = new Writer(owner);
+    Partition partition =
+        owner.services(owner.leader()).partitions().find(Site.PARTITION).orElseThrow();
+    LogCut cut = owner.world.await(partition.cut());
+    writer.visit("bea");
+    owner.migrate(Site.POLICY, Step.READERS, Step.READERS);
+    owner.call(MigrationRoutes.WRITERS, new MigrationRoutes.Of(Site.STREAM));
+    owner.eventually("the marker is written", () -> partition.state().generation() == 1);
+
+    assertThat(List.of(partition, partition.asOf(cut)))
+        .extracting(
+            events -> owner.world.await(events.readStored(0, 0, 1 << 20, 1 << 20)).endOffset())
+        .containsExactly(1L, 1L);
+  }
+
+  @Test
+  void anExportHasWhatIsCommittedBehindAnOpenOne() {
+    Site owner = Site.owner(4, Site.POLICY).visit("ada");
+    new Writer(owner).visit("ada").end(false).visit("ada");
+    owner.visit("ada");
+
+    assertThat(owner.call(ExportRoutes.EXPORT, new ExportRoutes.Search("ada", START)).events())
+        .extracting(ExportRoutes.Exported::offset)
+        .containsExactly(0L, 3L);
+  }
+
+  @Test
+  void theQuarantineListsWhatIsCommittedBehindAnOpenOne() {
+    Site owner = Site.owner(5, QUARANTINING).visit("ada");
+    new Writer(owner).write("{\"type\":\"call\"}");
+    assertThat(owner.tryAppend(List.of("{\"type\":\"call\"}"))).isEqualTo(Outcome.OK);
+
+    assertThat(
+            owner
+                .call(QuarantineRoutes.LIST, new QuarantineRoutes.Search(Site.STREAM, START))
+                .events())
+        .extracting(QuarantineRoutes.Quarantined::offset)
+        .containsExactly(2L);
+  }
+
+  @Test
+  void noOverrideDeletesAHeldEventBehindAnOpenOne() {
+    Site owner = Site.owner(6, Site.POLICY).visit("ada");
+    Writer writer = new Writer(owner).visit("bea");
+    owner.visit("cy");
+    owner.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("cy"), "CASE-1"));
+    var deletion = new StreamRoutes.Deletion(Site.STREAM, true);
+
+    assertThatThrownBy(
+            () ->
+                owner.world.await(
+                    owner.node().admin().call("admin", StreamRoutes.DELETE, deletion)))
+        .hasMessageContaining("still being searched");
+    writer.end(true);
+    assertThatThrownBy(() -> owner.call(StreamRoutes.DELETE, deletion))
+        .hasMessageContaining("has events of people under");
+  }
+
+  @Test
+  void theSearchForWhichErasuresWaitEndsThoughOneIsAlwaysOpen() {
+    Site owner = Site.owner(7, Site.POLICY).visit("ada");
+    Writer writer = new Writer(owner).visit("bea");
+    Writer other = new Writer(owner, "other").visit("cy");
+    owner.world.await(
+        owner
+            .node()
+            .metadata()
+            .update(tx -> MisplacedValues.inheritAgain(tx, StreamInfo.require(tx, Site.STREAM))));
+    owner.erase("ada", ErasureState.KEY_DESTROYED);
+    for (int checkpoint = 0; checkpoint < 8; checkpoint++) {
+      owner.sleep(ofSeconds(7));
+      (checkpoint % 2 == 0 ? writer : other).end(true).visit("bea");
+    }
+
+    assertThat(owner.erasure("ada")).isEqualTo(ErasureState.ERASED);
   }
 }

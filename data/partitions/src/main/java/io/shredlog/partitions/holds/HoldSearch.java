@@ -63,6 +63,7 @@ public final class HoldSearch {
 
   private static final Found UNFINISHED = new Found(false, List.of(), false, null, null);
   private static final Duration POLICY_WAIT = Duration.ofSeconds(2);
+  private static final Duration TRANSACTION_WAIT = Duration.ofSeconds(5);
 
   private final NodeContext node;
   private final Partitions partitions;
@@ -144,7 +145,7 @@ public final class HoldSearch {
     private @Nullable Long offset;
     private @Nullable Long attributed;
     private boolean unattributed;
-    private boolean lacksKeys;
+    private boolean mustWait;
     private long next;
 
     Search(Question question) {
@@ -170,10 +171,11 @@ public final class HoldSearch {
               // Release 0.3.0 knows nothing of `attributed`, and must not take the rest as
               // searched.
               .thenApply(_ -> new Found(attributed == null, refs, unattributed, offset, attributed))
-              // A partition that can't be read may be overridden. One that lacks keys may not.
+              // A partition that can't be read may be overridden. One that waits for keys, or for a
+              // transaction to end, may not.
               .exceptionallyCompose(
                   error ->
-                      lacksKeys
+                      mustWait
                           ? CompletableFuture.completedFuture(UNFINISHED)
                           : CompletableFuture.failedFuture(error));
       running = found;
@@ -190,7 +192,7 @@ public final class HoldSearch {
     private long lookAgain() {
       next = attributed == null ? next : Math.min(next, attributed);
       attributed = null;
-      lacksKeys = false;
+      mustWait = false;
       return next;
     }
 
@@ -205,10 +207,20 @@ public final class HoldSearch {
       if (next >= end || !refs.isEmpty() || attributed != null) {
         return Repeat.STOP;
       }
+      if (next >= state.stableEnd()) {
+        // The open transaction may yet commit a held person's event.
+        return Repeat.until(
+                partition.replica().loop(),
+                TRANSACTION_WAIT,
+                () -> partition.state().stableEnd() > next,
+                "")
+            .whenComplete((_, error) -> mustWait = error != null)
+            .thenApply(_ -> true);
+      }
       HeldEvents events = new HeldEvents(partition, question.held, next).onlyUnder(question.under);
       return events
-          .readTo(end, bulk)
-          .whenComplete((_, _) -> lacksKeys = events.lackedKeys())
+          .readTo(Math.min(end, state.stableEnd()), bulk)
+          .whenComplete((_, _) -> mustWait = events.lackedKeys())
           .thenApply(
               read -> {
                 next = read.endOffset();

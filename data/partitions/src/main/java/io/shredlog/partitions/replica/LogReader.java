@@ -32,8 +32,10 @@ final class LogReader {
       Applied applied, long offset, long endOffset, int maxBytes, int largestEventBytes) {
     PartitionState state = applied.state();
     int generation = state.generationAt(offset);
-    long end = generation < state.generation() ? state.boundary(generation + 1) : state.stableEnd();
-    end = Math.min(end, endOffset);
+    long end = Math.min(state.stableEnd(), endOffset);
+    if (generation < state.generation()) {
+      end = Math.min(end, state.boundary(generation + 1));
+    }
     List<StoredBatch> batches = new ArrayList<>();
     long next = offset;
     long bytes = 0;

@@ -81,6 +81,7 @@ public final class MisplacedSearch {
 
   static final int PAGE_BYTES = 384 << 10;
   static final Duration ENOUGH_TIME = Duration.ofSeconds(2);
+  private static final Duration TRANSACTION_POLL = Duration.ofMillis(100);
 
   private final NodeContext node;
   private final Keys keys;
@@ -208,6 +209,10 @@ public final class MisplacedSearch {
     if (!sealed || !isInDoubt(next)) {
       next = kept ? state.storedFrom(generation) : inHistory ? endOfRange() : end;
       return Futures.done();
+    }
+    if (next >= partition.state().stableEnd()) {
+      // A search that failed would begin again with a later end, behind the next transaction.
+      return partition.replica().loop().sleep(TRANSACTION_POLL);
     }
     var view = new View(generation, false, false).masking(View.Masking.NONE);
     return partition

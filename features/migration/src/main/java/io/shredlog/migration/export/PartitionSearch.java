@@ -11,7 +11,9 @@ import io.shredlog.migration.api.ExportRoutes.Exported;
 import io.shredlog.migration.api.ExportRoutes.Found;
 import io.shredlog.migration.api.ExportRoutes.Place;
 import io.shredlog.partitions.EventPage;
+import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionEvents;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
 import io.shredlog.records.EventBatch;
@@ -45,6 +47,7 @@ final class PartitionSearch {
   private final Keys keys;
   private final EventText text;
   private final Partition partition;
+  private final PartitionEvents committed;
   private final List<KeyId> person;
   private final View view;
   private final StreamRules rules;
@@ -68,6 +71,7 @@ final class PartitionSearch {
       Partition partition,
       List<KeyId> person,
       Place place,
+      LogCut cut,
       int largestEventBytes) {
     PartitionState state = partition.state();
     PartitionState.AttachedPolicy policy = state.policy();
@@ -78,13 +82,13 @@ final class PartitionSearch {
     this.page = new EventPage(largestEventBytes);
     this.keys = keys;
     this.partition = partition;
+    this.committed = partition.asOf(cut);
     this.person = person;
     this.view = new View(state.oldestGeneration(), true, true);
     this.rules = partition.rules(policy);
     this.text = new EventText(schemas, rules);
     this.next = Math.max(place.offset(), state.startOffset());
-    this.end =
-        Math.min(Objects.requireNonNullElse(place.endOffset(), Long.MAX_VALUE), state.stableEnd());
+    this.end = Math.min(Objects.requireNonNullElse(place.endOffset(), Long.MAX_VALUE), cut.end());
     this.deadlineNanos = env.clock().nanos() + ENOUGH_TIME.toNanos();
   }
 
@@ -96,7 +100,7 @@ final class PartitionSearch {
     if (next >= end) {
       return Repeat.STOP;
     }
-    return partition
+    return committed
         .readInto(page, view, next, end, PAGE_BYTES)
         .thenApply(
             _ -> {

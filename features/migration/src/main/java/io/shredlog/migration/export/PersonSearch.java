@@ -12,6 +12,7 @@ import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.ExportRoutes.Found;
 import io.shredlog.migration.api.ExportRoutes.Place;
 import io.shredlog.migration.history.Histories;
+import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.raft.GroupId;
@@ -115,6 +116,12 @@ public final class PersonSearch {
       throw Refusal.notLeader(partition.replica().status().leader());
     }
     return partition
+        .cut()
+        .thenComposeAsync(cut -> search(request, partition, cut), node.env().threads().bulk());
+  }
+
+  private CompletableFuture<Found> search(Request request, Partition partition, LogCut cut) {
+    return partition
         .largeEvents()
         .run(
             node.env().threads().bulk(),
@@ -126,6 +133,7 @@ public final class PersonSearch {
                         partition,
                         request.forms(),
                         request.place(),
+                        cut,
                         limit)
                     .run())
         .exceptionallyCompose(

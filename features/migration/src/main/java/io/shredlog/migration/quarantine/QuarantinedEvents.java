@@ -14,7 +14,9 @@ import io.shredlog.migration.api.QuarantineRoutes.Found;
 import io.shredlog.migration.api.QuarantineRoutes.Quarantined;
 import io.shredlog.migration.export.EventText;
 import io.shredlog.partitions.EventPage;
+import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionEvents;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
 import io.shredlog.records.BatchWriter;
@@ -66,9 +68,12 @@ final class QuarantinedEvents {
 
   /** Searches the stored form for a while, and decrypts nothing. */
   CompletableFuture<Found> list(Place from) {
+    return partition.cut().thenComposeAsync(cut -> list(from, cut), env.threads().bulk());
+  }
+
+  private CompletableFuture<Found> list(Place from, LogCut cut) {
     next = Math.max(from.offset(), state.startOffset());
-    long end =
-        Math.min(Objects.requireNonNullElse(from.endOffset(), Long.MAX_VALUE), state.stableEnd());
+    long end = Math.min(Objects.requireNonNullElse(from.endOffset(), Long.MAX_VALUE), cut.end());
     long deadline = env.clock().nanos() + ENOUGH_TIME.toNanos();
     var found = new ArrayList<Quarantined>();
     return Repeat.on(
@@ -76,7 +81,7 @@ final class QuarantinedEvents {
             () ->
                 next >= end || found.size() >= ENOUGH_EVENTS || env.clock().nanos() - deadline > 0
                     ? Repeat.STOP
-                    : read(false, next, end).thenApply(_ -> take(found)))
+                    : read(partition.asOf(cut), false, next, end).thenApply(_ -> take(found)))
         .thenApply(
             _ ->
                 new Found(
@@ -231,22 +236,26 @@ final class QuarantinedEvents {
 
   /** Leaves the opened event alone in the page. */
   private CompletableFuture<Void> open(long offset) {
-    if (offset < state.startOffset() || offset >= state.stableEnd() || quarantineKeys.isEmpty()) {
+    if (offset < state.startOffset() || offset >= state.appendedEnd() || quarantineKeys.isEmpty()) {
       throw notThere();
     }
-    return read(false, offset, offset + 1)
+    if (offset >= state.stableEnd()) {
+      throw Refusal.unavailable(
+          "That offset is behind an open transaction. See `shredlog transaction list`.");
+    }
+    return read(partition, false, offset, offset + 1)
         .thenCompose(
             _ -> {
               if (page.events().count() == 0 || !isQuarantined(0)) {
                 throw notThere();
               }
-              return read(true, offset, offset + 1);
+              return read(partition, true, offset, offset + 1);
             });
   }
 
-  private CompletableFuture<Void> read(boolean open, long from, long to) {
+  private CompletableFuture<Void> read(PartitionEvents source, boolean open, long from, long to) {
     var view = new View(state.generation(), open, open);
-    return partition.readInto(
+    return source.readInto(
         page, open ? view : view.masking(View.Masking.NONE), from, to, PAGE_BYTES);
   }
 
