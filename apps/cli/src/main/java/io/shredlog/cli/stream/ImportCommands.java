@@ -7,9 +7,14 @@ import io.shredlog.cli.StreamChoice;
 import io.shredlog.cli.Waiting;
 import io.shredlog.cli.policy.PolicyFolder;
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Objections;
 import io.shredlog.cluster.access.UserRoutes;
 import io.shredlog.cluster.health.StatusRoutes;
+import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
+import io.shredlog.cluster.streams.ConsumerRoutes.Named;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.imports.ImportJobRoutes;
@@ -22,8 +27,11 @@ import io.shredlog.node.Documents;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -31,6 +39,8 @@ import picocli.CommandLine.Option;
 
 /** The commands that bring topics over from another Kafka cluster. */
 public final class ImportCommands {
+  private static final int DECLARED_AT_ONCE = 200;
+
   private ImportCommands() {}
 
   public static void addTo(CommandTree tree) {
@@ -148,7 +158,38 @@ public final class ImportCommands {
           requireNoAlarmAbout(before);
         }
       }
+      declareReaders(grants, imports);
       return imports;
+    }
+
+    /** A sealed stream serves only declared consumers. One that is declared stays as it is. */
+    private void declareReaders(SourceRoutes.Grants grants, Imports imports) {
+      var streams = Set.copyOf(imports.imports().stream().map(Status::name).toList());
+      var readers = new LinkedHashSet<Named>();
+      for (UserRoutes.Change change : grants.grants()) {
+        String stream = change.stream();
+        List<Grant> given = change.grants();
+        if (stream != null
+            && streams.contains(stream)
+            && given != null
+            && given.contains(Grant.OPEN)) {
+          readers.add(new Named(change.user(), stream));
+        }
+      }
+      if (readers.isEmpty()) {
+        return;
+      }
+      for (var known :
+          client().callPatiently(ConsumerRoutes.LIST, new ConsumerRoutes.Filter(null))) {
+        if (known.declared()) {
+          readers.remove(new Named(known.name(), known.stream()));
+        }
+      }
+      readers.stream()
+          .map(one -> new Declaration(one.name(), one.stream(), Reads.OPEN, null, null))
+          .gather(Gatherers.windowFixed(DECLARED_AT_ONCE))
+          .map(ConsumerRoutes.Declarations::new)
+          .forEach(some -> client().callPatiently(ConsumerRoutes.APPLY, some));
     }
 
     private void grant(SourceRoutes.Grants grants) {
