@@ -153,6 +153,18 @@ class CompactionTest {
     assertThat(page.events().events()).isEqualTo(table.rows()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = BY_KEY)
+  void aNewReaderGetsNoDeletedRowFromAPageThatWasOpenedBeforeThePass(String policy) {
+    var table = new Customers(19, policy, ON_DEMAND, "delete.retention.ms=0");
+    table.write(stampedNow(table, row(1, 0)), stampedNow(table, row(2, 0)));
+    table.assertTableIsRight();
+    table.write(tombstone(1));
+    table.compact().compact();
+    assertThat(table.site.read("new", 0, 0)).isEqualTo(table.rows());
+  }
+
   @Test
   void aPassCrossesTheGapOfARecovery() {
     var table = new Customers(8, CLEAR_KEYS).churn(300, 100).compact();

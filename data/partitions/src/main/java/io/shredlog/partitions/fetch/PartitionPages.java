@@ -41,10 +41,11 @@ final class PartitionPages {
    * for.
    *
    * @param assignments how many times the partition's assignments had changed
+   * @param rewrites how many times compaction had changed what is left, if it had come this far
    * @param quick the quick lane's small pages are kept from the crowd, which needs large ones
    * @param only the entity types that the pages have; none means all
    */
-  private record Series(long form, long assignments, boolean quick, List<String> only) {}
+  private record Series(long form, long assignments, long rewrites, boolean quick, List<String> only) {}
 
   private record Key(Series series, long offset) {}
 
@@ -149,8 +150,9 @@ final class PartitionPages {
   private Series seriesOf(PartitionState state, View view, boolean quick, long offset) {
     boolean history = isHistory(offset);
     List<String> only = history && view.generation() > 0 ? view.types() : List.of();
+    long rewrites = offset < state.movedOffset() ? partition.files().rewrites() : 0;
     return new Series(
-        formOf(state, view, offset), partition.assignmentChanges(), quick && !history, only);
+        formOf(state, view, offset), partition.assignmentChanges(), rewrites, quick && !history, only);
   }
 
   /** A cached page that holds the offset and has not been overtaken by an erasure. */
@@ -159,7 +161,7 @@ final class PartitionPages {
     OpenedPage page = cached(own, offset);
     return page != null || (!own.quick() && own.only().isEmpty())
         ? page
-        : cached(new Series(own.form(), own.assignments(), false, List.of()), offset);
+        : cached(new Series(own.form(), own.assignments(), own.rewrites(), false, List.of()), offset);
   }
 
   private @Nullable OpenedPage cached(Series series, long offset) {
