@@ -26,7 +26,14 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import io.shredlog.envsim.SimWorld;
+import io.shredlog.migration.api.Step;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -65,22 +72,23 @@ class CompactedBackupTest {
   }
 
   private static List<String> namesIn(Site site) {
-    var names = new ArrayList<String>();
+    return eventsIn(site).stream().map(Site::nameIn).toList();
+  }
+
+  private static List<Event> eventsIn(Site site) {
+    var events = new ArrayList<Event>();
     var next = new AtomicLong();
     site.eventually(
         "the consumer reaches the end",
         () -> {
           Fetch.Part part = site.fetch(site.leader(), next.get());
           for (ByteBuffer batch : part.batches()) {
-            new EventBatch()
-                .read(batch.duplicate())
-                .events()
-                .forEach(event -> names.add(Site.nameIn(event)));
+            events.addAll(new EventBatch().read(batch.duplicate()).events());
             next.set(BatchHeader.lastOffset(batch) + 1);
           }
           return part.outcome() == Outcome.OK && next.get() >= part.highWatermark();
         });
-    return names;
+    return events;
   }
 
   private Site takeOver(Site owner) {
@@ -106,6 +114,48 @@ class CompactedBackupTest {
     put(heir, "ben", "C");
     compact(heir);
     assertThat(namesIn(heir)).containsExactly("C");
+  }
+
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("walk.count", 2));
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theTableOutlivesTakeoversFromBackupsAmongPassesMigrationsAndFaults(long seed) {
+    var random = new Random(seed);
+    Site site =
+        Site.owner(new SimWorld(seed), 16 << 10).withStream(seed % 2 == 0 ? null : Site.POLICY);
+    alter(site, null, "compact");
+    Map<String, String> wanted = new TreeMap<>();
+    for (int owner = 0; owner < 2; owner++) {
+      for (int turn = 0; turn < 6; turn++) {
+        for (int n = random.nextInt(150); n > 0; n--) {
+          String person = "p" + random.nextInt(200);
+          String name = random.nextInt(4) == 0 ? null : "N" + random.nextInt(1 << 20);
+          put(site, person, wanted.compute(person, (_, _) -> name));
+        }
+        int steps = turn - 1 - (int) (seed % 5);
+        if (owner == 0 && steps >= 0) {
+          Step next = Step.values()[Step.READERS.ordinal() + steps];
+          site.migrate(Site.STRICTER, next, next);
+        } else {
+          site.call(CompactionRoutes.COMPACT, TABLE);
+          site.sleep(Duration.ofMillis(random.nextInt(2500)));
+        }
+        if (random.nextBoolean()) {
+          site.cluster.machine(site.leader()).cutPower();
+          site.cluster.startAll();
+          site.sleep(Duration.ofSeconds(3));
+        }
+        site.backUp(store);
+      }
+      site = takeOver(site);
+      Map<String, String> found = new TreeMap<>();
+      eventsIn(site).forEach(event -> found.put(event.keyText(), Site.nameIn(event)));
+      found.values().removeIf("gone"::equals);
+      assertThat(found).isEqualTo(wanted);
+    }
   }
 
   /** Backs up, and supersedes a row and forces a pass between finding its end and copying it. */
