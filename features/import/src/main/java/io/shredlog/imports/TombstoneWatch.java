@@ -123,8 +123,8 @@ final class TombstoneWatch {
 
   private OptionalLong tombstoneMillis(Import row) {
     StreamInfo stream = metadata.image().get(StreamInfo.TABLE, row.stream());
-    return stream != null && stream.compacted()
-        ? OptionalLong.of(Cleanup.of(stream.topicSettings()).tombstoneMillis())
+    return stream != null && (stream.compacted() || stream.topicSettings().containsKey(Cleanup.TOMBSTONE_TIME))
+        ? OptionalLong.of(Cleanup.tombstoneMillisIn(stream.topicSettings()))
         : OptionalLong.empty();
   }
 

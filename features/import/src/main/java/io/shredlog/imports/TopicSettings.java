@@ -54,13 +54,14 @@ record TopicSettings(@Nullable Config config) {
         keepAll ? 0 : retentionMillis(),
         keepAll ? 0 : retentionBytes(),
         appendTime(),
-        keepAll || !isCompacted() ? null : compaction());
+        isCompacted() ? compaction(keepAll) : null);
   }
 
-  private Map<String, String> compaction() {
+  /** The tombstones' time is always there, since {@link TombstoneWatch} goes by it. */
+  private Map<String, String> compaction(boolean keepAll) {
     var settings = new TreeMap<>(Cleanup.DEFAULTS);
     settings.replaceAll(this::value);
-    settings.entrySet().removeAll(Cleanup.DEFAULTS.entrySet());
+    settings.entrySet().removeIf(one -> !one.getKey().equals(Cleanup.TOMBSTONE_TIME) && (keepAll || Cleanup.DEFAULTS.entrySet().contains(one)));
     return settings;
   }
 

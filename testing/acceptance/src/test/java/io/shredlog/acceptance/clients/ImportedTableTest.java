@@ -1,9 +1,11 @@
 package io.shredlog.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.benchmark.operator.Server;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -47,9 +49,9 @@ class ImportedTableTest extends SharedCluster {
     }
   }
 
-  private static void importTopic(String topic) {
+  private static void importTopic(String topic, String options) {
     Tables.run(
-        cluster, "stream import %s --from %s --topic %1$s".formatted(topic, source.bootstrap()));
+        cluster, "stream import %s --from %s --topic %1$s".formatted(topic, source.bootstrap()) + options);
   }
 
   /** Kafka closes a segment only for a new record. */
@@ -81,7 +83,7 @@ class ImportedTableTest extends SharedCluster {
     create("customers", 600_000);
     Tables.churn(source, "customers", 0);
     awaitCleaning("customers", row -> row.offset() < 200);
-    importTopic("customers");
+    importTopic("customers", "");
     Tables.churn(source, "customers", 1);
     awaitCleaning("customers", row -> row.offset() < 300);
     awaitCopy("customers");
@@ -99,23 +101,38 @@ class ImportedTableTest extends SharedCluster {
   }
 
   @Test
+  void keepAllIsRefusedForAnImportThatWillBeCompacted() throws Exception {
+    create("regretted", 600_000);
+    importTopic("regretted", "");
+    assertThatThrownBy(() -> importTopic("regretted", " --keep-all"))
+        .hasMessageContaining("was not made this way");
+    Tables.run(cluster, "stream delete regretted --yes");
+  }
+
+  @Test
   void anImportThatMayHaveMissedATombstoneStops() throws Exception {
-    create("hasty", 2000);
-    Tables.churn(source, "hasty", -1);
-    awaitCleaning("hasty", row -> row.offset() < 200);
-    importTopic("hasty");
-    awaitCopy("hasty");
+    List<String> topics = List.of("hasty", "kept-whole", "altered");
+    for (String topic : topics) {
+      create(topic, 2000);
+      Tables.churn(source, topic, -1);
+      awaitCleaning(topic, row -> row.offset() < 200);
+      importTopic(topic, topic.equals("kept-whole") ? " --keep-all" : "");
+      awaitCopy(topic);
+    }
+    Tables.run(cluster, "stream alter altered --no-compact");
 
     Server.killTogether(cluster.nodes());
     try (var producer = source.producer()) {
-      producer.send(new ProducerRecord<>("hasty", "8", null));
+      topics.forEach(topic -> producer.send(new ProducerRecord<>(topic, "8", null)));
     }
-    awaitCleaning("hasty", row -> row.key().equals("8"));
+    topics.forEach(topic -> awaitCleaning(topic, row -> row.key().equals("8")));
     cluster.restart();
-    Program.await(
-        () -> status("hasty").contains("A deleted row could come back"), () -> status("hasty"));
-    assertThat(cluster.shredlog().attempt("stream", "promote", "hasty", "--yes").exitCode())
-        .isNotZero();
-    Tables.run(cluster, "stream delete hasty --yes");
+    for (String topic : topics) {
+      Program.await(
+          () -> status(topic).contains("A deleted row could come back"), () -> status(topic));
+      assertThat(cluster.shredlog().attempt("stream", "promote", topic, "--yes").exitCode())
+          .isNotZero();
+      Tables.run(cluster, "stream delete " + topic + " --yes");
+    }
   }
 }
