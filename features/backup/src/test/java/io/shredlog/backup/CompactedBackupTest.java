@@ -13,6 +13,8 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.envsim.SimDisk;
+import io.shredlog.envsim.SimWorld;
+import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.Outcome;
@@ -26,17 +28,15 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import io.shredlog.envsim.SimWorld;
-import io.shredlog.migration.api.Step;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A backup of a table restores a table that once stood. */
 class CompactedBackupTest {

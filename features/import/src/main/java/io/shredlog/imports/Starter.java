@@ -121,7 +121,8 @@ final class Starter {
       Import row, StreamInfo stream, @Nullable String policy, boolean keepAll) {
     requireResumable(row);
     if ((policy != null && stream.policy() == null)
-        || (keepAll && (stream.retentionMillis() > 0 || stream.retentionBytes() > 0))
+        || (keepAll
+            && (stream.compacted() || stream.retentionMillis() > 0 || stream.retentionBytes() > 0))
         || stream.partitions() != row.startOffsets().size()) {
       throw Refusal.conflict(
           "Stream '%s' was not made this way. Delete it, or choose another name."

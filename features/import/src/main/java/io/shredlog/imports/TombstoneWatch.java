@@ -123,7 +123,8 @@ final class TombstoneWatch {
 
   private OptionalLong tombstoneMillis(Import row) {
     StreamInfo stream = metadata.image().get(StreamInfo.TABLE, row.stream());
-    return stream != null && (stream.compacted() || stream.topicSettings().containsKey(Cleanup.TOMBSTONE_TIME))
+    return stream != null
+            && (stream.compacted() || stream.topicSettings().containsKey(Cleanup.TOMBSTONE_TIME))
         ? OptionalLong.of(Cleanup.tombstoneMillisIn(stream.topicSettings()))
         : OptionalLong.empty();
   }

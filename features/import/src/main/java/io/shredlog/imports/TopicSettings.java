@@ -61,7 +61,12 @@ record TopicSettings(@Nullable Config config) {
   private Map<String, String> compaction(boolean keepAll) {
     var settings = new TreeMap<>(Cleanup.DEFAULTS);
     settings.replaceAll(this::value);
-    settings.entrySet().removeIf(one -> !one.getKey().equals(Cleanup.TOMBSTONE_TIME) && (keepAll || Cleanup.DEFAULTS.entrySet().contains(one)));
+    settings
+        .entrySet()
+        .removeIf(
+            one ->
+                !one.getKey().equals(Cleanup.TOMBSTONE_TIME)
+                    && (keepAll || Cleanup.DEFAULTS.entrySet().contains(one)));
     return settings;
   }
 

@@ -143,16 +143,18 @@ class CompactionWalkTest {
       }
       table.written.sort(Comparator.comparingLong(Event::offset));
       site.eventually(
-          "both have ended", Customers.PATIENCE, () -> table.leader().state().firstOpenOffset() == null);
+          "both have ended",
+          Customers.PATIENCE,
+          () -> table.leader().state().firstOpenOffset() == null);
     }
 
     private Event[] changes() {
       return random
-              .ints(10 + random.nextInt(700))
-              .map(_ -> person())
-              .filter(person -> !erased.contains("" + person))
-              .mapToObj(id -> random.nextInt(4) == 0 ? tombstone(id) : row(id, random.nextInt()))
-              .toArray(Event[]::new);
+          .ints(10 + random.nextInt(700))
+          .map(_ -> person())
+          .filter(person -> !erased.contains("" + person))
+          .mapToObj(id -> random.nextInt(4) == 0 ? tombstone(id) : row(id, random.nextInt()))
+          .toArray(Event[]::new);
     }
 
     /** Leaves the pass after a few of its entries. */
@@ -183,7 +185,8 @@ class CompactionWalkTest {
     private void erase(int person) {
       if (policy != null && stage != 1 && !held.containsKey("" + person)) {
         site.erase(
- migratesAgain && stage > 0 ? ErasureState.KEY_DESTROYED : ErasureState.ERASED, "" + person);
+            migratesAgain && stage > 0 ? ErasureState.KEY_DESTROYED : ErasureState.ERASED,
+            "" + person);
         erased.add("" + person);
         assertThat(site.disksShowing(Orders.secretOf(person))).isEmpty();
       }

@@ -4,19 +4,19 @@ import static io.shredlog.migration.Customers.PATIENCE;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.partitions.Appender;
+import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.PartitionId;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
 import io.shredlog.transactions.Caller;
 import io.shredlog.transactions.ProducerEpoch;
 import io.shredlog.transactions.TransactionShards;
 import io.shredlog.transactions.coordinator.Transactions;
 import io.shredlog.transactions.coordinator.Verdict;
-import io.shredlog.partitions.Appender;
-import io.shredlog.partitions.Outcome;
-import io.shredlog.partitions.PartitionId;
-import io.shredlog.cluster.StreamInfo;
-import io.shredlog.records.BatchWriter;
-import io.shredlog.records.Compression;
-import io.shredlog.records.Event;
-import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -60,9 +60,11 @@ final class TableTransaction {
         PATIENCE,
         () -> {
           var batch =
-              new Appender.Batch(new PartitionId(Quayside.STREAM, 0), ByteBuffer.wrap(bytes), null, id);
+              new Appender.Batch(
+                  new PartitionId(Quayside.STREAM, 0), ByteBuffer.wrap(bytes), null, id);
           Appender appender = site.partitions(site.leader(0)).appender();
-          Appender.Result result = site.world.await(appender.append(List.of(batch), true)).getFirst();
+          Appender.Result result =
+              site.world.await(appender.append(List.of(batch), true)).getFirst();
           return result.outcome() == Outcome.OK
               && written.addAll(Orders.at(result.baseOffset(), events));
         });

@@ -45,7 +45,8 @@ final class PartitionPages {
    * @param quick the quick lane's small pages are kept from the crowd, which needs large ones
    * @param only the entity types that the pages have; none means all
    */
-  private record Series(long form, long assignments, long rewrites, boolean quick, List<String> only) {}
+  private record Series(
+      long form, long assignments, long rewrites, boolean quick, List<String> only) {}
 
   private record Key(Series series, long offset) {}
 
@@ -152,7 +153,11 @@ final class PartitionPages {
     List<String> only = history && view.generation() > 0 ? view.types() : List.of();
     long rewrites = offset < state.movedOffset() ? partition.files().rewrites() : 0;
     return new Series(
-        formOf(state, view, offset), partition.assignmentChanges(), rewrites, quick && !history, only);
+        formOf(state, view, offset),
+        partition.assignmentChanges(),
+        rewrites,
+        quick && !history,
+        only);
   }
 
   /** A cached page that holds the offset and has not been overtaken by an erasure. */
@@ -161,7 +166,8 @@ final class PartitionPages {
     OpenedPage page = cached(own, offset);
     return page != null || (!own.quick() && own.only().isEmpty())
         ? page
-        : cached(new Series(own.form(), own.assignments(), own.rewrites(), false, List.of()), offset);
+        : cached(
+            new Series(own.form(), own.assignments(), own.rewrites(), false, List.of()), offset);
   }
 
   private @Nullable OpenedPage cached(Series series, long offset) {

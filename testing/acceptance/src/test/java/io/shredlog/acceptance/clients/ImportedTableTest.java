@@ -51,7 +51,8 @@ class ImportedTableTest extends SharedCluster {
 
   private static void importTopic(String topic, String options) {
     Tables.run(
-        cluster, "stream import %s --from %s --topic %1$s".formatted(topic, source.bootstrap()) + options);
+        cluster,
+        "stream import %s --from %s --topic %1$s".formatted(topic, source.bootstrap()) + options);
   }
 
   /** Kafka closes a segment only for a new record. */
