@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.acceptance.Clusters;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.junit.jupiter.api.Test;
 
 /** Given passwords, SASL/PLAIN and overlapping resets. */
@@ -83,5 +84,21 @@ class PasswordLoginTest extends LoginCluster {
             "sasl.mechanism=PLAIN",
             "sasl.jaas.config=%splain.PlainLoginModule required username=\"%s\" password=\"%s\";"
                 .formatted(SECURITY, user, password));
+  }
+
+  @Test
+  void aProducerIsRefusedATransactionalIdUntilItIsGranted() {
+    var tia =
+        account("tia", cluster.shredlog().json("user", "add", "tia").get("password").asString());
+    allowWriting("tia");
+
+    try (var producer = tia.producer("transactional.id=t")) {
+      assertThatThrownBy(producer::initTransactions)
+          .isInstanceOf(TransactionalIdAuthorizationException.class);
+    }
+    cluster.shredlog().run("grant", "tia", "--transactional-id", "t");
+    try (var producer = tia.producer("transactional.id=t")) {
+      producer.initTransactions();
+    }
   }
 }
