@@ -22,9 +22,9 @@ public enum Urgency {
   /**
    * On four cores or more, puts serving, shipping files and compiling behind appends, and heavy
    * background work in the idle class even on a shared machine. A prototype that did so once warm
-   * took the median append at {@code machine} size from 151 ms to 65. It is off because from a cold
-   * start on full cores it gained nothing. Turn it on once a run at that size shows the gain. See
-   * {@code journal/leaving-room-for-appends.md}.
+   * took the median append at {@code machine} size from 151 ms to 65. It is off because it lowered
+   * the rate in three runs of three there. Turn it on once runs at that size show a gain. See
+   * {@code journal/the-peak-after-0.3.0.md}.
    */
   private static final String RANKS_THREADS = "shredlog.rank-threads";
 

@@ -1,0 +1,25 @@
+# The peak, against 0.3.0
+
+`bench main-job --size machine --events 8000000`, on an otherwise idle 32-core AMD EPYC virtual machine. The builds took turns under one checker, through `--package`. Each cell has three runs in order, and every answer was right in all of them.
+
+| | 0.3.0 | `20429f38` | the same, with ranked threads |
+|---|---|---|---|
+| Events a second for each core | 7,898; 9,484; 10,924 | 8,494; 11,497; 9,334 | 7,190; 9,143; 7,068 |
+| Append p50, ms | 126; 134; 134 | 130; 111; 76 | 99; 65; 152 |
+| Append p99, ms | 1,008; 770; 909 | 692; 700; 395 | 786; 371; 893 |
+| Lag p99, ms (the gate is 1,000) | 1,720; 1,556; 1,663 | 1,024; 1,122; 750 | 1,139; 803; 1,278 |
+| The live load's cores, afterwards | 9.8; 9.7; 10.0 | 9.6; 9.6; 8.9 | 8.9; 10.1; 9.0 |
+| Cores busy, of 16 | 13.8; 13.7; 13.7 | 12.3; 13.6; 13.5 | 12.2; 14.2; 11.8 |
+| Cutover and retirement, s | 11.7; 13.0; 13.1 | 9.7; 9.5; 10.9 | 9.7; 11.8; 9.0 |
+| The storm, s | 6.2; 4.5; 4.9 | 6.1; 7.8; 6.2 | 5.8; 6.4; 7.2 |
+
+On another such machine, 0.3.0 scored 6,059, 10,489 and 7,236, and `8bec771f` 8,009, 11,314 and 7,816. Their p99s were 1,286, 893 and 1,147 ms against 827, 643 and 807, and all six missed the lag gate.
+
+**The tails are shorter in all six pairs, but no gain in the rate is shown,** and only one run of six with default settings passed every gate. The builds differ by [cheaper records of keys](recording-new-keys.md), [paced deletions](leaving-room-for-appends.md), [compiled sealing](compiled-sealing.md) and cheaper fetches. None was timed alone at this size.
+
+**What we had wrong.**
+
+- We expected the savings seen at 10,000 to 20,000 appends a second to show here. The live load fell by only 1 to 11%. They are savings for each request, and the peak's requests are large.
+- We expected ranked threads to give the backfill the idle cores. They lowered the rate in three runs of three, so they stay off.
+
+**What is left,** by these figures alone, since no profile was taken. The live load has over half of the cores. Two to four stand idle, the most in the slowest runs, which points at the throttle. A fifth of the clock seals nothing.
