@@ -56,6 +56,26 @@ final class ApacheKafka implements AutoCloseable {
       }
     }
     start();
+    awaitBrokers(count);
+  }
+
+  /** An import refuses a source that is silent for a few seconds, as a starting broker can be. */
+  private void awaitBrokers(int count) {
+    try (Admin admin = account("admin").admin()) {
+      Program.await(
+          () ->
+              admin
+                  .describeCluster()
+                  .nodes()
+                  .toCompletionStage()
+                  .handle((nodes, error) -> error == null && nodes.size() == count)
+                  .toCompletableFuture()
+                  .join(),
+          () -> "Kafka's brokers");
+    } catch (AssertionError e) {
+      close();
+      throw e;
+    }
   }
 
   /** The first broker is also the controller. */
