@@ -110,12 +110,11 @@ record TopicSettings(@Nullable Config config) {
   }
 
   private static String instead(String name, Map<String, String> ours) {
-    if (ours.containsKey(name)) {
-      return "Here it is " + ours.get(name) + ".";
+    String here = ours.get(name);
+    if (TopicConfigs.onlyTunesKafka(name) && (here == null || !Cleanup.compacts(ours))) {
+      return "It would have no effect here.";
     }
-    return TopicConfigs.onlyTunesKafka(name)
-        ? "It would have no effect here."
-        : "Shredlog has no such setting.";
+    return here == null ? "Shredlog has no such setting." : "Here it is " + here + ".";
   }
 
   /** Kafka applies no retention to a topic that is only compacted. */
