@@ -39,6 +39,9 @@ final class Promoter implements AutoCloseable {
   private static final String NOT_PROMOTED = "No stream is promoted.";
   private static final Duration DRAIN_WAIT = Duration.ofSeconds(5);
 
+  /** A partition may change hands at any moment, as they do for a while after a restart. */
+  private static final Duration LEADER_WAIT = Duration.ofSeconds(5);
+
   private final NodeContext node;
   private final Positions positions;
   private final List<Import> rows;
@@ -142,7 +145,7 @@ final class Promoter implements AutoCloseable {
     requireNoRefusal();
     lap("closing");
     requireNoGrowth();
-    Reach.ask(node, rows)
+    Reach.ask(node, rows, LEADER_WAIT)
         .forEach(reach -> setbacks.attempt(reach.row(), () -> requireSameEnds(reach)));
     requireNoRefusal();
     lap("last look");
@@ -165,9 +168,9 @@ final class Promoter implements AutoCloseable {
   List<Status> abandonSources() {
     barrier.raise(setbacks);
     requireNoRefusal();
-    for (Reach reach : Reach.ask(node, rows)) {
+    for (Reach reach : Reach.ask(node, rows, LEADER_WAIT)) {
       Import row = reach.row();
-      if (reach.logEnds().size() < row.startOffsets().size()) {
+      if (reach.lacksLeader()) {
         setbacks.add(row, LoadBarrier.leaderless());
       }
       ends.put(row.stream(), reach.copied());

@@ -4,8 +4,11 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.partitions.watch.LogRoutes;
 import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -17,6 +20,7 @@ import java.util.stream.IntStream;
  */
 record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds) {
   private static final int AT_ONCE = 64;
+  private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(50);
 
   /** By the metadata alone. */
   static Reach recorded(Rows rows, Import row) {
@@ -30,9 +34,26 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
 
   /** By their leaders' word too. It blocks. */
   static List<Reach> ask(NodeContext node, List<Import> rows) {
-    return rows.stream()
-        .gather(Gatherers.mapConcurrent(AT_ONCE, (Import row) -> ask(node, row)))
-        .toList();
+    return ask(node, rows, Duration.ZERO);
+  }
+
+  /** The same, waiting up to that long for leaders that have yet to begin serving. */
+  static List<Reach> ask(NodeContext node, List<Import> rows, Duration patience) {
+    return ask(rows, row -> ask(node, row), patience);
+  }
+
+  static List<Reach> ask(List<Import> rows, Function<Import, Reach> once, Duration patience) {
+    long deadlineNanos = System.nanoTime() + patience.toNanos();
+    Function<Import, Reach> untilHeard =
+        row -> {
+          Reach reach = once.apply(row);
+          while (reach.lacksLeader() && System.nanoTime() - deadlineNanos < 0) {
+            LockSupport.parkNanos(ASK_AGAIN_AFTER.toNanos());
+            reach = once.apply(row);
+          }
+          return reach;
+        };
+    return rows.stream().gather(Gatherers.mapConcurrent(AT_ONCE, untilHeard)).toList();
   }
 
   private static Reach ask(NodeContext node, Import row) {
@@ -42,6 +63,10 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
             .collect(
                 Collectors.toMap(PartitionStats::partition, PartitionStats::endOffset, Math::max));
     return new Reach(row, recorded(node.metadata().image(), row).checks, ends);
+  }
+
+  boolean lacksLeader() {
+    return logEnds.size() < row.startOffsets().size();
   }
 
   /**
