@@ -23,3 +23,19 @@ On another such machine, 0.3.0 scored 6,059, 10,489 and 7,236, and `8bec771f` 8,
 - We expected ranked threads to give the backfill the idle cores. They lowered the rate in three runs of three, so they stay off.
 
 **What is left,** by these figures alone, since no profile was taken. The live load has over half of the cores. Two to four stand idle, the most in the slowest runs, which points at the throttle. A fifth of the clock seals nothing.
+
+## `small`
+
+The same method, with everything on two cores.
+
+| | 0.3.0 | `ab0c7c1e` |
+|---|---|---|
+| Events a second for each core | 4,335; 4,329; 4,624 | 4,350; 4,588; 4,020 |
+| Append p50, ms | 79; 73; 73 | 89; 83; 101 |
+| Append p99, ms | 1,012; 1,417; 1,028 | 1,565; 856; 1,516 |
+| Appends sent again (the gate is 0) | 0; 0; 0 | 330; 1,007; 396 |
+| Lag p99, ms | 1,589; 2,179; 1,843 | 2,507; 1,442; 2,425 |
+| The storm, s | 4.9; 5.1; 6.5 | 7.4; 7.7; 6.2 |
+| The live load's cores | 1.41; 1.34; 1.45 | 1.47; 1.45; 1.51 |
+
+That build gained nothing here, and its retries were a regression (`haste-2`).
