@@ -212,6 +212,17 @@ public final class Opening {
     return owners;
   }
 
+  /** Whether erasures have taken all that was sealed in an event that has been opened. */
+  public boolean isWhollyErased(int event) {
+    int end = starts.get(event + 1, FIRST_ENVELOPE);
+    for (int envelope = starts.get(event, FIRST_ENVELOPE); envelope < end; envelope++) {
+      if (envelopes.get(envelope, NEXT_FILL) != ERASED) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** Whether an event that has been opened has just one envelope, and that opened. */
   boolean isOneOpenEnvelope(int event) {
     int first = starts.get(event, FIRST_ENVELOPE);

@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.json.JsonTape;
 
@@ -23,6 +24,23 @@ public final class RowMarks {
   /** Whether it had a value, which was erased or lost whole. */
   public static boolean isValueGone(EventBatch events, int event) {
     return find(events, event, OwnHeaders.TYPE) >= 0;
+  }
+
+  /** Whether any part of its key is erased or lost, so that the rest could pass for another's. */
+  public static boolean isKeyBroken(EventBatch events, int event) {
+    return isKeyErased(events, event) || isKeyLost(events, event);
+  }
+
+  /** Appends the events, with a null for each {@linkplain #isKeyBroken broken} key. */
+  public static void copyWithoutBrokenKeys(EventBatch events, EventBatch out) {
+    for (int event = 0; event < events.count(); event++) {
+      if (isKeyBroken(events, event)) {
+        Event whole = events.event(event);
+        out.add(new Event(whole.offset(), whole.timestamp(), null, whole.value(), whole.headers()));
+      } else {
+        out.add(events, event);
+      }
+    }
   }
 
   private static boolean listsKey(EventBatch events, int event, byte[] name) {

@@ -722,6 +722,18 @@ public final class SealPlan {
     return any;
   }
 
+  /** Whether erasures take all that is personal in the event. It needs each person's outcome. */
+  public boolean isWhollyErased(int event) {
+    boolean any = anyErased(event);
+    visit(event);
+    for (int hole = editedFrom; hole < editedTo; hole++) {
+      if (holes.owner(hole) != PersonalSpans.NOBODY && !(any && isErased(event, hole))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** For an event in which someone is erased, so that what is everyone's goes too. */
   boolean isErased(int event, int hole) {
     int owner = holes.owner(hole);

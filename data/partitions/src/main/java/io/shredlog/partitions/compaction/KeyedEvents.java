@@ -12,7 +12,6 @@ import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.RowMarks;
-import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.SipHash;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
@@ -22,8 +21,8 @@ import java.util.stream.IntStream;
 
 /**
  * Reads a partition's stored events as a table's rows, a window at a time. A window is opened only
- * if it has a sealed record key. Keys are known by their SipHash under a secret that is made for
- * one pass and never stored. Used by one thread at a time.
+ * if it has a sealed or erased record key. Keys are known by their SipHash under a secret that is
+ * made for one pass and never stored. Used by one thread at a time.
  */
 final class KeyedEvents {
   private static final int PAGE_BYTES = 512 << 10;
@@ -32,6 +31,11 @@ final class KeyedEvents {
   enum Row {
     VALUE,
     TOMBSTONE,
+    /**
+     * Its key is withheld from most readers, and may be destroyed. So a later record supersedes it,
+     * but it supersedes none.
+     */
+    QUARANTINED,
     /** An erasure took part of its key, and all else that was personal in it. */
     ERASED,
     /** Its key is under a data key that is lost, and may yet be recovered. */
@@ -40,6 +44,10 @@ final class KeyedEvents {
     NO_KEY;
 
     boolean hasKey() {
+      return supersedes() || this == QUARANTINED;
+    }
+
+    boolean supersedes() {
       return this == VALUE || this == TOMBSTONE;
     }
   }
@@ -133,7 +141,8 @@ final class KeyedEvents {
       return Futures.done();
     }
     opening.collect(events, people.clear());
-    if (IntStream.range(0, count).noneMatch(opening::sealsKey)) {
+    if (IntStream.range(0, count)
+        .noneMatch(event -> opening.sealsKey(event) || RowMarks.isKeyErased(events, event))) {
       classify(events, opening::sealsWholeValue);
       return Futures.done();
     }
@@ -147,7 +156,7 @@ final class KeyedEvents {
   private void classify(EventBatch withKeys, IntPredicate valueIsSealed) {
     for (int event = 0; event < withKeys.count(); event++) {
       if (RowMarks.isKeyErased(withKeys, event)) {
-        rows[event] = isNobodys(event) ? Row.ERASED : Row.NO_KEY;
+        rows[event] = opening.isWhollyErased(event) ? Row.ERASED : Row.NO_KEY;
       } else if (RowMarks.isKeyLost(withKeys, event)) {
         rows[event] = Row.LOST;
       } else {
@@ -155,20 +164,11 @@ final class KeyedEvents {
             withKeys.valueLength(event) < 0
                 && !valueIsSealed.test(event)
                 && !RowMarks.isValueGone(withKeys, event);
-        rows[event] = hashed(withKeys, event, deletes);
+        Row row = hashed(withKeys, event, deletes);
+        boolean withheld = Opening.isQuarantined(events, event) && opening.sealsKey(event);
+        rows[event] = withheld && row.hasKey() ? Row.QUARANTINED : row;
       }
     }
-  }
-
-  private boolean isNobodys(int event) {
-    return opening.ownersByEnvelope(event).stream()
-        .allMatch(
-            ids ->
-                ids.stream()
-                    .anyMatch(
-                        id ->
-                            SealPlan.isGone(id)
-                                || partition.keys().erasedAt(id.hi(), id.lo()) != 0));
   }
 
   private Row hashed(EventBatch withKeys, int event, boolean deletes) {

@@ -67,8 +67,10 @@ public final class Pins {
               for (int event = 0; event < rows.events.count(); event++) {
                 List<Long> key = List.of(rows.hi(event), rows.lo(event));
                 long offset = rows.events.offset(event);
-                if (rows.row(event).hasKey() && (has(offset) || last.containsKey(key))) {
+                if (rows.row(event).supersedes() && last.containsKey(key)) {
                   last.put(key, offset);
+                } else if (rows.row(event).hasKey() && has(offset)) {
+                  last.putIfAbsent(key, offset);
                 }
               }
               return Futures.done();

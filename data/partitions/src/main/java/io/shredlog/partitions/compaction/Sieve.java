@@ -92,7 +92,7 @@ public final class Sieve {
       mapIsStale = false;
     }
     for (int event = 0; event < events.count() && events.offset(event) < mappedTo; event++) {
-      if (rows.row(event).hasKey()
+      if (rows.row(event).supersedes()
           && !lastOffsets.put(rows.hi(event), rows.lo(event), events.offset(event))) {
         mappedTo = events.offset(event);
       }
@@ -154,7 +154,7 @@ public final class Sieve {
       return false;
     }
     return switch (row) {
-      case VALUE, NO_KEY -> true;
+      case VALUE, QUARANTINED, NO_KEY -> true;
       case ERASED -> isPinned(offset, round);
       case LOST -> {
         doubtFrom = Math.min(doubtFrom, offset);

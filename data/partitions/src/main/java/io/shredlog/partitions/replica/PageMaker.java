@@ -19,6 +19,7 @@ import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.RowMarks;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -82,9 +83,14 @@ final class PageMaker {
   private final SealPlan plan = SealPlan.forWindows();
   private final StoredTypes storedTypes = new StoredTypes();
   private final EventPage own = new EventPage();
+
+  /** In a table's page, the rows that still have someone's values. */
+  private final BitSet ownedRows = new BitSet();
+
   private EventPage page = own;
   private Form form = Form.PRODUCED;
   private boolean serving;
+  private boolean servingTable;
   private long endOffset;
   private long heldBytes;
 
@@ -105,19 +111,28 @@ final class PageMaker {
   /**
    * As {@link #make}, for a consumer, and not for sealing again.
    *
-   * @param table whether to leave out rows that lack part of their key, and so could pass for
-   *     others
+   * @param table whether a row that lacks part of its key could pass for another. It then gets no
+   *     key, or is left out if a pass would drop it.
    */
   CompletableFuture<ViewPage> serve(Order order, StoredPage stored, boolean table) {
-    return fill(order, stored, own, true)
+    return fill(order, stored, own, true, table)
         .thenApply(
             _ -> {
               boolean marked = form == Form.SEALED ? order.view().open() : order.mask() != null;
-              if (marked && table) {
-                EventBatch rows = own.events();
-                own.remove(row -> RowMarks.isKeyErased(rows, row) || RowMarks.isKeyLost(rows, row));
+              EventBatch rows = own.events();
+              boolean brokenKeys =
+                  marked
+                      && table
+                      && IntStream.range(0, rows.count())
+                          .anyMatch(row -> RowMarks.isKeyBroken(rows, row));
+              if (brokenKeys) {
+                own.remove(row -> !ownedRows.get(row) && RowMarks.isKeyErased(rows, row));
               }
               if (marked && DecodableBlanks.mend(own.events(), order.rules(), own.spare())) {
+                own.swap();
+              }
+              if (brokenKeys) {
+                RowMarks.copyWithoutBrokenKeys(own.events(), own.spare());
                 own.swap();
               }
               if (marked && EmptiedHeaders.needed(own.events())) {
@@ -129,12 +144,14 @@ final class PageMaker {
   }
 
   CompletableFuture<Void> fill(Order order, StoredPage stored, EventPage into) {
-    return fill(order, stored, into, false);
+    return fill(order, stored, into, false, false);
   }
 
   private CompletableFuture<Void> fill(
-      Order order, StoredPage stored, EventPage into, boolean forConsumer) {
+      Order order, StoredPage stored, EventPage into, boolean forConsumer, boolean table) {
     serving = forConsumer;
+    servingTable = table;
+    ownedRows.clear();
 
     page = into;
     storedTypes.use(order.typing());
@@ -214,6 +231,7 @@ final class PageMaker {
         .thenCompose(
             _ -> {
               page.swap();
+              noteOwnedRows(opening::isWhollyErased);
               if (storedTypes.mendBranches(page.events(), opening::type, page.spare())) {
                 page.swap();
               }
@@ -243,6 +261,7 @@ final class PageMaker {
         order,
         Keys.Need.ERASED_OR_NOT,
         ticket -> {
+          noteOwnedRows(plan::isWhollyErased);
           if (withholding != null) {
             withholding.mask(plan, page.events(), page.spare());
             page.swap();
@@ -261,6 +280,14 @@ final class PageMaker {
           ErasureGuard both = opened == null ? ticket : new BothGuards(opened, ticket);
           return finish(plan::type, guard.apply(both));
         });
+  }
+
+  private void noteOwnedRows(IntPredicate whollyErased) {
+    if (servingTable) {
+      IntStream.range(0, page.events().count())
+          .filter(whollyErased.negate())
+          .forEach(ownedRows::set);
+    }
   }
 
   private CompletableFuture<Void> withKeys(
