@@ -29,7 +29,7 @@ The design challenged every request to the coordinator, and trusted any connecti
 With the challenge of ends defeated it finds aborted reads, torn transactions and lost writes. Without that of batches it finds aborted reads.
 
 With real clients and a killed node, one of kafkajs's 200 transfers had only one of its two events. Both partitions had as many hidden offsets, so the other was never stored.
-That fits a known fault of the client, whose retry leaves out any node that answered the first try. No server can see that, so the manual and the test keep each `send` to one partition.
+That was [atoms-5](bug-atoms-5-kafkajs-skips-a-partition.md).
 
 ## Backups
 

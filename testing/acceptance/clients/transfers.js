@@ -11,9 +11,7 @@ async function main(topic, count) {
     try {
       await producer.connect()
       const transaction = await producer.transaction()
-      // Its retry of a send to several partitions can leave one out, so each has its own.
-      await transaction.send({ topic, messages: [{ partition: 0, value }] })
-      await transaction.send({ topic, messages: [{ partition: 1, value }] })
+      await transaction.send({ topic, messages: [0, 1].map(partition => ({ partition, value })) })
       if (value === 'aborted') {
         await transaction.abort()
       } else {

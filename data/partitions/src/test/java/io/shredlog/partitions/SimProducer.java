@@ -100,6 +100,15 @@ final class SimProducer {
         line -> line.node.transactions().end(id, as, commit, line.caller), verdict -> verdict);
   }
 
+  Verdict commitAsKafkajs(boolean allAdded) {
+    ask(line -> line.node.transactions().vet(id, epoch, line.caller, allAdded), verdict -> verdict);
+    return end(true);
+  }
+
+  void hangUp() {
+    lines.clear();
+  }
+
   void write(int partition, String value) {
     assertThat(add(partition)).isEqualTo(Verdict.OK);
     assertThat(send(partition, value, MOST_TRIES)).isEqualTo(Outcome.OK);

@@ -1,6 +1,7 @@
 package io.shredlog.transactions;
 
 import io.shredlog.raft.GroupId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -32,6 +33,14 @@ public interface Participant {
 
   /** Ends a transaction, if it is open. */
   CompletableFuture<Void> end(Ending ending);
+
+  /**
+   * Whether a producer's open transaction has events here, and no other leader has been here since
+   * that producer began. Only a partition can tell.
+   */
+  default CompletableFuture<Boolean> vouchesFor(ProducerEpoch producer, Duration age) {
+    return CompletableFuture.completedFuture(false);
+  }
 
   /** The transactions that are open. */
   List<Held> held();

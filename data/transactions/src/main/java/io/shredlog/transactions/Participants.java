@@ -42,6 +42,13 @@ public final class Participants {
             TransactionCalls.END,
             (_, call) ->
                 find(call.participant()).end(call.ending()).thenApply(_ -> Nothing.NOTHING));
+    node.env()
+        .rpc()
+        .serve(
+            TransactionCalls.VOUCH,
+            (_, call) ->
+                find(call.participant())
+                    .vouchesFor(call.producer(), Duration.ofMillis(call.ageMillis())));
     node.env().threads().sharedLoop().every(ASK_EVERY, this::sweep);
   }
 

@@ -12,6 +12,9 @@ public final class TransactionCalls {
   /** Asks a participant to end one. */
   public record End(GroupId participant, Ending ending) {}
 
+  /** See {@link Participant#vouchesFor}. */
+  public record Vouch(GroupId participant, ProducerEpoch producer, long ageMillis) {}
+
   /** What has become of a transaction. */
   public enum Fate {
     UNDECIDED,
@@ -25,6 +28,8 @@ public final class TransactionCalls {
       Method.of("transaction.open", Method.Lane.APPEND, Open.class, Nothing.class);
   public static final Method<End, Nothing> END =
       Method.of("transaction.end", Method.Lane.APPEND, End.class, Nothing.class);
+  public static final Method<Vouch, Boolean> VOUCH =
+      Method.of("transaction.vouch", Method.Lane.APPEND, Vouch.class, Boolean.class);
   public static final Method<Opening, Fate> ASK =
       Method.of("transaction.ask", Method.Lane.LIVE, Opening.class, Fate.class);
 

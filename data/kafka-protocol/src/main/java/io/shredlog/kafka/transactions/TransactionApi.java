@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.ToIntFunction;
 import org.apache.kafka.common.message.AddOffsetsToTxnResponseData;
@@ -45,6 +46,7 @@ import org.apache.kafka.common.requests.InitProducerIdRequest;
 /** One connection's requests for producer ids, and to begin and end transactions. */
 public final class TransactionApi {
   private static final int FIRST_VERSION_WITH_EPOCHS = 3;
+  private static final int END_VERSION_OF_KAFKAJS = 1;
 
   private final NodeContext node;
   private final Guard guard;
@@ -52,6 +54,9 @@ public final class TransactionApi {
   private final Transactions transactions;
   private final ToIntFunction<String> shardOfGroup;
   private final long connection = Caller.nextConnection();
+
+  /** Whether no request for partitions has been refused since the last end. */
+  private final AtomicBoolean allAdded = new AtomicBoolean(true);
 
   public TransactionApi(
       NodeContext node, Guard guard, Partitions partitions, ToIntFunction<String> shardOfGroup) {
@@ -90,6 +95,7 @@ public final class TransactionApi {
     if (!guard.mayTransactAs(request, data.transactionalId())) {
       return completedFuture(request.refuse(deniedId()));
     }
+    allAdded.set(true);
     ProducerEpoch had =
         data.producerId() < 0 ? null : new ProducerEpoch(data.producerId(), data.producerEpoch());
     return transactions
@@ -131,6 +137,7 @@ public final class TransactionApi {
       }
     }
     if (!refused.isEmpty() || placements.isEmpty()) {
+      allAdded.set(false);
       return completedFuture(
           reply(data, id -> refused.getOrDefault(id, Errors.OPERATION_NOT_ATTEMPTED)));
     }
@@ -140,7 +147,11 @@ public final class TransactionApi {
             new ProducerEpoch(data.v3AndBelowProducerId(), data.v3AndBelowProducerEpoch()),
             placements.stream().distinct().toList(),
             callerOf(request))
-        .thenApply(verdict -> reply(data, _ -> errorOf(verdict, request)));
+        .thenApply(
+            verdict -> {
+              allAdded.compareAndSet(true, verdict == Verdict.OK);
+              return reply(data, _ -> errorOf(verdict, request));
+            });
   }
 
   private static ApiMessage reply(
@@ -192,14 +203,29 @@ public final class TransactionApi {
       return completedFuture(request.refuse(deniedId()));
     }
     var producer = new ProducerEpoch(data.producerId(), data.producerEpoch());
-    return (data.committed() ? partitions.confirmAwake() : Futures.done())
+    Caller caller = callerOf(request);
+    boolean added = allAdded.getAndSet(true);
+    boolean mayBeKafkajs =
+        request.peer().library().isEmpty() && request.requestVersion() == END_VERSION_OF_KAFKAJS;
+    CompletableFuture<Verdict> vetted =
+        data.committed() && mayBeKafkajs
+            ? transactions.vet(data.transactionalId(), producer, caller, added)
+            : completedFuture(Verdict.OK);
+    return vetted
         .thenCompose(
-            _ ->
-                transactions.end(
-                    data.transactionalId(), producer, data.committed(), callerOf(request)))
+            verdict ->
+                verdict == Verdict.OK
+                    ? end(data.transactionalId(), producer, data.committed(), caller)
+                    : vetted)
         .exceptionally(_ -> Verdict.NOT_COORDINATOR)
         .thenApply(
             verdict -> new EndTxnResponseData().setErrorCode(errorOf(verdict, request).code()));
+  }
+
+  private CompletableFuture<Verdict> end(
+      String id, ProducerEpoch producer, boolean commit, Caller caller) {
+    return (commit ? partitions.confirmAwake() : Futures.done())
+        .thenCompose(_ -> transactions.end(id, producer, commit, caller));
   }
 
   private Errors deniedId() {

@@ -8,6 +8,8 @@ import io.shredlog.raft.GroupId;
 import io.shredlog.transactions.Ending;
 import io.shredlog.transactions.Opening;
 import io.shredlog.transactions.Participant;
+import io.shredlog.transactions.ProducerEpoch;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -93,6 +95,21 @@ public final class PartitionParticipant implements Participant {
                   .whenComplete((_, _) -> changing.remove(producerId))
                   .thenApply(_ -> outcome.get());
             });
+  }
+
+  @Override
+  public CompletableFuture<Boolean> vouchesFor(ProducerEpoch producer, Duration age) {
+    return partition
+        .replica()
+        .confirmLeadership()
+        .thenApplyAsync(
+            _ -> {
+              OpenTransactions.Open open = machine.transactions().of(producer.id());
+              return partition.sequencer().isOnlyLeaderWithin(age)
+                  && open != null
+                  && open.firstOffset() != null;
+            },
+            partition.replica().loop());
   }
 
   /** A producer's open transaction. */

@@ -1,6 +1,7 @@
 package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.LostOffsets;
+import io.shredlog.env.Clock;
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
@@ -11,6 +12,7 @@ import io.shredlog.raft.Replica;
 import io.shredlog.raft.core.Terms;
 import io.shredlog.segmentlog.SegmentLog;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,8 @@ final class Sequencer {
   private final Replica<PartitionState> replica;
   private final long term;
   private final long termStart;
+  private final Clock clock;
+  private final long electedAtNanos;
   private final PartitionMachine machine;
   private final LocalPartition partition;
 
@@ -43,7 +47,8 @@ final class Sequencer {
   private long recoveries;
   private CompletableFuture<PartitionState> lastProposal;
 
-  Sequencer(LocalPartition partition, long term, PartitionMachine machine) {
+  Sequencer(LocalPartition partition, long term, PartitionMachine machine, Clock clock) {
+    this.clock = clock;
     this.partition = partition;
     this.term = term;
     this.machine = machine;
@@ -51,9 +56,17 @@ final class Sequencer {
     // The draft leaves transactions out: whatever must stop at them goes by what is applied.
     draft = machine.applied().state().openFrom(null);
     termStart = draft.appendedEnd();
+    electedAtNanos = clock.nanos();
     hasClientEvents = machine.applied().hasClientEvents();
     recoveries = machine.applied().recoveriesBy(term);
     lastProposal = CompletableFuture.completedFuture(draft);
+  }
+
+  /** Whether the partition has had no other leader for so long, or ever. */
+  boolean isOnlyLeaderWithin(Duration time) {
+    SegmentLog log = partition.log();
+    return clock.nanos() - electedAtNanos > time.toNanos()
+        || (log.firstIndex() <= 1 && log.term(1) == term);
   }
 
   /** Where the log will end. */

@@ -14,7 +14,6 @@ import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.core.Terms;
 import io.shredlog.transactions.Caller;
-import io.shredlog.transactions.Challenge;
 import io.shredlog.transactions.Opening;
 import io.shredlog.transactions.ProducerEpoch;
 import io.shredlog.transactions.TransactionCalls.Fate;
@@ -79,7 +78,7 @@ final class Coordinator {
     for (IdState state : table.all()) {
       Transaction unfinished = state.unfinished();
       if (unfinished != null) {
-        underway.put(state.id(), new Underway(unfinished.number(), new Challenge()));
+        underway.put(state.id(), new Underway(unfinished.number(), null));
       }
     }
     ticks = loop.every(TICK, this::tick);
@@ -125,7 +124,13 @@ final class Coordinator {
   }
 
   private Holder holderFor(Claim claim, ProducerEpoch producer) {
-    return new Holder(producer, claim.had(), claim.timeoutMillis(), Terms.recoveries(term), 0);
+    return new Holder(
+        producer,
+        claim.had(),
+        claim.timeoutMillis(),
+        Terms.recoveries(term),
+        0,
+        host.node.time().bestGuess());
   }
 
   private ProducerEpoch after(ProducerEpoch last, long marks) {
@@ -178,7 +183,7 @@ final class Coordinator {
     }
     ProducerEpoch producer = state.holder().producer();
     var number = new TransactionNumber(term, ++serial);
-    underway.put(state.id(), new Underway(number, Challenge.answering(caller)));
+    underway.put(state.id(), new Underway(number, caller));
     return join(
         state,
         new Transaction(
@@ -275,6 +280,26 @@ final class Coordinator {
         });
   }
 
+  /** See {@link Transactions#vet}. */
+  CompletableFuture<Verdict> vet(
+      String id, ProducerEpoch producer, Caller caller, boolean allAdded) {
+    return inTurn(
+        id,
+        () -> {
+          IdState state = table.get(id);
+          Transaction open = state != null && holds(state, producer) ? state.open() : null;
+          if (state == null || open == null) {
+            return completedFuture(Verdict.OK);
+          }
+          // Otherwise it may have meant to write to a partition that isn't among these.
+          return allAdded && underwayOf(state).wasBegunBy(caller)
+              ? SkippedSends.ruledOut(host.node, state.holder(), open)
+                  .thenComposeAsync(
+                      whole -> whole ? completedFuture(Verdict.OK) : fence(state), loop)
+              : fence(state);
+        });
+  }
+
   /** The producer may go on by asking for a new epoch, unless another has taken the id by then. */
   private CompletableFuture<Verdict> fence(IdState state) {
     Holder holder = state.holder();
@@ -286,7 +311,8 @@ final class Coordinator {
                 last,
                 holder.timeoutMillis(),
                 holder.recoveries(),
-                0)),
+                0,
+                holder.sinceMillis())),
         false);
   }
 

@@ -30,15 +30,17 @@ public record IdState(
    * @param recoveries how often the shard had been recovered. Another recovery may have lost a
    *     later holder.
    * @param aborts see {@link Opening#aborts}
+   * @param sinceMillis when it asked for the id
    */
   public record Holder(
       ProducerEpoch producer,
       @Nullable ProducerEpoch previous,
       int timeoutMillis,
       long recoveries,
-      int aborts) {
+      int aborts,
+      long sinceMillis) {
     Holder afterAbort() {
-      return new Holder(producer, previous, timeoutMillis, recoveries, aborts + 1);
+      return new Holder(producer, previous, timeoutMillis, recoveries, aborts + 1, sinceMillis);
     }
   }
 

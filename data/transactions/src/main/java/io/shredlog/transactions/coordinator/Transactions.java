@@ -126,6 +126,20 @@ public final class Transactions {
         id, coordinator -> coordinator.end(id, producer, commit, caller), Verdict.NOT_COORDINATOR);
   }
 
+  /**
+   * Aborts a producer's open transaction, and fences it, unless {@link SkippedSends} are ruled out.
+   * After OK its commit may be tried, which then tells it.
+   *
+   * @param allAdded whether the caller got every participant that it asked for
+   */
+  public CompletableFuture<Verdict> vet(
+      String id, ProducerEpoch producer, Caller caller, boolean allAdded) {
+    return ask(
+        id,
+        coordinator -> coordinator.vet(id, producer, caller, allAdded),
+        Verdict.NOT_COORDINATOR);
+  }
+
   /** An id's state, if it has one. It is refused unless this node coordinates it. */
   public CompletableFuture<Optional<IdState>> describe(String id) {
     return Futures.done()

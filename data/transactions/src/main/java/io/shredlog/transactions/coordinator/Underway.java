@@ -1,5 +1,6 @@
 package io.shredlog.transactions.coordinator;
 
+import io.shredlog.transactions.Caller;
 import io.shredlog.transactions.Challenge;
 import io.shredlog.transactions.TransactionNumber;
 import java.util.concurrent.CompletableFuture;
@@ -16,11 +17,18 @@ final class Underway {
   /** It counts only time in which its producer could have committed it. */
   long openMillis;
 
+  private final @Nullable Caller beginner;
   private @Nullable CompletableFuture<?> ending;
 
-  Underway(TransactionNumber number, Challenge challenge) {
+  /** One that an earlier coordinator began has no beginner. */
+  Underway(TransactionNumber number, @Nullable Caller beginner) {
     this.number = number;
-    this.challenge = challenge;
+    this.beginner = beginner;
+    challenge = beginner == null ? new Challenge() : Challenge.answering(beginner);
+  }
+
+  boolean wasBegunBy(Caller caller) {
+    return beginner != null && beginner.connection() == caller.connection();
   }
 
   /** Tells the participants the outcome, unless that is done or being done. */
