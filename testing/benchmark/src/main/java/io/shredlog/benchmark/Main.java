@@ -20,6 +20,7 @@ public final class Main {
         PromisesCommand.class,
         PeerCommand.class,
         AppendsCommand.class,
+        OverloadCommand.class,
         WideCommand.class,
         RegistryCommand.class,
         WorkerCommand.class,

@@ -10,17 +10,15 @@ import io.shredlog.benchmark.traffic.Event;
 import io.shredlog.benchmark.traffic.Traffic;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.stream.IntStream;
-import org.apache.kafka.common.TopicPartition;
 
 /**
  * Producers append the main job's live events to a new stream, each event when it is due. Then all
  * of them are read back. A wrong answer stops the run.
  */
 public final class AppendTrial implements Sender.Listener {
-  private static final Duration PATIENCE = Duration.ofSeconds(60);
-  private static final int PEOPLE = 3_000_000;
+  static final Duration PATIENCE = Duration.ofSeconds(60);
+  static final int PEOPLE = 3_000_000;
 
   // Waking for every event would cost more than sending it. The wait counts in its latency.
   private static final long OVERSLEEP_NANOS = 250_000;
@@ -66,7 +64,7 @@ public final class AppendTrial implements Sender.Listener {
             .toList();
     try {
       Figures figures = measure();
-      readBack();
+      receipts.readBack(new Connection(contender.bootstrap(), stream));
       return figures;
     } finally {
       stopped = true;
@@ -120,29 +118,5 @@ public final class AppendTrial implements Sender.Listener {
     return contender.servers().stream()
         .mapToLong(server -> server.info().totalCpuDuration().orElseThrow().toNanos())
         .sum();
-  }
-
-  private void readBack() {
-    var connection = new Connection(contender.bootstrap(), stream);
-    try (var consumer = connection.consumer(Contender.READER, Map.of())) {
-      List<TopicPartition> partitions =
-          IntStream.range(0, load.partitions())
-              .mapToObj(partition -> new TopicPartition(stream, partition))
-              .toList();
-      consumer.assign(partitions);
-      consumer.seekToBeginning(partitions);
-      long stored = consumer.endOffsets(partitions).values().stream().mapToLong(end -> end).sum();
-      if (stored != load.events()) {
-        throw new RunFailed(
-            "%,d events were sent, and %,d stored.".formatted(load.events(), stored));
-      }
-      while (receipts.read() < stored) {
-        var records = consumer.poll(PATIENCE);
-        if (records.isEmpty()) {
-          throw new RunFailed("Some acknowledged events could not be read.");
-        }
-        records.forEach(receipts::check);
-      }
-    }
   }
 }

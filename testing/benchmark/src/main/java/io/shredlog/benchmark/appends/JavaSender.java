@@ -14,13 +14,19 @@ final class JavaSender implements Sender {
   private final Listener listener;
 
   JavaSender(String bootstrap, String stream, Listener listener) {
-    this.stream = stream;
-    this.listener = listener;
-    producer =
+    this(
         new KafkaProducer<>(
             Map.of("bootstrap.servers", bootstrap),
             new ByteArraySerializer(),
-            new ByteArraySerializer());
+            new ByteArraySerializer()),
+        stream,
+        listener);
+  }
+
+  JavaSender(KafkaProducer<byte[], byte[]> producer, String stream, Listener listener) {
+    this.producer = producer;
+    this.stream = stream;
+    this.listener = listener;
   }
 
   @Override

@@ -1,12 +1,16 @@
 package io.shredlog.benchmark.appends;
 
+import io.shredlog.benchmark.clients.Connection;
 import io.shredlog.benchmark.operator.RunFailed;
 import io.shredlog.benchmark.traffic.Event;
 import io.shredlog.benchmark.traffic.Traffic;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +72,30 @@ final class Receipts {
 
   synchronized long read() {
     return read;
+  }
+
+  /** Throws unless the stream holds just the acknowledged events, each where it was put. */
+  void readBack(Connection connection) {
+
+    try (var consumer = connection.consumer(Contender.READER, Map.of())) {
+      List<TopicPartition> partitions =
+          IntStream.range(0, traffic.layout().partitions())
+              .mapToObj(partition -> new TopicPartition(connection.stream(), partition))
+              .toList();
+      consumer.assign(partitions);
+      consumer.seekToBeginning(partitions);
+      long stored = consumer.endOffsets(partitions).values().stream().mapToLong(end -> end).sum();
+      if (stored != count()) {
+        throw new RunFailed("%,d events were sent, and %,d stored.".formatted(count(), stored));
+      }
+      while (read() < stored) {
+        var records = consumer.poll(AppendTrial.PATIENCE);
+        if (records.isEmpty()) {
+          throw new RunFailed("Some acknowledged events could not be read.");
+        }
+        records.forEach(this::check);
+      }
+    }
   }
 
   private static boolean matches(Event event, ConsumerRecord<byte[], byte[]> record) {

@@ -2,7 +2,7 @@ package io.shredlog.benchmark.appends;
 
 import io.shredlog.benchmark.traffic.Event;
 
-/** One stock producer, on its default settings. Its library chooses each event's partition. */
+/** One stock producer. Its library chooses each event's partition. */
 interface Sender extends AutoCloseable {
   /** Hears each event's fate, on a thread of the producer's. */
   interface Listener {
