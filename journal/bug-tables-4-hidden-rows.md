@@ -15,7 +15,7 @@
 - Make the record delete the row that it replaced. That takes the key, or a digest of it, after its destruction, which is what an erasure forbids. So an older value stands, and the manual says so.
 - Force a pass before `quarantine destroy`. Passes wait for migrations and backups, and this one would delete the last good value for the sake of a broken one.
 
-**Fix.** Both now leave a record out only if its key is erased and it `isWhollyErased`. Any other with a broken key, a lost one too, is served with a null key. A record whose key is quarantined supersedes nothing, as if it had been refused.
+**Fix.** Both now leave a record out only if its key is erased and it `isWhollyErased`. Pages also leave out one that is wholly lost, which passes keep. Any other with a broken key is served with a null key. A record whose key is quarantined supersedes nothing, as if it had been refused.
 
 **Tests.** `KeylessRowsTest`.
 

@@ -214,9 +214,19 @@ public final class Opening {
 
   /** Whether erasures have taken all that was sealed in an event that has been opened. */
   public boolean isWhollyErased(int event) {
+    return isEachEnvelope(event, ERASED, ERASED);
+  }
+
+  /** The same, counting what is under a lost key too. */
+  public boolean isWhollyErasedOrLost(int event) {
+    return isEachEnvelope(event, ERASED, LOST);
+  }
+
+  private boolean isEachEnvelope(int event, int one, int other) {
     int end = starts.get(event + 1, FIRST_ENVELOPE);
     for (int envelope = starts.get(event, FIRST_ENVELOPE); envelope < end; envelope++) {
-      if (envelopes.get(envelope, NEXT_FILL) != ERASED) {
+      int state = envelopes.get(envelope, NEXT_FILL);
+      if (state != one && state != other) {
         return false;
       }
     }

@@ -112,7 +112,7 @@ final class PageMaker {
    * As {@link #make}, for a consumer, and not for sealing again.
    *
    * @param table whether a row that lacks part of its key could pass for another. It then gets no
-   *     key, or is left out if a pass would drop it.
+   *     key, or is left out if nobody's values are left in it.
    */
   CompletableFuture<ViewPage> serve(Order order, StoredPage stored, boolean table) {
     return fill(order, stored, own, true, table)
@@ -126,7 +126,7 @@ final class PageMaker {
                       && IntStream.range(0, rows.count())
                           .anyMatch(row -> RowMarks.isKeyBroken(rows, row));
               if (brokenKeys) {
-                own.remove(row -> !ownedRows.get(row) && RowMarks.isKeyErased(rows, row));
+                own.remove(row -> !ownedRows.get(row) && RowMarks.isKeyBroken(rows, row));
               }
               if (marked && DecodableBlanks.mend(own.events(), order.rules(), own.spare())) {
                 own.swap();
@@ -231,7 +231,7 @@ final class PageMaker {
         .thenCompose(
             _ -> {
               page.swap();
-              noteOwnedRows(opening::isWhollyErased);
+              noteOwnedRows(opening::isWhollyErasedOrLost);
               if (storedTypes.mendBranches(page.events(), opening::type, page.spare())) {
                 page.swap();
               }
