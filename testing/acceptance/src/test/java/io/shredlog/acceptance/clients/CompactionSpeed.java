@@ -6,6 +6,7 @@ import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -55,6 +56,7 @@ class CompactionSpeed {
   private void shredlog(String kind) throws Exception {
     try (LocalCluster cluster = Clusters.start()) {
       Clusters.restartWithMemory(cluster, 4096);
+      runAsServers(cluster);
       String contents =
           kind.equals("plaintext")
               ? "--plaintext"
@@ -78,6 +80,20 @@ class CompactionSpeed {
           cluster.nodes().stream().mapToLong(Server::residentBytes).max().orElseThrow() >> 20);
       check(account);
     }
+  }
+
+  /** On few cores, {@code local start} would keep the optimising compiler from the pass. */
+  private static void runAsServers(LocalCluster cluster) throws IOException {
+    Server.killTogether(cluster.nodes());
+    for (Server node : cluster.nodes()) {
+      Path config = cluster.folder().resolve("config/" + node.name() + ".yaml");
+      new ProcessBuilder(Clusters.LAUNCHER.toString(), "node", "run", "--config", config.toString())
+          .redirectErrorStream(true)
+          .redirectOutput(cluster.folder().resolve("logs/" + node.name() + ".log").toFile())
+          .start();
+    }
+    Program.await(
+        () -> cluster.shredlog().attempt("cluster", "status").exitCode() == 0, () -> "the nodes");
   }
 
   /** One broker, since each of its replicas cleans for itself. Its map holds every key. */
