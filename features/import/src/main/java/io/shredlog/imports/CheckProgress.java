@@ -58,6 +58,12 @@ public record CheckProgress(
     return streamId + "/" + partition;
   }
 
+  /** Whether any of the offsets that were compared has no event here. */
+  boolean metGaps(Import row) {
+    long found = events.values().stream().mapToLong(Long::longValue).sum();
+    return through - row.startOffsets().get(partition) > found + skipped;
+  }
+
   CheckProgress advanced(
       long offset, Map<String, Long> more, long unmatched, @Nullable Mark newest) {
     Map<String, Long> sum = new TreeMap<>(events);

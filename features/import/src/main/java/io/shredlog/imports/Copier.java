@@ -8,7 +8,6 @@ import io.shredlog.imports.Shares.Share;
 import io.shredlog.imports.SourceReader.Run;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
-import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.BatchWriter;
@@ -100,8 +99,6 @@ final class Copier implements ImportTask {
     reader = reader == null ? new SourceReader(source, this::judge) : reader;
     reader.drop(changes.ended().stream().map(share -> share.row().topic()).toList());
     reader.add(begin(changes.begun(), setbacks));
-    changes.ended().forEach(tombstones::drop);
-    shares.all().forEach(share -> setbacks.attempt(share.row(), () -> tombstones.follow(share)));
     if (pace.isAhead()) {
       catchingUp = false;
       Thread.sleep(20);
@@ -118,6 +115,7 @@ final class Copier implements ImportTask {
   private void copyFrom(SourceReader from, Setbacks setbacks) {
     List<Run> runs = from.poll(setbacks);
     pace.count(from.gatheredBytes());
+    tombstones.check(runs, shares, setbacks);
     for (Run run : runs) {
       Import row = shares.of(run.topic()).row();
       setbacks.attempt(row, () -> copy(row, run, setbacks));
@@ -149,21 +147,13 @@ final class Copier implements ImportTask {
     Share share = shares.of(loss.topic());
     SourceTopic topic = source.topic(loss.topic());
     share.row().requireOf(topic.describe());
-    requireStillNeeded(share.partition(loss.partition()), loss.offset());
+    share.requireStillNeeded(source, loss.partition(), loss.offset());
     if (!loss.truncated()) {
       topic.requireLacking(loss.partition(), loss.offset());
     }
     return new ImportStopped(
         "The source's partition %d was trimmed or truncated, and no longer has offset %d. Import it into a new stream."
             .formatted(loss.partition(), loss.offset()));
-  }
-
-  /** A leader that was paused may ask for what its successor has long since copied. */
-  private void requireStillNeeded(Partition partition, long offset) {
-    source.await(partition.replica().confirmLeadership());
-    if (partition.state().appendedEnd() > offset) {
-      throw Refusal.unavailable("The log has gone on without this reader, which starts again.");
-    }
   }
 
   private Map<Integer, Long> resumePoints(Share share, Setbacks setbacks) {
@@ -188,7 +178,6 @@ final class Copier implements ImportTask {
 
   private void copy(Import row, Run run, Setbacks setbacks) {
     requireTimestamps(row, run);
-    tombstones.check(row, run);
     EventBatch events = run.events();
     long from = run.from();
     int next = run.first();
@@ -314,7 +303,6 @@ final class Copier implements ImportTask {
 
   @Override
   public void reset() {
-    tombstones.clear();
     catchingUp = false;
     flights.clear();
     flightBytes = 0;

@@ -92,6 +92,7 @@ final class ImportWork {
       tasks.add(new SourceMembersWatch(node, source, led));
       tasks.add(new NewPartitionsWatch(node, source, led));
       tasks.add(new LateWriteWatch(source, led, node.alarms()));
+      tasks.add(new LevelWatch(source, led, node.metadata(), node.env().clock()));
       var pace = new CopyPace(node.metadata(), link);
       int cores = node.env().threads().cores();
       List<Copier> copiers =

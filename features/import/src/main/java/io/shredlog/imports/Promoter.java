@@ -301,6 +301,7 @@ final class Promoter implements AutoCloseable {
           setbacks);
     }
     source.requireWhole(some, setbacks);
+    new TombstoneWatch(source, node.metadata(), node.env().clock()).checkUnwatched(some, setbacks);
   }
 
   private void requireNoGrowth() {

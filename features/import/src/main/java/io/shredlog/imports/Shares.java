@@ -1,5 +1,6 @@
 package io.shredlog.imports;
 
+import io.shredlog.env.Refusal;
 import io.shredlog.partitions.Partition;
 import java.time.Duration;
 import java.util.Collection;
@@ -21,6 +22,14 @@ final class Shares {
   record Share(Import row, Map<Integer, Partition> partitions) {
     Partition partition(int index) {
       return Objects.requireNonNull(partitions.get(index));
+    }
+
+    /** A leader that was paused may ask for what its successor has long since copied. */
+    void requireStillNeeded(Source source, int index, long offset) {
+      source.await(partition(index).replica().confirmLeadership());
+      if (partition(index).state().appendedEnd() > offset) {
+        throw Refusal.unavailable("The log has gone on without this reader, which starts again.");
+      }
     }
   }
 

@@ -139,25 +139,30 @@ final class Source implements AutoCloseable {
     var latest = offsets(partitionsByTopic, OffsetSpec.latest());
     var topics = describe(partitionsByTopic.keySet());
     Map<Node, List<TopicPartition>> replicas = new HashMap<>();
+    Map<TopicPartition, Long> highest = new HashMap<>();
+    Map<String, Refusal> refused = new HashMap<>();
     partitionsByTopic.forEach(
         (topic, partitions) -> {
-          for (TopicPartitionInfo info : topics.apply(topic).partitions()) {
-            if (info.partition() < partitions && info.replicas().size() > 1) {
-              var partition = new TopicPartition(topic, info.partition());
-              info.replicas().stream()
-                  .filter(broker -> !broker.isEmpty())
-                  .forEach(
-                      broker ->
-                          replicas.computeIfAbsent(broker, _ -> new ArrayList<>()).add(partition));
+          try {
+            List<Long> ends = latest.apply(topic);
+            IntStream.range(0, ends.size())
+                .forEach(n -> highest.put(new TopicPartition(topic, n), ends.get(n)));
+            for (TopicPartitionInfo info : topics.apply(topic).partitions()) {
+              if (info.partition() < partitions && info.replicas().size() > 1) {
+                var partition = new TopicPartition(topic, info.partition());
+                info.replicas().stream()
+                    .filter(broker -> !broker.isEmpty())
+                    .forEach(
+                        broker ->
+                            replicas
+                                .computeIfAbsent(broker, _ -> new ArrayList<>())
+                                .add(partition));
+              }
             }
+          } catch (Refusal e) {
+            refused.put(topic, e);
           }
         });
-    Map<TopicPartition, Long> highest = new HashMap<>();
-    for (String topic : partitionsByTopic.keySet()) {
-      List<Long> ends = latest.apply(topic);
-      IntStream.range(0, ends.size())
-          .forEach(n -> highest.put(new TopicPartition(topic, n), ends.get(n)));
-    }
     try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
       var views =
           replicas.entrySet().stream()
@@ -165,8 +170,14 @@ final class Source implements AutoCloseable {
               .toList();
       views.forEach(view -> await(view).forEach((of, end) -> highest.merge(of, end, Math::max)));
     }
-    return topic ->
-        partitionsOf(topic, partitionsByTopic).map(of -> highest.getOrDefault(of, 0L)).toList();
+    return topic -> {
+      if (refused.containsKey(topic)) {
+        throw refused.get(topic);
+      }
+      return partitionsOf(topic, partitionsByTopic)
+          .map(of -> highest.getOrDefault(of, 0L))
+          .toList();
+    };
   }
 
   private Map<TopicPartition, Long> endsAccordingTo(Node broker, List<TopicPartition> held) {

@@ -1,43 +1,32 @@
 package io.shredlog.imports;
 
-import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.Metadata;
-import io.shredlog.cluster.MetadataEdit;
-import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Table;
+import io.shredlog.cluster.Rows;
 import io.shredlog.env.Clock;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import io.shredlog.env.Refusal;
+import io.shredlog.imports.SourceReader.Run;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
-import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
- * Stops the import of a compacted topic that may have missed a tombstone, which would bring a
- * deleted row back. Kafka keeps one for {@code delete.retention.ms}. So a gap is harmless only if
- * the import began more recently than that, or has copied all that the source had more recently.
+ * Keeps a copier from passing a gap that may have been a tombstone, which would bring a deleted row
+ * back. Kafka keeps one for {@code delete.retention.ms}, so a gap is harmless only if the
+ * partition's {@link Level} is younger than that. One thread uses this.
  */
 final class TombstoneWatch {
-  private static final int LOOKS_PER_TOMBSTONE = 8;
-  private static final long SHORTEST_GAP_MILLIS = 250;
+  /** Every transaction leaves a gap, so not each can have a question of its own. */
+  private static final long FRESH_MILLIS = 1000;
 
-  /** A partition has everything that its source had at that time. */
-  private record Level(String key, long atMillis) {}
-
-  /** By stream id and partition. */
-  private static final Table<Level> TABLE = new Table<>("import-levels", Level.class);
-
-  /** Where the source's partitions ended, for those that have yet to get there. */
-  private record Look(long atMillis, Map<Integer, Long> ends) {}
+  private record Asked(long atMillis, Function<String, TopicSettings> answers) {}
 
   private final Source source;
   private final Metadata metadata;
   private final Clock clock;
-
-  /** By stream, oldest first. */
-  private final Map<String, Deque<Look>> looks = new HashMap<>();
+  private final Map<String, Asked> askedByTopic = new HashMap<>();
 
   TombstoneWatch(Source source, Metadata metadata, Clock clock) {
     this.source = source;
@@ -45,91 +34,100 @@ final class TombstoneWatch {
     this.clock = clock;
   }
 
-  static void forget(MetadataEdit tx, Import row) {
-    tx.unchecked()
-        .withPrefix(TABLE, row.streamId() + "/")
-        .forEach(level -> tx.delete(TABLE, level.key));
-  }
-
-  /** Refuses to let a run be copied if one of its gaps may have been a tombstone. */
-  void check(Import row, SourceReader.Run run) {
-    boolean hasGap = run.to() - run.from() > run.end() - run.first();
-    OptionalLong limit =
-        hasGap && run.from() > row.startOffsets().get(run.partition())
-            ? tombstoneMillis(row)
-            : OptionalLong.empty();
-    if (limit.isEmpty()) {
-      return;
-    }
-    Level level = metadata.image().get(TABLE, keyOf(row, run.partition()));
-    if (clock.epochMillis() - (level == null ? row.claimedAtMillis() : level.atMillis)
-        > limit.getAsLong()) {
-      throw new ImportStopped(
-          "Partition %d has been behind for longer than the topic's delete.retention.ms of %d, and the source has removed records since. A deleted row could come back. Raise that setting at the source, and import into a new stream."
-              .formatted(run.partition(), limit.getAsLong()));
-    }
-  }
-
-  /** Now and then asks where the source ends, and records when the partitions have got there. */
-  void follow(Shares.Share share) {
-    Import row = share.row();
-    OptionalLong limit = tombstoneMillis(row);
-    if (limit.isEmpty()) {
-      return;
-    }
-    Deque<Look> recent = looks.computeIfAbsent(row.stream(), _ -> new ArrayDeque<>());
+  /** Sets back each import of which one of these runs must not be copied. */
+  void check(List<Run> runs, Shares shares, Setbacks setbacks) {
     long now = clock.epochMillis();
-    if (recent.isEmpty()
-        || now - recent.getLast().atMillis
-            > Math.max(SHORTEST_GAP_MILLIS, limit.getAsLong() / LOOKS_PER_TOMBSTONE)) {
-      List<Long> ends = source.topic(row.topic()).ends(row.startOffsets().size());
-      recent.add(
-          new Look(
-              now,
-              share.partitions().keySet().stream()
-                  .collect(Collectors.toMap(index -> index, ends::get))));
-    }
-    if (recent.size() > LOOKS_PER_TOMBSTONE) {
-      recent.removeFirst();
-    }
-    recent.forEach(look -> record(share, look));
-  }
-
-  private void record(Shares.Share share, Look look) {
-    List<Integer> level =
-        look.ends.entrySet().stream()
-            .filter(end -> share.partition(end.getKey()).state().appendedEnd() >= end.getValue())
-            .map(Map.Entry::getKey)
+    askedByTopic.values().removeIf(asked -> Math.abs(now - asked.atMillis) > FRESH_MILLIS);
+    List<Run> gapped =
+        runs.stream().filter(run -> hasGap(shares.of(run.topic()).row(), run)).toList();
+    List<String> unasked =
+        gapped.stream()
+            .map(Run::topic)
+            .filter(t -> !askedByTopic.containsKey(t))
+            .distinct()
             .toList();
-    if (!level.isEmpty()) {
-      source.await(
-          metadata.update(
-              tx ->
-                  level.stream()
-                      .map(index -> keyOf(share.row(), index))
-                      .forEach(key -> tx.put(TABLE, key, new Level(key, look.atMillis)))));
-      level.forEach(look.ends::remove);
+    var asked = new Asked(now, source.settingsOf(unasked));
+    unasked.forEach(topic -> askedByTopic.put(topic, asked));
+    for (Run run : gapped) {
+      Import row = shares.of(run.topic()).row();
+      var answers = Objects.requireNonNull(askedByTopic.get(run.topic())).answers;
+      setbacks.attempt(
+          row, () -> check(run, shares.of(run.topic()), answers.apply(run.topic()), now));
     }
   }
 
-  /** This node copies those partitions no longer. */
-  void drop(Shares.Share share) {
-    looks.remove(share.row().stream());
+  private void check(Run run, Shares.Share share, TopicSettings settings, long nowMillis) {
+    try {
+      requireHarmless(
+          metadata.image(), share.row(), run.partition(), run.from(), settings, nowMillis);
+    } catch (ImportStopped _) {
+      share.requireStillNeeded(source, run.partition(), run.from());
+      requireHarmless(
+          source.await(metadata.latest()),
+          share.row(),
+          run.partition(),
+          run.from(),
+          settings,
+          nowMillis);
+    }
   }
 
-  void clear() {
-    looks.clear();
+  /** Sets back each import that may have missed one while it was not watched. */
+  void checkUnwatched(List<Import> rows, Setbacks setbacks) {
+    Rows image = metadata.image();
+    List<Import> unwatched =
+        rows.stream()
+            .filter(row -> indexesOf(row).anyMatch(n -> Level.of(image, row, n) == null))
+            .toList();
+    var settings = source.settingsOf(Import.topicsOf(unwatched).keySet());
+    long now = clock.epochMillis();
+    setbacks.attemptEach(
+        unwatched,
+        row ->
+            indexesOf(row)
+                .forEach(
+                    n -> requireHarmlessPast(image, row, n, settings.apply(row.topic()), now)));
   }
 
-  private OptionalLong tombstoneMillis(Import row) {
-    StreamInfo stream = metadata.image().get(StreamInfo.TABLE, row.stream());
-    return stream != null
-            && (stream.compacted() || stream.topicSettings().containsKey(Cleanup.TOMBSTONE_TIME))
-        ? OptionalLong.of(Cleanup.tombstoneMillisIn(stream.topicSettings()))
-        : OptionalLong.empty();
+  private static IntStream indexesOf(Import row) {
+    return IntStream.range(0, row.startOffsets().size());
   }
 
-  private static String keyOf(Import row, int partition) {
-    return row.streamId() + "/" + partition;
+  private static boolean hasGap(Import row, Run run) {
+    return run.to() - run.from() > run.end() - run.first()
+        && run.from() > row.startOffsets().get(run.partition());
+  }
+
+  /** Judges the gaps that were copied unwatched, and gives the offset up to which it could tell. */
+  static long requireHarmlessPast(
+      Rows rows, Import row, int partition, TopicSettings settings, long nowMillis) {
+    CheckProgress checked = CheckProgress.of(rows, row, partition);
+    if (Level.of(rows, row, partition) == null && checked.metGaps(row)) {
+      requireHarmless(rows, row, partition, 0, settings, nowMillis);
+    }
+    return checked.through();
+  }
+
+  /** Throws unless gaps that were met by now, from that offset on, hid no tombstone. */
+  private static void requireHarmless(
+      Rows rows, Import row, int partition, long offset, TopicSettings settings, long nowMillis) {
+    if (settings.areHidden()) {
+      throw Refusal.conflict(
+          "Partition %d has a gap, which may have been a tombstone if the topic is compacted. Allow the import DescribeConfigs on the topic, so that it can tell."
+              .formatted(partition));
+    }
+    Level stored = Level.of(rows, row, partition);
+    Level level = new Level(row, partition, row.claimedAtMillis(), 0, settings.tombstoneMillis());
+    if (stored != null) {
+      level =
+          offset >= stored.through()
+              ? stored.having(level.tombstoneMillis())
+              : level.having(stored.tombstoneMillis());
+    }
+    if (level.hasLapsed(nowMillis)) {
+      throw new ImportStopped(
+          "Partition %d has a gap, and may have been behind for longer than the topic's delete.retention.ms of %d. A deleted row could come back. Import into a new stream, with that setting at the source above the time that the copy takes."
+              .formatted(partition, level.tombstoneMillis()));
+    }
   }
 }

@@ -57,7 +57,9 @@ record TopicSettings(@Nullable Config config) {
         isCompacted() ? compaction(keepAll) : null);
   }
 
-  /** The tombstones' time is always there, since {@link TombstoneWatch} goes by it. */
+  /**
+   * The tombstones' time is always there, since the first {@link Level}s take it from the stream.
+   */
   private Map<String, String> compaction(boolean keepAll) {
     var settings = new TreeMap<>(Cleanup.DEFAULTS);
     settings.replaceAll(this::value);
@@ -84,6 +86,15 @@ record TopicSettings(@Nullable Config config) {
 
   boolean isCompacted() {
     return config != null && mayCompact();
+  }
+
+  boolean areHidden() {
+    return config == null;
+  }
+
+  /** How long the source keeps a tombstone, which is for ever unless it is known to compact. */
+  long tombstoneMillis() {
+    return isCompacted() ? Cleanup.tombstoneMillisIn(compaction(true)) : Long.MAX_VALUE;
   }
 
   boolean mayCompact() {

@@ -20,6 +20,13 @@ import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
 
 /**
  * A real Apache Kafka on loopback. Each broker has an open port, and one for mutual TLS and SASL.
@@ -155,6 +162,18 @@ final class ApacheKafka implements AutoCloseable {
                 .toCompletableFuture()
                 .join(),
         () -> "the leaders of " + topic.name());
+  }
+
+  /** Denies the secured port's user one operation, and allows everyone the rest. */
+  static void deny(Admin admin, ResourceType type, String name, AclOperation operation)
+      throws Exception {
+    var resource = new ResourcePattern(type, name, PatternType.LITERAL);
+    for (var entry :
+        List.of(
+            new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.ALLOW),
+            new AccessControlEntry("User:importer", "*", operation, AclPermissionType.DENY))) {
+      admin.createAcls(List.of(new AclBinding(resource, entry))).all().get();
+    }
   }
 
   Duration cpuTime() {

@@ -25,19 +25,14 @@ import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.consumer.SubscriptionPattern;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
-import org.apache.kafka.common.acl.AccessControlEntry;
-import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.message.OffsetFetchRequestData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestTopic;
 import org.apache.kafka.common.message.OffsetFetchResponseData;
 import org.apache.kafka.common.record.TimestampType;
-import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.Resource;
-import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -192,7 +187,7 @@ class ImportFaultsTest extends Importing {
     write(kafka.account("w"), "denied", 0, 100);
     commitAtSource("allowed", partition, 40);
     commitAtSource("secret", partition, 30);
-    deny(ResourceType.GROUP, "secret", AclOperation.DESCRIBE);
+    ApacheKafka.deny(source, ResourceType.GROUP, "secret", AclOperation.DESCRIBE);
     importAsUser("denied");
     awaitCaughtUp("denied");
 
@@ -216,8 +211,8 @@ class ImportFaultsTest extends Importing {
     TopicPartition partition = create("hidden", 1);
     write(kafka.account("w"), "hidden", 0, 100);
     commitAtSource("unlisted", partition, 30);
-    deny(ResourceType.CLUSTER, Resource.CLUSTER_NAME, AclOperation.DESCRIBE);
-    deny(ResourceType.GROUP, "unlisted", AclOperation.DESCRIBE);
+    ApacheKafka.deny(source, ResourceType.CLUSTER, Resource.CLUSTER_NAME, AclOperation.DESCRIBE);
+    ApacheKafka.deny(source, ResourceType.GROUP, "unlisted", AclOperation.DESCRIBE);
     importAsUser("hidden");
     awaitCaughtUp("hidden");
 
@@ -400,7 +395,7 @@ class ImportFaultsTest extends Importing {
   @Test
   void settingsThatTheSourceHidesAreNamedAndNothingIsDeleted() throws Exception {
     createWith("private", Map.of("retention.ms", "604800000"));
-    deny(ResourceType.TOPIC, "private", AclOperation.DESCRIBE_CONFIGS);
+    ApacheKafka.deny(source, ResourceType.TOPIC, "private", AclOperation.DESCRIBE_CONFIGS);
 
     assertThat(importAsUser("private")).contains("DescribeConfigs");
     assertThat(settingsHere("private").get("retention.ms").value()).isEqualTo("-1");
@@ -466,8 +461,8 @@ class ImportFaultsTest extends Importing {
     TopicPartition partition = create("overlooked", 1);
     write(kafka.account("w"), "overlooked", 0, 100);
     commitAtSource("payouts", partition, 60);
-    deny(ResourceType.CLUSTER, Resource.CLUSTER_NAME, AclOperation.DESCRIBE);
-    deny(ResourceType.GROUP, "payouts", AclOperation.DESCRIBE);
+    ApacheKafka.deny(source, ResourceType.CLUSTER, Resource.CLUSTER_NAME, AclOperation.DESCRIBE);
+    ApacheKafka.deny(source, ResourceType.GROUP, "payouts", AclOperation.DESCRIBE);
     importAsUser("overlooked");
     awaitCaughtUp("overlooked");
 
@@ -755,17 +750,5 @@ class ImportFaultsTest extends Importing {
             "--source-config",
             kafka.securedSettings("right"))
         .text();
-  }
-
-  /** Denies one thing to the import's user, and nothing to anyone else. */
-  private static void deny(ResourceType type, String name, AclOperation operation)
-      throws Exception {
-    var resource = new ResourcePattern(type, name, PatternType.LITERAL);
-    for (var entry :
-        List.of(
-            new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.ALLOW),
-            new AccessControlEntry("User:importer", "*", operation, AclPermissionType.DENY))) {
-      source.createAcls(List.of(new AclBinding(resource, entry))).all().get();
-    }
   }
 }

@@ -3,14 +3,25 @@ package io.shredlog.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.acceptance.Clusters;
+import io.shredlog.acceptance.upgrade.EarlierRelease;
+import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
+import io.shredlog.benchmark.operator.Shredlog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -112,22 +123,52 @@ class ImportedTableTest extends SharedCluster {
 
   @Test
   void anImportThatMayHaveMissedATombstoneStops() throws Exception {
-    List<String> topics = List.of("hasty", "kept-whole", "altered");
+    List<String> topics = List.of("hasty", "kept-whole", "altered", "lowered", "hidden");
+    var secured = kafka.securedAddress() + " --source-config " + kafka.securedSettings("right");
+    try (var admin = source.admin()) {
+      ApacheKafka.deny(admin, ResourceType.TOPIC, "hidden", AclOperation.DESCRIBE_CONFIGS);
+    }
     for (String topic : topics) {
-      create(topic, 2000);
-      Tables.churn(source, topic, -1);
-      awaitCleaning(topic, row -> row.offset() < 200);
-      importTopic(topic, topic.equals("kept-whole") ? " --keep-all" : "");
+      create(topic, topic.equals("lowered") ? 600_000 : 2000);
+      if (topic.equals("hidden")) {
+        try (var producer = source.producer()) {
+          producer.send(new ProducerRecord<>(topic, "8", "row")).get();
+        }
+        Tables.run(cluster, "stream import hidden --topic hidden --from " + secured);
+      } else {
+        Tables.churn(source, topic, -1);
+        awaitCleaning(topic, row -> row.offset() < 200);
+        importTopic(topic, topic.equals("kept-whole") ? " --keep-all" : "");
+      }
       awaitCopy(topic);
     }
     Tables.run(cluster, "stream alter altered --no-compact");
 
     Server.killTogether(cluster.nodes());
+    try (var admin = source.admin()) {
+      var lower =
+          new AlterConfigOp(
+              new ConfigEntry("delete.retention.ms", "2000"), AlterConfigOp.OpType.SET);
+      var topic = new ConfigResource(ConfigResource.Type.TOPIC, "lowered");
+      admin.incrementalAlterConfigs(Map.of(topic, List.of(lower))).all().get();
+    }
     try (var producer = source.producer()) {
       topics.forEach(topic -> producer.send(new ProducerRecord<>(topic, "8", null)));
     }
     topics.forEach(topic -> awaitCleaning(topic, row -> row.key().equals("8")));
     cluster.restart();
+    Program.await(
+        () ->
+            cluster
+                .shredlog()
+                .attempt("alarms")
+                .text()
+                .contains("Allow the import DescribeConfigs"),
+        () -> status("hidden"));
+    assertThat(here("hidden")).doesNotContainKey("tick");
+    try (var admin = source.admin()) {
+      admin.deleteAcls(List.of(AclBindingFilter.ANY)).all().get();
+    }
     for (String topic : topics) {
       Program.await(
           () -> status(topic).contains("A deleted row could come back"), () -> status(topic));
@@ -135,5 +176,38 @@ class ImportedTableTest extends SharedCluster {
           .isNotZero();
       Tables.run(cluster, "stream delete " + topic + " --yes");
     }
+  }
+
+  @Test
+  void anImportThatMayHaveMissedOneBeforeAnUpgradeStops() throws Exception {
+    create("outrun", 2000);
+    create("gapless", 2000);
+    try (var old = LocalCluster.start(EarlierRelease.require("0.3.0").launcher(), List.of());
+        var producer = source.producer()) {
+      for (String topic : List.of("outrun", "gapless")) {
+        producer.send(new ProducerRecord<>(topic, "8", "row")).get();
+        old.shredlog()
+            .run("stream", "import", topic, "--from", source.bootstrap(), "--topic", topic);
+        awaitKey(old, topic, "8");
+      }
+      Server.killTogether(old.nodes());
+      producer.send(new ProducerRecord<>("outrun", "8", null));
+      awaitCleaning("outrun", row -> row.key().equals("8"));
+      old.restart();
+      awaitKey(old, "outrun", "tick");
+
+      Server.killTogether(old.servers());
+      var upgraded = new Shredlog(Clusters.LAUNCHER, old.profile().file());
+      upgraded.run("local", "start", old.folder());
+      Supplier<String> status = () -> upgraded.attempt("stream", "import-status", "outrun").text();
+      Program.await(() -> status.get().contains("A deleted row could come back"), status);
+      upgraded.run("stream", "promote", "gapless", "--without", "compaction", "--yes");
+    }
+  }
+
+  private static void awaitKey(LocalCluster at, String topic, String key) {
+    Program.await(
+        () -> Tables.fold(Account.on(at, "folder"), topic).containsKey(key),
+        () -> key + " in " + topic);
   }
 }

@@ -7,9 +7,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 
 /** An earlier release's package, as {@code install-releases} has built it. */
-record EarlierRelease(Path folder) {
+public record EarlierRelease(Path folder) {
   /** Skips the test if it isn't there. */
-  static EarlierRelease require(String version) {
+  public static EarlierRelease require(String version) {
     var root = Path.of(System.getProperty("shredlog.root"));
     var release = new EarlierRelease(root.resolve("testing/acceptance/.releases/" + version));
     assumeTrue(Files.exists(release.launcher()), "Run testing/acceptance/install-releases.");
@@ -21,7 +21,7 @@ record EarlierRelease(Path folder) {
     return require(Release.PREVIOUS.version());
   }
 
-  Path launcher() {
+  public Path launcher() {
     return folder.resolve("bin/shredlog");
   }
 }
