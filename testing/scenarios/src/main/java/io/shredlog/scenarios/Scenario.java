@@ -5,6 +5,7 @@ import io.shredlog.scenarios.raft.RaftScenario;
 import io.shredlog.scenarios.system.RecoveryScenario;
 import io.shredlog.scenarios.system.SystemScenario;
 import io.shredlog.scenarios.system.TableScenario;
+import io.shredlog.scenarios.system.TransferScenario;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
@@ -16,6 +17,7 @@ enum Scenario {
   RAFT,
   SYSTEM,
   TABLE,
+  TRANSFER,
   RECOVERY;
 
   static Optional<Scenario> named(String word) {
@@ -31,6 +33,7 @@ enum Scenario {
       case RAFT -> RaftScenario.run(world, coverage);
       case SYSTEM -> SystemScenario.run(world, coverage);
       case TABLE -> TableScenario.run(world, coverage);
+      case TRANSFER -> TransferScenario.run(world, coverage);
       case RECOVERY -> RecoveryScenario.run(world, coverage);
     }
   }
@@ -42,6 +45,7 @@ enum Scenario {
       case RAFT -> faults.toList();
       case SYSTEM -> Stream.concat(faults, SystemScenario.required()).toList();
       case TABLE -> TableScenario.required().toList();
+      case TRANSFER -> TransferScenario.required().toList();
       case RECOVERY -> RecoveryScenario.required().toList();
     };
   }

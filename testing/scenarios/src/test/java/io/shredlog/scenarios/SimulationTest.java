@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.scenarios.system.TableScenario;
+import io.shredlog.scenarios.system.TransferScenario;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -42,6 +43,12 @@ class SimulationTest {
   void aCompactedStreamAlwaysFoldsToItsTable() {
     assertThat(Main.run(Scenario.TABLE, 10, 6, coverage)).isEmpty();
     assertThat(coverage.counts().keySet()).containsAll(TableScenario.required().toList());
+  }
+
+  @Test
+  void transactionsAreWholeOrAbsentThroughAMigrationAndNoneHangs() {
+    assertThat(Main.run(Scenario.TRANSFER, 0, 4, coverage)).isEmpty();
+    assertThat(coverage.counts().keySet()).containsAll(TransferScenario.required().toList());
   }
 
   @Test

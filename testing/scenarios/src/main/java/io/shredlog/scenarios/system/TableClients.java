@@ -112,10 +112,6 @@ final class TableClients {
         site::describeReplicas);
   }
 
-  boolean isStopped() {
-    return stopped;
-  }
-
   void demandProgress() {
     int before = acknowledged;
     site.demand("appends succeed", () -> acknowledged > before, site::describeReplicas);

@@ -1,0 +1,173 @@
+package io.shredlog.scenarios.system;
+
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Role;
+import io.shredlog.env.Futures;
+import io.shredlog.envsim.SimWorld;
+import io.shredlog.erasureapi.CopyHandler;
+import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.Step;
+import io.shredlog.scenarios.Nemesis;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** An operator who migrates one small stream, and erases person after person, amid storms. */
+final class Season {
+  static final String SCRUBBED = "someone was erased before retirement";
+
+  private static final Duration COMPLETION = Duration.ofSeconds(180);
+  private static final int STORMS = 3;
+
+  private final SimWorld world;
+  private final Site site;
+  private final Nemesis nemesis;
+  private final String stream;
+  private final String policy;
+  private final MigrationRoutes.Of migration;
+  private final Sightings sightings = new Sightings();
+  private final Set<Integer> doomed;
+  private final Set<Integer> erased = new TreeSet<>();
+  private final Deque<Step> steps = new ArrayDeque<>();
+  private Step lastStep = Step.WRITERS;
+  private boolean stopped;
+
+  /** It adds to the doomed each person whose erasure it is about to ask for. */
+  Season(Site site, Nemesis nemesis, String stream, String policy, Set<Integer> doomed) {
+    world = site.world();
+    this.site = site;
+    this.nemesis = nemesis;
+    this.stream = stream;
+    this.policy = policy;
+    this.doomed = doomed;
+    migration = new MigrationRoutes.Of(stream);
+  }
+
+  /** Runs the storms, and after each has the clients demand progress. */
+  void weather(boolean migrates, Runnable demandProgress) {
+    site.repeat(600, site::snapshotSomething);
+    site.repeat(3000, this::erase);
+    site.repeat(3000, this::writeOffLostDisks);
+    site.repeat(1000, this::migrate);
+    for (int storm = 0; storm < STORMS; storm++) {
+      world.runFor(Duration.ofMillis(world.random().nextInt(2000, 8000)));
+      if (storm == 1 && migrates) {
+        steps.addAll(EnumSet.range(Step.READERS, Step.RETIRE));
+      }
+      lastStep = storm == STORMS - 1 ? Step.RETIRE : Step.WRITERS;
+      nemesis.takeImages();
+      nemesis.storm(Duration.ofSeconds(world.random().nextInt(4, 16)));
+      nemesis.heal();
+      site.demand("every replica is sound", site::isWhole, site::describeReplicas);
+      demandProgress.run();
+      site.within(Duration.ofSeconds(storm == 1 ? 30 : 0), () -> !erased.isEmpty());
+    }
+    stopped = true;
+  }
+
+  void demandCompletion() {
+    site.demand("the migration ends", COMPLETION, steps::isEmpty, steps::toString);
+    site.demand(
+        "everyone is erased",
+        COMPLETION,
+        () -> erased.equals(doomed),
+        () -> erased + " of " + doomed);
+  }
+
+  private CompletableFuture<?> migrate() {
+    Step step = steps.peek();
+    if (step == null || step.compareTo(lastStep) > 0) {
+      return Futures.done();
+    }
+    CompletableFuture<?> ordered =
+        switch (step) {
+          case READERS ->
+              site.admin(
+                  MigrationRoutes.READERS,
+                  new MigrationRoutes.Readers(stream, policy, ConsumerInfo.Reads.OPEN, null));
+          case WRITERS -> site.admin(MigrationRoutes.WRITERS, migration);
+          case BACKFILL ->
+              site.admin(
+                  MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(stream, null, null));
+          case CUTOVER ->
+              site.admin(
+                  MigrationRoutes.CUTOVER, new MigrationRoutes.Cutover(stream, null, null, true));
+          default -> site.admin(MigrationRoutes.RETIRE, migration);
+        };
+    return ordered
+        .handle((_, _) -> migration)
+        .thenCompose(of -> site.admin(MigrationRoutes.STATUS, of))
+        .thenAccept(status -> steps.removeIf(status::hasFinished));
+  }
+
+  /** Erases one person after another. */
+  private CompletableFuture<?> erase() {
+    if (erased.equals(doomed) && !stopped && erased.size() < Orders.FIRST_PEOPLE / 3) {
+      doomed.add(1 + world.random().nextInt(Orders.FIRST_PEOPLE));
+    }
+    return doomed.stream()
+        .filter(person -> !erased.contains(person))
+        .findFirst()
+        .<CompletableFuture<?>>map(
+            person ->
+                site.admin(
+                        ErasureRoutes.ERASE,
+                        new ErasureRoutes.Erase(List.of("" + person), null, null))
+                    .thenCompose(
+                        _ ->
+                            site.admin(
+                                ErasureRoutes.SHOW, new ErasureRoutes.Ids(List.of("" + person))))
+                    .thenAccept(
+                        shown -> {
+                          if (shown.people().getFirst().state() == ErasureState.ERASED) {
+                            checkErased(person);
+                          }
+                        }))
+        .orElseGet(Futures::done);
+  }
+
+  private void checkErased(int person) {
+    erased.add(person);
+    if (steps.contains(Step.CUTOVER)) {
+      site.coverage().reached(SCRUBBED);
+    }
+    site.machines(Role.LOG).stream()
+        .filter(machine -> !nemesis.isRolledBack(machine))
+        .forEach(
+            machine ->
+                sightings.forEach(
+                    machine,
+                    (path, secret) ->
+                        site.violations()
+                            .require(
+                                secret.person() != person,
+                                () -> "P3: " + secret + " is erased, and still in " + path)));
+  }
+
+  private CompletableFuture<?> writeOffLostDisks() {
+    return site.admin(CopyHandler.LIST, new CopyHandler.Filter(null))
+        .thenCompose(
+            copies ->
+                Futures.all(
+                    Stream.of(copies)
+                        .filter(
+                            copy ->
+                                copy.kind().equals(PlaintextCopy.LOST_DISK)
+                                    && copy.writtenOff() == null)
+                        .map(
+                            copy ->
+                                site.admin(
+                                    CopyHandler.WRITE_OFF,
+                                    new CopyHandler.WriteOff(copy.id(), "shredded")))
+                        .toList()));
+  }
+}

@@ -1,0 +1,64 @@
+package io.shredlog.scenarios.system;
+
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.envsim.SimMachine;
+import io.shredlog.envsim.SimWorld;
+import io.shredlog.scenarios.Coverage;
+import io.shredlog.scenarios.Fault;
+import io.shredlog.scenarios.Nemesis;
+import io.shredlog.transactions.TransactionShards;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Transactions over two partitions, through storms of every fault, erasures and a migration. Some
+ * are nearly always open. Each must be whole or absent, and none may hang.
+ */
+public final class TransferScenario {
+  private TransferScenario() {}
+
+  /** What a long run must have reached. */
+  public static Stream<String> required() {
+    return Stream.concat(
+        Stream.of(Season.SCRUBBED), Stream.of(Teller.Plan.values()).map(Teller.Plan::label));
+  }
+
+  /** Runs one seed. */
+  public static void run(SimWorld world, Coverage coverage) {
+    var site = new Site(world, Layouts.drawSound(world.random()), coverage);
+    var nemesis = new Nemesis(world, new WholeSite(site), EnumSet.allOf(Fault.class), coverage);
+    var book = new Transfers(site);
+    var season = new Season(site, nemesis, Transfers.STREAM, Transfers.POLICY, book.doomed);
+    world.runUntil("the nodes start", site::allStarted);
+    new Terminal(site)
+        .call(
+            StreamRoutes.CREATE,
+            new Streams.NewStream(
+                Transfers.STREAM, Transfers.PARTITIONS.size(), Contents.PLAINTEXT, null, 0, 0));
+    new Terminal(site)
+        .persist(
+            () ->
+                site.ask(
+                    site.logNodes().getFirst(),
+                    node ->
+                        TransactionShards.place(node.context().metadata()).thenApply(_ -> true)));
+    List<Teller> tellers =
+        Stream.of("ada", "ben", "cy").map(name -> new Teller(site, book, name)).toList();
+    tellers.forEach(teller -> site.repeat(200, teller::step));
+    var live = new TransferReader(site, book);
+
+    season.weather(true, () -> tellers.forEach(Teller::demandCommit));
+    season.demandCompletion();
+    tellers.forEach(Teller::stop);
+    live.demandAll();
+    world.machines().forEach(SimMachine::cutPower);
+    nemesis.heal();
+    new TransferReader(site, book).demandAll();
+    // Violations are thrown at the next step.
+    world.runFor(Duration.ofMillis(1));
+  }
+}
