@@ -11,6 +11,7 @@ import static org.apache.kafka.common.acl.AclOperation.WRITE;
 import static org.apache.kafka.common.resource.ResourceType.CLUSTER;
 import static org.apache.kafka.common.resource.ResourceType.GROUP;
 import static org.apache.kafka.common.resource.ResourceType.TOPIC;
+import static org.apache.kafka.common.resource.ResourceType.TRANSACTIONAL_ID;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.access.Right;
@@ -59,10 +60,14 @@ record AclsApi(NodeContext node, Guard guard) {
   }
 
   private static Stream<AclBinding> aclsOf(User user) {
-    return Stream.concat(
-        user.rights().stream().flatMap(right -> aclsOf(user, right)),
-        Stream.concat(Stream.of(user.name()), user.groups().stream())
-            .flatMap(group -> allow(user, GROUP, group, READ, DELETE)));
+    return Stream.of(
+            user.rights().stream().flatMap(right -> aclsOf(user, right)),
+            Stream.concat(Stream.of(user.name()), user.groups().stream())
+                .flatMap(group -> allow(user, GROUP, group, READ, DELETE)),
+            Stream.of(user.name(), Right.EVERYTHING)
+                .filter(user::mayTransactAs)
+                .flatMap(id -> allow(user, TRANSACTIONAL_ID, id, WRITE)))
+        .flatMap(acls -> acls);
   }
 
   private static Stream<AclBinding> aclsOf(User user, Right right) {
@@ -71,6 +76,7 @@ record AclsApi(NodeContext node, Guard guard) {
       case READ -> allow(user, TOPIC, pattern, READ, DESCRIBE_CONFIGS);
       case WRITE -> allow(user, TOPIC, pattern, WRITE, DESCRIBE_CONFIGS);
 
+      case TRANSACT -> allow(user, TRANSACTIONAL_ID, pattern, WRITE);
       case MANAGE -> managing(user, pattern);
       case ADMIN ->
           Stream.concat(

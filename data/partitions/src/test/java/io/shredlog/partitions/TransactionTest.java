@@ -281,30 +281,55 @@ class TransactionTest {
     assertThat(producer.init(TIMEOUT, null)).isEqualTo(Verdict.OK);
   }
 
-  @Test
-  void aRecoveryNamesTheIdsAndFencesTheirProducers() {
-    producer.write(0, order("ada"));
-    GroupId partition = group();
-    for (int node : List.of(2, 3)) {
+  private PartitionRecovery.Survey[] loseAndRecover(List<Integer> nodes, GroupId... groups) {
+    for (int node : nodes) {
       log.cluster.machine(node).cutPower();
-      Stream.of(partition, TransactionShards.of("job"))
-          .forEach(lost -> log.cluster.machine(node).disk().remove(lost.folder()));
+      Stream.of(groups).forEach(lost -> log.cluster.machine(node).disk().remove(lost.folder()));
     }
     log.world.runFor(ofSeconds(6));
     log.cluster.startAll();
     log.world.runFor(ofSeconds(10));
+    return log.world.await(
+        log.cluster
+            .context(1)
+            .admin()
+            .call("admin", PartitionRecovery.RECOVER_ALL, Nothing.NOTHING));
+  }
 
-    var recovered =
-        log.world.await(
-            log.cluster
-                .context(1)
-                .admin()
-                .call("admin", PartitionRecovery.RECOVER_ALL, Nothing.NOTHING));
+  @Test
+  void aRecoveryNamesTheIdsAndFencesTheirProducers() {
+    producer.write(0, order("ada"));
 
-    assertThat(recovered)
+    assertThat(loseAndRecover(List.of(2, 3), group(), TransactionShards.of("job")))
         .filteredOn(one -> one.best() != null)
         .hasSize(2)
         .allSatisfy(one -> assertThat(one.doubts()).anyMatch(doubt -> doubt.contains("'job'")));
     assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
+  }
+
+  @Test
+  void aPartitionsRecoveryAbortsJustThoseThatAreOpenThere() {
+    producer.init(ofMinutes(60), null);
+    producer.write(0, order("ada"));
+    var elsewhere = SimProducer.started(log, "elsewhere", ofMinutes(60));
+    elsewhere.write(1, order("ben"));
+
+    loseAndRecover(List.of(2, 3), group());
+
+    assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
+    assertThat(elsewhere.end(true)).isEqualTo(Verdict.OK);
+  }
+
+  @Test
+  void aCoordinatorWithNoSurvivorStartsEmptyAndFreesTheReaders() {
+    producer.write(0, order("ada"));
+    log.append(order("ben"));
+
+    loseAndRecover(LogWorld.NODES, TransactionShards.of("job"));
+    log.world.runFor(ofSeconds(15));
+
+    assertReads("ben");
+    assertThat(producer.end(true)).isEqualTo(Verdict.UNKNOWN_ID);
+    assertThat(producer.init(TIMEOUT, null)).isEqualTo(Verdict.OK);
   }
 }

@@ -2,6 +2,7 @@ package io.shredlog.backup;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.Image;
@@ -154,6 +155,10 @@ class WholeTransactionsTest {
     owner.call(MigrationRoutes.WRITERS, visits);
     owner.sleep(ofSeconds(10));
     assertThat(owner.call(MigrationRoutes.STATUS, visits).hasFinished(Step.WRITERS)).isFalse();
+    assertThat(owner.call(MigrationRoutes.STATUS, visits).waitingFor())
+        .singleElement()
+        .asString()
+        .contains("transaction list");
     writer.visit("cy").end(true);
     owner.eventually(
         "the step ends",
@@ -248,5 +253,44 @@ class WholeTransactionsTest {
     }
 
     assertThat(owner.erasure("ada")).isEqualTo(ErasureState.ERASED);
+  }
+
+  @Test
+  void anOpenOneWithNothingToKeepDoesNotDelayTheQuarantinesEnd() {
+    Site owner = Site.owner(8, QUARANTINING).visit("ada");
+    owner.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("cy"), "CASE-1"));
+    new Writer(owner).visit("cy").write("{\"type\":\"call\"}");
+
+    assertThatCode(owner::searchQuarantine).doesNotThrowAnyException();
+  }
+
+  @Test
+  void aHeldPersonsAbortedEventKeepsNoStream() {
+    Site owner = Site.owner(9, Site.POLICY).visit("ada");
+    Writer writer = new Writer(owner).visit("cy");
+    owner.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("cy"), "CASE-1"));
+    var deletion = new StreamRoutes.Deletion(Site.STREAM, false);
+    assertThatThrownBy(
+            () ->
+                owner.world.await(
+                    owner.node().admin().call("admin", StreamRoutes.DELETE, deletion)))
+        .hasMessageContaining("still being searched");
+
+    writer.end(false);
+    owner.call(StreamRoutes.DELETE, deletion);
+
+    assertThat(owner.node().metadata().image().get(StreamInfo.TABLE, Site.STREAM)).isNull();
+  }
+
+  @Test
+  void afterATakeoverAnIdStartsAfreshAndWhatWasOpenIsGone() {
+    Site owner = Site.owner(10, Site.POLICY);
+    new Writer(owner).visit("ada").end(true).visit("open");
+    owner.visit("bea").backUp(store);
+    owner.loseLogNodes();
+    Site heir = owner.attached().restoreAndTakeOver(store);
+
+    assertThat(new Writer(heir).visit("cy").end(true).epoch.epoch()).isZero();
+    assertThat(namesIn(heir)).containsExactly("ADA", "BEA", "CY");
   }
 }

@@ -61,7 +61,10 @@ public record User(
 
   /** Whether it may produce under a transactional id, which fences whoever else has that. */
   public boolean mayTransactAs(String id) {
-    return id.equals(name) || has(Grant.TRANSACT, id) || has(Grant.ADMIN, null);
+    // The first user may do everything, but its row can't name a grant that 0.3.0 doesn't know.
+    return id.equals(name)
+        || has(Grant.TRANSACT, id)
+        || (has(Grant.ADMIN, null) && has(Grant.WRITE, Right.EVERYTHING));
   }
 
   /** Whether it may join a consumer group, look at it and move its offsets. */

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -118,6 +119,15 @@ public final class PartitionRecovery {
 
   private static final String UNNAMED_TEARS =
       "Transactions may have lost their part here, and their coordinators did not answer in time to name them. See `shredlog transaction list --all`.";
+
+  /** With what each then lacks. */
+  private static final Map<GroupKind, String> MAY_START_EMPTY =
+      Map.of(
+          GroupKind.GROUP_SHARD,
+          "groups' commits",
+          GroupKind.TRANSACTION_SHARD,
+          "transactional ids");
+
   private static final int GROUPS_AT_ONCE = 256;
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final Method<GroupId, ReplicaStatus> STATUS =
@@ -212,7 +222,7 @@ public final class PartitionRecovery {
     return lost.isPresent()
             && (survey.best() != null
                 || ownStreamOf(survey).isPresent()
-                || isEmptyShardOfGroups(survey))
+                || lossOfEmptyShard(survey).isPresent())
         ? recover(survey).thenApply(Optional::of)
         : CompletableFuture.completedFuture(lost);
   }
@@ -282,9 +292,10 @@ public final class PartitionRecovery {
       var refilled = new Survey(survey.group(), views, "the keepers' ledger", List.of());
       return context.streams().discardOwn(own.get()).thenApply(_ -> refilled);
     }
-    if (isEmptyShardOfGroups(survey)) {
+    Optional<String> loss = lossOfEmptyShard(survey);
+    if (loss.isPresent()) {
       var empty =
-          new Survey(survey.group(), views, "nothing, with none of its groups' commits", List.of());
+          new Survey(survey.group(), views, "nothing, with none of its " + loss.get(), List.of());
       return context
           .env()
           .rpc()
@@ -328,13 +339,14 @@ public final class PartitionRecovery {
                     Stream.concat(recovered.doubts().stream(), Stream.of(tears)).toList()));
   }
 
-  /** Only if every replica says so, since one that is down may have the commits. */
-  private boolean isEmptyShardOfGroups(Survey survey) {
-    Placement placement = Placement.find(context.metadata().image(), survey.group());
-    return placement != null
-        && placement.kind() == GroupKind.GROUP_SHARD
-        && survey.replicas().stream()
+  /** Only if every replica says that it is empty, since one that is down may have everything. */
+  private Optional<String> lossOfEmptyShard(Survey survey) {
+    boolean empty =
+        survey.replicas().stream()
             .allMatch(view -> view.standing() != null && view.lastIndex() == 0);
+    return Optional.ofNullable(Placement.find(context.metadata().image(), survey.group()))
+        .filter(_ -> empty)
+        .map(placement -> MAY_START_EMPTY.get(placement.kind()));
   }
 
   /** The cluster's own stream is a copy of the ledger, so it needs no survivor. */

@@ -3,7 +3,9 @@ package io.shredlog.partitions.holds;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
+import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionEvents;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.StoredEvents;
@@ -55,6 +57,7 @@ public final class HeldEvents {
   private final Opening opening = new Opening();
   private final SealPlan plan = new SealPlan();
 
+  private PartitionEvents source;
   private Set<KeyId> under = Set.of();
   private Set<Long> anyway = Set.of();
   private long namelessFrom = Long.MAX_VALUE;
@@ -71,6 +74,7 @@ public final class HeldEvents {
   public HeldEvents(Partition partition, Map<KeyId, List<String>> held, long from) {
     this.partition = partition;
     this.held = held;
+    source = partition;
     next = from;
     PartitionState state = partition.state();
     generation = state.oldestGeneration();
@@ -84,6 +88,12 @@ public final class HeldEvents {
   /** Looks only at events that are sealed under one of these keys, if any is given. */
   HeldEvents onlyUnder(Set<KeyId> keys) {
     under = keys;
+    return this;
+  }
+
+  /** Reads the open transactions below an offset as if they were committed. */
+  HeldEvents withOpenBefore(long end) {
+    source = partition.asOf(LogCut.at(end));
     return this;
   }
 
@@ -114,7 +124,7 @@ public final class HeldEvents {
                         .run(
                             workers,
                             limit ->
-                                partition
+                                source
                                     .readStored(generation, next, PAGE_BYTES, limit)
                                     .thenComposeAsync(
                                         page -> sift(page, to, limit, workers), workers)))

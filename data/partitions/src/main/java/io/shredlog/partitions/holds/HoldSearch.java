@@ -207,29 +207,35 @@ public final class HoldSearch {
       if (next >= end || !refs.isEmpty() || attributed != null) {
         return Repeat.STOP;
       }
-      if (next >= state.stableEnd()) {
-        // The open transaction may yet commit a held person's event.
-        return Repeat.until(
-                partition.replica().loop(),
-                TRANSACTION_WAIT,
-                () -> partition.state().stableEnd() > next,
-                "")
-            .whenComplete((_, error) -> mustWait = error != null)
-            .thenApply(_ -> true);
-      }
+      // Some jobs always have a transaction open, so one is waited for only if its fate matters.
+      boolean undecided = next >= state.stableEnd();
       HeldEvents events = new HeldEvents(partition, question.held, next).onlyUnder(question.under);
-      return events
-          .readTo(Math.min(end, state.stableEnd()), bulk)
+      return (undecided
+              ? events.withOpenBefore(end).readTo(end, bulk)
+              : events.readTo(Math.min(end, state.stableEnd()), bulk))
           .whenComplete((_, _) -> mustWait = events.lackedKeys())
-          .thenApply(
+          .thenCompose(
               read -> {
+                if (undecided && (!read.refs().isEmpty() || read.firstAttributed() != null)) {
+                  return awaitTransaction();
+                }
                 next = read.endOffset();
                 refs = List.copyOf(read.refs());
                 offset = read.firstPicked();
                 attributed = read.firstAttributed();
                 unattributed |= read.anyUnattributed();
-                return true;
+                return CompletableFuture.completedFuture(true);
               });
+    }
+
+    private CompletableFuture<Boolean> awaitTransaction() {
+      return Repeat.until(
+              partition.replica().loop(),
+              TRANSACTION_WAIT,
+              () -> partition.state().stableEnd() > next,
+              "")
+          .whenComplete((_, error) -> mustWait = error != null)
+          .thenApply(_ -> true);
     }
   }
 }

@@ -1,6 +1,7 @@
 package io.shredlog.transactions.coordinator;
 
 import io.shredlog.cluster.Placement;
+import io.shredlog.raft.GroupId;
 import io.shredlog.transactions.ProducerEpoch;
 import io.shredlog.transactions.TransactionCalls.Fate;
 import io.shredlog.transactions.TransactionNumber;
@@ -66,6 +67,11 @@ public record IdState(
   /** Its latest transaction, if it is that producer's. */
   public @Nullable Transaction latestOf(ProducerEpoch producer) {
     return latest != null && latest.producer().equals(producer) ? latest : null;
+  }
+
+  boolean isOpenOn(GroupId participant) {
+    Transaction open = open();
+    return open != null && open.participants().contains(participant);
   }
 
   boolean isCommitting() {

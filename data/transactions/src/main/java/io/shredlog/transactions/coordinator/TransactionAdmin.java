@@ -20,6 +20,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -150,16 +151,33 @@ final class TransactionAdmin {
   }
 
   /** The call names the transaction, so that a repeat of it aborts no later one. */
+  private CompletableFuture<Boolean> abortOpen(IdState state) {
+    Transaction open = state.open();
+    return open == null
+        ? completedFuture(false)
+        : node.leaders()
+            .call(TransactionShards.of(state.id()), ABORT, new Abort(state.id(), open.number()));
+  }
+
+  /** Each shard goes ahead by itself, since another may be waiting for its own recovery. */
+  private CompletableFuture<?> abortOpenOn(Placement recovered) {
+    var filter = new Filter(null, true, IdState.streamOf(recovered));
+    Function<List<IdState>, CompletableFuture<List<Boolean>>> abort =
+        ids ->
+            Futures.all(
+                ids.stream()
+                    .filter(state -> state.isOpenOn(recovered.group()))
+                    .map(this::abortOpen)
+                    .toList());
+    return Futures.all(
+        IntStream.range(0, TransactionShards.COUNT)
+            .mapToObj(shard -> findIn(shard, filter, new ArrayList<>()).thenCompose(abort))
+            .toList());
+  }
+
   private CompletableFuture<Listed> abort(String id) {
     return require(id)
-        .thenCompose(
-            state -> {
-              Transaction open = state.open();
-              return open == null
-                  ? completedFuture(false)
-                  : node.leaders()
-                      .call(TransactionShards.of(id), ABORT, new Abort(id, open.number()));
-            })
+        .thenCompose(this::abortOpen)
         .thenCompose(
             aborted -> {
               if (!aborted) {
@@ -213,11 +231,12 @@ final class TransactionAdmin {
                               "The alarm `transaction-lost` will name any open transaction that it has forgotten."))
                       .toArray(String[]::new));
     }
-    return find(new Filter(null, false, IdState.streamOf(recovered)))
+    return abortOpenOn(recovered)
+        .thenCompose(_ -> find(new Filter(null, false, IdState.streamOf(recovered))))
         .thenApply(
             ids ->
                 naming(
-                        "Transactions of these ids may have lost their part here, and kept the rest",
+                        "Transactions of these ids may have lost their part here, and kept the rest, unless they were still open and so are aborted",
                         ids)
                     .toArray(String[]::new));
   }

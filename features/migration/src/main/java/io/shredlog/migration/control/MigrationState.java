@@ -185,7 +185,18 @@ record MigrationState(
     switch (migration.stage()) {
       case ATTACHING ->
           add(pending, count(p -> p.policyVersion() < version), "partition", "attach the policy");
-      case MARKING -> add(pending, count(p -> p.round() < 0), "partition", "commit a marker");
+      case MARKING -> {
+        add(
+            pending,
+            count(p -> p.round() < 0 && !p.awaitsTransaction()),
+            "partition",
+            "commit a marker");
+        add(
+            pending,
+            count(PartitionProgress::awaitsTransaction),
+            "partition",
+            "end a transaction that began before the marker. See `shredlog transaction list`");
+      }
       case ATTACHED, MARKED, BACKFILLING, VERIFIED, RETIRED -> {}
       case MOVING -> add(pending, Steps.unmoved(rows, stream).size(), "consumer", "be cut over");
       case CHECKING -> {

@@ -157,7 +157,11 @@ public final class TaskDispatcher {
       return PartitionProgress.withoutHistory(policyVersion, ordered.orders().round());
     }
     if (build == null) {
-      return PartitionProgress.unplanned(policyVersion, state.appendedEnd() - state.startOffset());
+      return PartitionProgress.unplanned(
+          policyVersion,
+          state.appendedEnd() - state.startOffset(),
+          state.generation() >= query.generation()
+              && state.stableEnd() < state.boundary(query.generation()));
     }
     long total = 0;
     long verified = 0;
@@ -185,7 +189,8 @@ public final class TaskDispatcher {
         FindingGroup.merge(settled.stream().flatMap(r -> r.findings().stream()).toList()),
         build.mismatches(),
         build.tallies(),
-        build.tail().tallies());
+        build.tail().tallies(),
+        false);
   }
 
   /** Whether this leader has confirmed every range's keys. Asking gets that under way. */

@@ -19,6 +19,8 @@ import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ClusterAuthorizationException;
 import org.apache.kafka.common.errors.GroupAuthorizationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
+import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -69,7 +71,27 @@ class MonitoringTest {
             "resourceType=TOPIC, name=ord, patternType=PREFIXED",
             "resourceType=GROUP, name=bill,",
             "operation=DESCRIBE,")
-        .doesNotContain("WRITE", "User:billing");
+        .doesNotContain("User:billing")
+        .containsOnlyOnce("WRITE")
+        .containsPattern("TRANSACTIONAL_ID, name=tenant,.*\\s+.*operation=WRITE");
+  }
+
+  @Test
+  void transactionalIdsAreGrantedByPatternAndListedAsAcls() throws Exception {
+    add("job", "admin", "--transactional-id", "job-*");
+    try (var granted = account("job").producer("transactional.id=job-1");
+        var other = account("job").producer("transactional.id=billing")) {
+      granted.initTransactions();
+      assertThatThrownBy(other::initTransactions)
+          .isInstanceOf(TransactionalIdAuthorizationException.class);
+    }
+    try (var admin = account("exporter").admin()) {
+      assertThat(admin.describeAcls(AclBindingFilter.ANY).values().get())
+          .filteredOn(acl -> acl.pattern().resourceType() == ResourceType.TRANSACTIONAL_ID)
+          .map(acl -> acl.entry().principal() + " " + acl.pattern().name())
+          .contains("User:job job", "User:job job-", "User:admin *")
+          .doesNotContain("User:job *");
+    }
   }
 
   @Test
