@@ -31,8 +31,16 @@ Otherwise the transaction is aborted, and its producer fenced.
 
 **Cost.** Such a commit makes one more round of calls, with no write. After a change of leader, each of those producers has one transaction aborted, though most were whole.
 
-**Left to the client,** by its source, and stated in the manual. Each sends just the requests that a sound program would.
+## Repeats too
 
-- It retries while a slow node has yet to answer, and sends that node's events again under the next sequence.
-- It chooses partitions anew for events with no key, so some are skipped or repeated with no election.
-- A new producer is told of a leader or coordinator that has just been replaced, and then leaves no trace of the send that it skipped.
+The same source shows that the client retries while a slow node has yet to answer, and sends that node's events again under the next sequence. The first fix left that to the client, which was the same wrong guess again.
+The first run of `testing/history`'s `transactions` then found an event too many in one of kafkajs's 149 transfers, just after all nodes were restarted. Its requests were not recorded.
+
+| weighed | verdict |
+|---|---|
+| Refuse a batch that equals the one before | A program may mean to send it twice, and could then never commit. |
+| Abort if any partition saw a retry | Chosen (`Retries`): a sequence came twice, or the connection changed. It also covers the retry's new choice of partitions for events with no key. |
+
+Our own challenge after an abort made kafkajs retry, with no fault at all. It is now spared that, since a batch that outlived its abort looks like a retry too. After an abort, a transaction on one partition is vetted as well.
+
+**Left to the client,** and stated in the manual: a producer's first request for a partition is lost, or goes to a leader or coordinator that has just been replaced. The servers then get just what a sound program would send.

@@ -41,6 +41,7 @@ final class SimProducer {
   ProducerEpoch epoch;
   final int[] sequences = new int[2];
   boolean passesForJava;
+  boolean passesForKafkajs;
   private final LogWorld log;
   private final Wire wire;
   private final Map<Integer, Line> lines = new HashMap<>();
@@ -74,7 +75,9 @@ final class SimProducer {
   }
 
   Verdict init(Duration timeout, ProducerEpoch had) {
-    var claim = new Transactions.Claim(id, (int) timeout.toMillis(), had, 0);
+    var claim =
+        new Transactions.Claim(
+            id, (int) timeout.toMillis(), had, passesForKafkajs ? Appender.REUSES_SEQUENCES : 0);
     var granted = ask(line -> line.node.transactions().init(claim), Transactions.Granted::verdict);
     if (granted.verdict() == Verdict.OK) {
       epoch = granted.producer();
@@ -183,6 +186,9 @@ final class SimProducer {
         (_, line) ->
             line != null && line.node.equals(now)
                 ? line
-                : new Line(now, now.appender(), new Caller(Caller.nextConnection(), true)));
+                : new Line(
+                    now,
+                    now.appender(),
+                    new Caller(Caller.nextConnection(), true, passesForKafkajs)));
   }
 }

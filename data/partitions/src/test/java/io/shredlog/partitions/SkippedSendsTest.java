@@ -7,10 +7,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.transactions.coordinator.Verdict;
 import org.junit.jupiter.api.Test;
 
-/** Each way in which kafkajs can leave a partition out, as the servers see it. */
+/** Each way in which kafkajs can spoil a transaction, as the servers see it. */
 class SkippedSendsTest {
   private final LogWorld log = LogWorld.plaintext(1);
   private final SimProducer producer = SimProducer.started(log, "js", ofSeconds(60));
+
+  SkippedSendsTest() {
+    producer.passesForKafkajs = true;
+    producer.hangUp();
+    producer.init(ofSeconds(60), null);
+  }
 
   private void writeToBoth(String buyer) {
     producer.write(0, order(buyer));
@@ -65,6 +71,45 @@ class SkippedSendsTest {
   void anElectionDoesNotHarmATransactionOnOnePartition() {
     elect();
     producer.write(0, order("ada"));
+
+    assertThat(producer.commitAsKafkajs(true)).isEqualTo(Verdict.OK);
+  }
+
+  @Test
+  void aBatchCameAgainSoASlowPartitionsMayHaveBeenRenumbered() {
+    writeToBoth("ada");
+    producer.sequences[1] = 0;
+    writeToBoth("ada");
+
+    assertRefusedUntilItStartsAgain(producer.commitAsKafkajs(true));
+  }
+
+  @Test
+  void aFirstTryMayBeLostWithItsConnection() {
+    writeToBoth("ada");
+    producer.end(false);
+    producer.hangUp();
+    writeToBoth("ben");
+
+    assertRefusedUntilItStartsAgain(producer.commitAsKafkajs(true));
+  }
+
+  @Test
+  void aBatchOutlivedItsAbort() {
+    producer.add(0);
+    producer.end(false);
+    producer.write(0, order("delayed"));
+    producer.sequences[0] = 0;
+    producer.send(0, order("ben"), 1);
+
+    assertRefusedUntilItStartsAgain(producer.commitAsKafkajs(true));
+  }
+
+  @Test
+  void anAbortDoesNotHarmTheNextTransaction() {
+    writeToBoth("ada");
+    producer.end(false);
+    writeToBoth("ben");
 
     assertThat(producer.commitAsKafkajs(true)).isEqualTo(Verdict.OK);
   }

@@ -8,9 +8,15 @@ import java.util.concurrent.atomic.AtomicLong;
  * @param greeted whether its client waited for an answer there before it sent this, as most do for
  *     the versions of the API. Otherwise the connection may have been held up together with the
  *     request.
+ * @param vetted whether its commit will need the partitions that it names to {@linkplain
+ *     Participant#vouchesFor vouch for it}
  */
-public record Caller(long connection, boolean greeted) {
+public record Caller(long connection, boolean greeted, boolean vetted) {
   private static final AtomicLong CONNECTIONS = new AtomicLong();
+
+  public Caller(long connection, boolean greeted) {
+    this(connection, greeted, false);
+  }
 
   /** A number that is higher than that of every connection so far. */
   public static long nextConnection() {

@@ -35,8 +35,8 @@ public interface Participant {
   CompletableFuture<Void> end(Ending ending);
 
   /**
-   * Whether a producer's open transaction has events here, and no other leader has been here since
-   * that producer began. Only a partition can tell.
+   * Whether a producer's open transaction has events here, none of them sent twice, and no other
+   * leader has been here since that producer began. Only a partition can tell.
    */
   default CompletableFuture<Boolean> vouchesFor(ProducerEpoch producer, Duration age) {
     return CompletableFuture.completedFuture(false);

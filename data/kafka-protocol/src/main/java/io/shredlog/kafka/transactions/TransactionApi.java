@@ -46,7 +46,7 @@ import org.apache.kafka.common.requests.InitProducerIdRequest;
 /** One connection's requests for producer ids, and to begin and end transactions. */
 public final class TransactionApi {
   private static final int FIRST_VERSION_WITH_EPOCHS = 3;
-  private static final int END_VERSION_OF_KAFKAJS = 1;
+  private static final int VERSION_OF_KAFKAJS = 1;
 
   private final NodeContext node;
   private final Guard guard;
@@ -205,10 +205,8 @@ public final class TransactionApi {
     var producer = new ProducerEpoch(data.producerId(), data.producerEpoch());
     Caller caller = callerOf(request);
     boolean added = allAdded.getAndSet(true);
-    boolean mayBeKafkajs =
-        request.peer().library().isEmpty() && request.requestVersion() == END_VERSION_OF_KAFKAJS;
     CompletableFuture<Verdict> vetted =
-        data.committed() && mayBeKafkajs
+        data.committed() && mayBeKafkajs(request)
             ? transactions.vet(data.transactionalId(), producer, caller, added)
             : completedFuture(Verdict.OK);
     return vetted
@@ -233,7 +231,14 @@ public final class TransactionApi {
   }
 
   private Caller callerOf(Request<?> request) {
-    return new Caller(connection, request.peer().hasGreeted());
+    return new Caller(
+        connection,
+        request.peer().hasGreeted(),
+        request.header().apiKey() == ApiKeys.ADD_PARTITIONS_TO_TXN && mayBeKafkajs(request));
+  }
+
+  private static boolean mayBeKafkajs(Request<?> request) {
+    return request.peer().library().isEmpty() && request.requestVersion() == VERSION_OF_KAFKAJS;
   }
 
   private static Errors errorOf(Verdict verdict, Request<?> request) {

@@ -34,7 +34,7 @@ final class OrderedAppender implements Appender {
 
   private final AppendPath path;
   private final ProducerTrails trails;
-  private final TransactionGate gate = new TransactionGate();
+  private final TransactionGate gate;
   private final long connection;
   private final ByteBudget.Share share = new ByteBudget.Share();
 
@@ -44,6 +44,7 @@ final class OrderedAppender implements Appender {
   OrderedAppender(AppendPath path) {
     this.path = path;
     connection = path.renumberings.nextConnection();
+    gate = new TransactionGate(connection);
     trails = new ProducerTrails(path.env.clock(), path.replicas.producerRoom.leastIdle());
   }
 

@@ -45,6 +45,9 @@ final class Submission {
   /** Whether its client takes a new epoch after it has given up a batch of a transaction. */
   boolean abortsCleanly;
 
+  /** Whether its transaction knows of it. It is offered twice if it must be sealed again. */
+  boolean noted;
+
   /** See {@link Appender#load(Appender.Load, BooleanSupplier)}. */
   BooleanSupplier wanted = () -> true;
 

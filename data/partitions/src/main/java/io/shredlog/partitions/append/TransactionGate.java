@@ -30,12 +30,21 @@ final class TransactionGate {
   private record Asked(short epoch, int aborts, int sequence, boolean answered) {}
 
   private final LinkedHashMap<Producer, Asked> asked = new LinkedHashMap<>();
+  private final long connection;
+
+  TransactionGate(long connection) {
+    this.connection = connection;
+  }
 
   /** What to answer in place of offering the batch, if anything. Call it on the replica's loop. */
   @Nullable Result refusal(Submission batch, LocalPartition partition) {
     Sequence sequence = batch.sequence();
     if (!sequence.idempotent() && batch.offer().content() instanceof Offer.Declined) {
       return null;
+    }
+    if (batch.transactionalId != null && sequence.mayBeReused() && !batch.noted) {
+      batch.noted = true;
+      partition.participant().arrived(sequence, connection);
     }
     Result refusal = partition.participant().refusal(batch.transactionalId, sequence);
     if (refusal != null || batch.transactionalId == null || batch.abortsCleanly) {

@@ -38,6 +38,7 @@ public final class PartitionParticipant implements Participant {
   private final Replicas host;
   private final LocalPartition partition;
   private final PartitionMachine machine;
+  private final Retries retries = new Retries();
 
   /**
    * The producer of each opening or end that is proposed, and not yet applied. It belongs to the
@@ -97,6 +98,14 @@ public final class PartitionParticipant implements Participant {
             });
   }
 
+  /** Notes a batch for {@link #vouchesFor}, whatever becomes of it. Call it once, on the loop. */
+  public void arrived(Sequence sequence, long connection) {
+    Opening opening = openingOf(sequence.producerId());
+    if (opening != null && opening.producer().epoch() == sequence.epoch()) {
+      retries.note(opening, connection, sequence.first());
+    }
+  }
+
   @Override
   public CompletableFuture<Boolean> vouchesFor(ProducerEpoch producer, Duration age) {
     return partition
@@ -107,7 +116,8 @@ public final class PartitionParticipant implements Participant {
               OpenTransactions.Open open = machine.transactions().of(producer.id());
               return partition.sequencer().isOnlyLeaderWithin(age)
                   && open != null
-                  && open.firstOffset() != null;
+                  && open.firstOffset() != null
+                  && retries.areRuledOut(open.opening());
             },
             partition.replica().loop());
   }

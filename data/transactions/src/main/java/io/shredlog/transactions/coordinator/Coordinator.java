@@ -165,7 +165,7 @@ final class Coordinator {
           }
           Transaction open = state.open();
           return open != null
-              ? join(state, open, participants)
+              ? join(state, open, participants, caller)
               : awaitEnd(state)
                   .thenCompose(
                       ended ->
@@ -193,7 +193,8 @@ final class Coordinator {
             List.of(),
             host.node.time().bestGuess(),
             state.latestOf(producer) == null),
-        participants);
+        participants,
+        caller);
   }
 
   /**
@@ -201,7 +202,7 @@ final class Coordinator {
    * not told to write there, and they later ask what became of it.
    */
   private CompletableFuture<Verdict> join(
-      IdState state, Transaction open, List<Placement> participants) {
+      IdState state, Transaction open, List<Placement> participants, Caller caller) {
     List<GroupId> groups = participants.stream().map(Placement::group).toList();
     Transaction joined = open.joinedBy(groups);
     if (joined.participants().size() > TransactionLimits.MOST_PARTICIPANTS) {
@@ -209,11 +210,11 @@ final class Coordinator {
     }
     CompletableFuture<?> written =
         write(state.with(joined).writingTo(participants.stream().map(IdState::streamOf)));
+    // Vetting finds a batch that outlived its abort, and a challenge would count as a retry.
+    int aborts = caller.vetted() ? 0 : state.holder().aborts();
     CompletableFuture<Boolean> opened =
         patiently(
-            courier.open(
-                groups,
-                new Opening(state.id(), open.number(), open.producer(), state.holder().aborts())));
+            courier.open(groups, new Opening(state.id(), open.number(), open.producer(), aborts)));
     return written.thenCombine(opened, (_, all) -> all ? Verdict.OK : Verdict.BUSY);
   }
 

@@ -11,11 +11,13 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Finds the transactions from which kafkajs may have left events out. Its retry of a send skips
- * each node that answered the first try, and so any partition that has since moved there.
+ * Finds the transactions that kafkajs's retry of a send may have spoilt. It skips each node that
+ * answered the first try, and so any partition that has since moved there. It sends anew to each
+ * node that has yet to answer.
  *
- * <p>That takes two partitions, and a leader that the producer didn't know of. It learns the
- * leaders when it starts, and names a partition only just before it writes there.
+ * <p>Either takes two partitions, and shows as a batch that came again, or a leader that the
+ * producer didn't know of. It learns the leaders when it starts, and names a partition only just
+ * before it writes there. A batch that was given up before an abort shows in the same way.
  */
 final class SkippedSends {
   private static final Duration LIMIT = Duration.ofSeconds(4);
@@ -30,7 +32,7 @@ final class SkippedSends {
         open.participants().stream()
             .filter(group -> NamedPartition.of(image, group).isPresent())
             .toList();
-    if (partitions.size() < 2) {
+    if (partitions.size() < 2 && holder.aborts() == 0) {
       return CompletableFuture.completedFuture(true);
     }
     long age = node.time().bestGuess() - holder.sinceMillis();
