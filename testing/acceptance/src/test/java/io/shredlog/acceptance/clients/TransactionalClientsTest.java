@@ -9,12 +9,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import javax.net.SocketFactory;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** Stock clients' transactions, on real processes. */
@@ -77,6 +82,50 @@ class TransactionalClientsTest extends SharedCluster {
       producer.beginTransaction();
       assertThatThrownBy(producer.send(new ProducerRecord<>("ledger", 0, null, "fenced"))::get)
           .hasCauseInstanceOf(ProducerFencedException.class);
+    }
+  }
+
+  @Test
+  void delayedOffsetsJoinNoLaterTransactionAndAnOperatorCanAbortOne() throws Exception {
+    Account account = withTopics("late", "late");
+    var late = new TopicPartition("late", 0);
+    try (var admin = account.admin();
+        var consumer = account.consumer();
+        var producer = account.producer("transactional.id=late")) {
+      consumer.commitSync(Map.of(late, new OffsetAndMetadata(3)));
+      int node =
+          admin.describeConsumerGroups(List.of("late")).all().get().get("late").coordinator().id();
+      try (var old = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), node - 1, "late")) {
+        producer.initTransactions();
+        producer.beginTransaction();
+        producer.sendOffsetsToTransaction(
+            Map.of(late, new OffsetAndMetadata(7)), consumer.groupMetadata());
+        producer.abortTransaction();
+        producer.beginTransaction();
+        producer.sendOffsetsToTransaction(
+            Map.of(late, new OffsetAndMetadata(4)), consumer.groupMetadata());
+        var holder = admin.describeTransactions(List.of("late")).description("late").get();
+        var offsets = List.of(new TxnOffsetCommitRequestPartition().setCommittedOffset(7));
+        var delayed =
+            new TxnOffsetCommitRequestData()
+                .setTransactionalId("late")
+                .setGroupId("late")
+                .setProducerId(holder.producerId())
+                .setProducerEpoch((short) holder.producerEpoch())
+                .setTopics(
+                    List.of(
+                        new TxnOffsetCommitRequestTopic().setName("late").setPartitions(offsets)));
+        assertThat(old.call(delayed, 2).orElseThrow().errorCounts())
+            .containsOnlyKeys(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+      }
+      producer.commitTransaction();
+
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(
+          Map.of(late, new OffsetAndMetadata(9)), consumer.groupMetadata());
+      assertThat(cluster.shredlog().json("transaction", "list").toString()).contains("\"late\"");
+      cluster.shredlog().run("transaction", "abort", "late", "--yes");
+      assertThat(consumer.committed(Set.of(late)).get(late).offset()).isEqualTo(4);
     }
   }
 
