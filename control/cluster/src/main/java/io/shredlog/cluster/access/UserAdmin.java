@@ -156,6 +156,7 @@ public final class UserAdmin {
   static void delete(MetadataEdit tx, String name) {
     tx.delete(User.TABLE, name);
     // A later user of that name must not inherit them.
+    tx.delete(Quota.TABLE, name);
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
       ConsumerInfo consumer = tx.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), name));
       if (consumer != null) {

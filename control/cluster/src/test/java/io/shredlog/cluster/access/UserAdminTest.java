@@ -157,6 +157,17 @@ class UserAdminTest {
   }
 
   @Test
+  void aRemovedUserLeavesNoQuotaToANamesake() {
+    add("ada");
+    var metadata = cluster.context(1).metadata();
+    world.await(metadata.update(tx -> tx.put(Quota.TABLE, "ada", new Quota("ada", 5, 5))));
+
+    call(UserRoutes.REMOVE, new Named("ada"));
+
+    assertThat(world.await(metadata.latest()).all(Quota.TABLE)).isEmpty();
+  }
+
+  @Test
   void secretsAreGivenThoughTheControllerIsLostJustAfterTheCommit() {
     cluster.machine(3).cutPower();
     var issued = cluster.services(1).call("test", UserRoutes.ADD, new UserRoutes.Wanted("ada"));
