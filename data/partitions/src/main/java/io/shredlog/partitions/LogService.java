@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import io.shredlog.partitions.append.OverloadWatch;
 import io.shredlog.cluster.ClockPauseDetector;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
@@ -82,6 +83,7 @@ public final class LogService implements Partitions {
     CompactionRoutes.serve(node, service);
     service.replicas.start(histories, service.fetches::changed);
     new ConsumerWatch(node, service.replicas, service.fetches).start();
+    OverloadWatch.start(node, service.replicas.meter, service::recentAppendNanos);
     new SchemaAdmin(node).serve();
     new StreamStatsHandler(node, service.replicas, service.fetches).start();
     return service;
