@@ -1,6 +1,5 @@
 package io.shredlog.partitions;
 
-import io.shredlog.partitions.append.OverloadWatch;
 import io.shredlog.cluster.ClockPauseDetector;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
@@ -8,6 +7,7 @@ import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.LedgerEnd;
 import io.shredlog.partitions.append.AppendPath;
+import io.shredlog.partitions.append.OverloadWatch;
 import io.shredlog.partitions.compaction.CompactionRoutes;
 import io.shredlog.partitions.fetch.FetchPath;
 import io.shredlog.partitions.holds.DeletionCheck;

@@ -90,6 +90,11 @@ public final class SimMachine {
     Objects.requireNonNull(process).occupy(ownLoop, time);
   }
 
+  /** Starts no new background task for this long, as if appends left no core. */
+  public void holdBulkWork(Duration time) {
+    Objects.requireNonNull(process).holdBulkWork(time);
+  }
+
   public SimDisk disk() {
     return disk;
   }

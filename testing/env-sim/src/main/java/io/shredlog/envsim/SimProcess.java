@@ -42,6 +42,7 @@ final class SimProcess implements Threads, Clock, Entropy {
   private final Deque<Task> frozen = new ArrayDeque<>();
   private final RpcEndpoint endpoint;
   private int loopsHandedOut;
+  private long bulkHeldUntil;
   private boolean paused;
   private boolean ended;
 
@@ -159,7 +160,11 @@ final class SimProcess implements Threads, Clock, Entropy {
 
   @Override
   public Workers bulk() {
-    return task -> at(soon(BULK_JITTER_NANOS), task);
+    return task -> at(Math.max(bulkHeldUntil, soon(BULK_JITTER_NANOS)), task);
+  }
+
+  void holdBulkWork(Duration time) {
+    bulkHeldUntil = world.nanos() + time.toNanos();
   }
 
   @Override

@@ -14,6 +14,9 @@ public final class ConsumerProgress {
   /** One that has started over and stops again within this time may be crashing on an event. */
   private static final long TRIAL_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** One that has been behind for longer is replaying. */
+  private static final long LATE_NANOS = Duration.ofMinutes(10).toNanos();
+
   /** The events of one type that were sent, and an offset that they all lie before. */
   private static final class Sent {
     final String type;
@@ -62,6 +65,16 @@ public final class ConsumerProgress {
   /** Whether its last fetch caught up with a small answer. Only for the loop. */
   boolean modest;
 
+  /**
+   * Whether its last answer lacked events that it had waited for, so that it should not wait again.
+   * It takes no lock, so it is a hint.
+   */
+  boolean owed;
+
+  // Where the window began when it last fetched inside it, and when. Only for the loop.
+  private long followedFrom = Long.MAX_VALUE;
+  private long followedNanos;
+
   /** What it last asked of the tail, and when. Only for the loop. */
   WantedCopies.@Nullable Wish wish;
 
@@ -101,6 +114,18 @@ public final class ConsumerProgress {
       searchedTo = position;
     }
     return position;
+  }
+
+  /**
+   * Notes a fetch, and gives the offset from which the consumer has only fallen behind, and has not
+   * gone back to replay. Only for the loop.
+   */
+  long followsFrom(long offset, long windowStart, long nanos) {
+    if (offset >= windowStart) {
+      followedFrom = windowStart;
+      followedNanos = nanos;
+    }
+    return nanos - followedNanos < LATE_NANOS ? followedFrom : Long.MAX_VALUE;
   }
 
   synchronized void sent(long askedOffset, List<PageSlice> cuts, UnwantedStretches.Stretch after) {

@@ -4,6 +4,7 @@ import io.shredlog.cluster.ClockPauseDetector;
 import io.shredlog.cluster.Consumers;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.PartitionId;
@@ -11,9 +12,11 @@ import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.partitions.replica.Priority;
 import io.shredlog.partitions.replica.Replicas;
 import java.time.Duration;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -38,11 +41,10 @@ public final class FetchPath {
   final SendBuffers sendBuffers;
   final ConsumerPlaces places = new ConsumerPlaces();
 
-  /** Apart, so that a replay of history can't push out the tail that everyone else is reading. */
-  final PageBudget tailPages;
+  /** Apart, so that no reader behind can push out the tail that everyone else is reading. */
+  private final Map<Distance, PageBudget> pages = new EnumMap<>(Distance.class);
 
-  final PageBudget historyPages;
-
+  private final Map<LocalPartition, TailWindow> windows = new HashMap<>();
   private final Map<PartitionId, PartitionPages> feeds = new LinkedHashMap<>();
   private final Map<LocalPartition, RecentConsumers> audiences = new ConcurrentHashMap<>();
   private final LongSupplier appendNanos;
@@ -69,8 +71,13 @@ public final class FetchPath {
     naps = new Naps(loop);
     sendBuffers = new SendBuffers(node.memoryBytes() / 48);
     room = new AnswerBudget(node.memoryBytes());
-    tailPages = new PageBudget(node.env(), Priority.LIVE, node.memoryBytes() / 12);
-    historyPages = new PageBudget(node.env(), Priority.BULK, node.memoryBytes() / 32);
+    Env env = node.env();
+    long memory = node.memoryBytes();
+    // Late readers may have half of the workers.
+    long lateMaking = Math.ceilDiv(env.threads().cores(), 2) * PartitionPages.USUAL_PAGE_BYTES;
+    pages.put(Distance.TAIL, new PageBudget(env, Priority.LIVE, memory / 12));
+    pages.put(Distance.LATE, new PageBudget(env, Priority.LIVE, memory / 32, lateMaking));
+    pages.put(Distance.HISTORY, new PageBudget(env, Priority.BULK, memory / 32));
     loop.every(Duration.ofMillis(500), this::sweep);
     loop.every(Duration.ofMillis(100), this::dropSpentPages);
   }
@@ -149,6 +156,14 @@ public final class FetchPath {
     return feed;
   }
 
+  PageBudget pages(Distance distance) {
+    return Objects.requireNonNull(pages.get(distance));
+  }
+
+  TailWindow window(LocalPartition partition) {
+    return windows.computeIfAbsent(partition, _ -> new TailWindow(partition.state()));
+  }
+
   /** Whether replays should take no more than they need to keep moving. */
   boolean strained() {
     return appendNanos.getAsLong() > SLOW_APPEND_NANOS;
@@ -156,10 +171,9 @@ public final class FetchPath {
 
   /** A page that outlives a collection is copied, which lengthens the pause. */
   private void dropSpentPages() {
-    if (!tailPages.isEmpty() || !historyPages.isEmpty()) {
+    if (!pages.values().stream().allMatch(PageBudget::isEmpty)) {
       feeds.values().forEach(PartitionPages::noteReaders);
-      tailPages.dropSpent();
-      historyPages.dropSpent();
+      pages.values().forEach(PageBudget::dropSpent);
     }
   }
 
@@ -173,10 +187,18 @@ public final class FetchPath {
     if (views.size() > MOST_VIEWS) {
       views.clear();
     }
-    tailPages.sweep();
-    historyPages.sweep();
+    pages.values().forEach(PageBudget::sweep);
     feeds.values().removeIf(feed -> isGone(feed.partition));
     audiences.keySet().removeIf(this::isGone);
+    windows.keySet().removeIf(this::isGone);
+    // A follower keeps a window too, or as the new leader it would take every reader for a replay.
+    audiences.forEach(
+        (partition, audience) -> {
+          if (!audience.all().isEmpty()) {
+            window(partition);
+          }
+        });
+    windows.forEach((partition, window) -> window.sweep(partition.state()));
     feeds.values().forEach(PartitionPages::sweep);
     // A lease that comes back is announced by nothing else.
     lanes.changed();

@@ -14,8 +14,8 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * Bounds all partitions' pages of one priority: those being made, and those that are cached. It
- * belongs to the loop.
+ * Bounds all partitions' pages at one {@link Distance}: those being made, and those that are
+ * cached. It belongs to the loop.
  */
 final class PageBudget {
   static final long MAX_AGE_NANOS = 3_000_000_000L;
@@ -36,10 +36,14 @@ final class PageBudget {
   private long bytes;
 
   PageBudget(Env env, Priority priority, long limitBytes) {
+    this(env, priority, limitBytes, limitBytes / 4);
+  }
+
+  PageBudget(Env env, Priority priority, long limitBytes, long makingBytes) {
     this.priority = priority;
     this.limitBytes = limitBytes;
     clock = env.clock();
-    making = new ByteBudget(priority.workers(env.threads()), limitBytes / 4);
+    making = new ByteBudget(priority.workers(env.threads()), makingBytes);
   }
 
   CompletableFuture<OpenedPage> make(

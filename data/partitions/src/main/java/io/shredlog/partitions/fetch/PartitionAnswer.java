@@ -95,6 +95,7 @@ record PartitionAnswer(
           cuts.subList(0, valid),
           new UnwantedStretches.Stretch(types, policies, afterLastEvent, end));
     }
+    progress.owed |= valid < cuts.size();
     var part =
         new Fetch.Part(
             want.partition(),

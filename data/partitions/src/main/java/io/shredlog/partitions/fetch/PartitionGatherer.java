@@ -29,6 +29,7 @@ final class PartitionGatherer {
   /** The offset asked for, or a later one if the events between are known to be unwanted. */
   private final long firstOffset;
 
+  private final long followsFrom;
   private final List<String> types;
   private final List<PageSlice> cuts = new ArrayList<>();
 
@@ -52,6 +53,7 @@ final class PartitionGatherer {
 
   private boolean quick;
   private long horizon;
+  private long dueTo;
   private @Nullable CompletableFuture<OpenedPage> load;
   private long loadedFrom;
 
@@ -73,6 +75,7 @@ final class PartitionGatherer {
     firstOffset =
         progress.resume(feed.partition.skipDeleted(want.offset(), types), types, policies, nanos);
     next = firstOffset;
+    followsFrom = progress.followsFrom(firstOffset, feed.window.start(), nanos);
   }
 
   int bytes() {
@@ -97,11 +100,20 @@ final class PartitionGatherer {
   }
 
   boolean isModest() {
-    return progress.modest && !inHistory();
+    return progress.modest && distance() == Distance.TAIL;
+  }
+
+  Distance distance() {
+    return feed.window.distanceOf(next, followsFrom);
   }
 
   boolean inHistory() {
-    return feed.isHistory(next);
+    return distance() == Distance.HISTORY;
+  }
+
+  /** Its wait has ended, so the consumer is due all that is there in this beat. */
+  void endWait(long beat) {
+    dueTo = feed.horizon(quick).at(beat);
   }
 
   /** About how large the page that the cursor lacks will be. */
@@ -112,7 +124,7 @@ final class PartitionGatherer {
   /** Moves it to a lane, whose pages are from now on made with this reader in mind. */
   void enter(boolean inQuickLane, FetchCodec codec, long nanos) {
     quick = inQuickLane;
-    if (!inHistory()) {
+    if (distance() == Distance.TAIL) {
       var wish = new WantedCopies.Wish(view(feed.partition.state()), codec, quick);
       feed.wishes.note(progress, wish, nanos);
     }
@@ -170,7 +182,7 @@ final class PartitionGatherer {
       resting = failed && loadedFrom == next;
       page = failed || loaded.resultNow().endOffset <= next ? null : loaded.resultNow();
     } else {
-      page = loaded == null ? feed.cached(state, view(state), quick, next) : null;
+      page = loaded == null ? feed.cached(state, view(state), quick, distance(), next) : null;
     }
     ErasureGuard.State check = page == null ? ErasureGuard.State.STALE : feed.check(page);
     resting |= check == ErasureGuard.State.NO_LEASE;
@@ -194,7 +206,7 @@ final class PartitionGatherer {
       triedSharedPage = true;
       loadedFrom =
           joins ? Math.clamp(state.startOffset(), feed.horizon(quick).pageStart(next), next) : next;
-      load = feed.load(state, view(state), quick, loadedFrom, horizon);
+      load = feed.load(state, view(state), quick, distance(), loadedFrom, horizon);
     }
     return load;
   }
@@ -209,8 +221,8 @@ final class PartitionGatherer {
       last =
           last.thenCompose(
               before ->
-                  before.endOffset < limit && feed.isHistory(before.endOffset)
-                      ? feed.load(state, view, quick, before.endOffset, limit)
+                  before.endOffset < limit && before.endOffset < feed.window.start()
+                      ? feed.load(state, view, quick, Distance.HISTORY, before.endOffset, limit)
                       : CompletableFuture.completedFuture(before));
     }
   }
@@ -228,6 +240,7 @@ final class PartitionGatherer {
 
   /** What it has gathered. */
   PartitionAnswer finish() {
+    progress.owed = starved && next < dueTo;
     return new PartitionAnswer(
         want,
         feed.partition,

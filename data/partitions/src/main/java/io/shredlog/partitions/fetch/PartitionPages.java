@@ -8,9 +8,7 @@ import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.sealing.UnopenableException;
-import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -18,6 +16,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -29,12 +28,7 @@ final class PartitionPages {
   /** Stored bytes in a page. Opened, it stays below the size that the collector handles apart. */
   private static final int PAGE_STORED_BYTES = 128 << 10;
 
-  private static final long USUAL_PAGE_BYTES = 3L * PAGE_STORED_BYTES;
-
-  /** The tail is what was appended since this many sweeps ago, and a little before. */
-  private static final int TAIL_SWEEPS = 20;
-
-  private static final long TAIL_SLACK_OFFSETS = 1000;
+  static final long USUAL_PAGE_BYTES = 3L * PAGE_STORED_BYTES;
 
   /**
    * A run of pages. Those with the same form hold the same bytes, whichever view they were made
@@ -48,10 +42,12 @@ final class PartitionPages {
   private record Series(
       long form, long assignments, long rewrites, boolean quick, List<String> only) {}
 
-  private record Key(Series series, long offset) {}
+  /** A replay's page is made in the background, so nobody else waits for it. */
+  private record Key(Series series, long offset, boolean replayed) {}
 
   final LocalPartition partition;
   final RecentConsumers audience;
+  final TailWindow window;
 
   /** A node numbers them as it makes them. */
   final int number;
@@ -68,8 +64,7 @@ final class PartitionPages {
   private long offsetBytes = 600;
   private long pageBytes = USUAL_PAGE_BYTES;
 
-  private final Deque<Long> recentEnds = new ArrayDeque<>();
-  private long tailStart;
+  private final HindmostFirst latePages;
 
   // Where the hindmost recent reader stands, and the hindmost in the tail; -1 if there is none.
   private long hindmost = -1;
@@ -82,7 +77,8 @@ final class PartitionPages {
     this.audience = audience;
     pacedHorizon = new ReadLimit(() -> partition.state().stableEnd());
     quickHorizon = new ReadLimit(() -> partition.state().stableEnd());
-    sweep();
+    window = path.window(partition);
+    latePages = new HindmostFirst(path.loop);
   }
 
   boolean withholdsQuarantine() {
@@ -90,12 +86,6 @@ final class PartitionPages {
   }
 
   void sweep() {
-    recentEnds.addLast(partition.state().stableEnd());
-    long old = recentEnds.size() > TAIL_SWEEPS ? recentEnds.removeFirst() : recentEnds.getFirst();
-    // The slack stops at migrated history, which may be a few very large events.
-    PartitionState state = partition.state();
-    tailStart =
-        Math.max(old - TAIL_SLACK_OFFSETS, Math.min(old, state.boundary(state.generation())));
     wishes.forgetBefore(path.nanos() - PageBudget.MAX_AGE_NANOS);
     pages.values().removeIf(Map::isEmpty);
   }
@@ -123,9 +113,8 @@ final class PartitionPages {
     return (isHistory(page.baseOffset) ? hindmost : hindmostInTail) >= page.endOffset;
   }
 
-  /** Whether a reader here is replaying history, which must not slow those who keep up. */
-  boolean isHistory(long offset) {
-    return offset < tailStart;
+  private boolean isHistory(long offset) {
+    return offset < window.start();
   }
 
   ReadLimit horizon(boolean quick) {
@@ -148,21 +137,23 @@ final class PartitionPages {
   }
 
   /** Sealed history is seldom shared, and reading it can skip the types that aren't wanted. */
-  private Series seriesOf(PartitionState state, View view, boolean quick, long offset) {
-    boolean history = isHistory(offset);
+  private Series seriesOf(
+      PartitionState state, View view, boolean quick, Distance distance, long offset) {
+    boolean history = distance == Distance.HISTORY;
     List<String> only = history && view.generation() > 0 ? view.types() : List.of();
     long rewrites = offset < state.movedOffset() ? partition.files().rewrites() : 0;
     return new Series(
         formOf(state, view, offset),
         partition.assignmentChanges(),
         rewrites,
-        quick && !history,
+        quick && distance == Distance.TAIL,
         only);
   }
 
   /** A cached page that holds the offset and has not been overtaken by an erasure. */
-  @Nullable OpenedPage cached(PartitionState state, View view, boolean quick, long offset) {
-    Series own = seriesOf(state, view, quick, offset);
+  @Nullable OpenedPage cached(
+      PartitionState state, View view, boolean quick, Distance distance, long offset) {
+    Series own = seriesOf(state, view, quick, distance, offset);
     OpenedPage page = cached(own, offset);
     return page != null || (!own.quick() && own.only().isEmpty())
         ? page
@@ -196,21 +187,45 @@ final class PartitionPages {
 
   /** Makes the page at an offset, or joins whoever is making it. It completes on the loop. */
   CompletableFuture<OpenedPage> load(
-      PartitionState state, View view, boolean quick, long offset, long limit) {
-    var key = new Key(seriesOf(state, view, quick, offset), offset);
+      PartitionState state, View view, boolean quick, Distance distance, long offset, long limit) {
+    var key =
+        new Key(
+            seriesOf(state, view, quick, distance, offset), offset, distance == Distance.HISTORY);
     CompletableFuture<OpenedPage> running = loading.get(key);
     if (running != null) {
       return running;
     }
-    OpenedPage known = cached(state, view, quick, offset);
-    if (known != null) {
-      return CompletableFuture.completedFuture(known);
-    }
     var made = new CompletableFuture<OpenedPage>();
     loading.put(key, made);
-    PageBudget budget = isHistory(offset) ? path.historyPages : path.tailPages;
+    Supplier<CompletableFuture<?>> making =
+        () -> {
+          OpenedPage known = cached(state, view, quick, distance, offset);
+          if (known == null) {
+            make(view, key, limit, demands(state, view, key, distance), distance, made);
+          } else {
+            loading.remove(key);
+            made.complete(known);
+          }
+          return made;
+        };
+    if (distance == Distance.LATE) {
+      latePages.add(offset, making);
+    } else {
+      var _ = making.get();
+    }
+    return made;
+  }
+
+  private void make(
+      View view,
+      Key key,
+      long limit,
+      List<OpenedPage.Demand> demands,
+      Distance distance,
+      CompletableFuture<OpenedPage> made) {
+    PageBudget budget = path.pages(distance);
     path.loop.when(
-        make(state, view, key, limit, budget),
+        open(view, key, limit, demands, budget),
         page -> {
           loading.remove(key);
           keep(key.series(), page, budget);
@@ -221,17 +236,15 @@ final class PartitionPages {
           report(error);
           made.completeExceptionally(error);
         });
-    return made;
   }
 
   /** The workers that open a page also filter and compress it, so that the loop seldom has to. */
-  private CompletableFuture<OpenedPage> make(
-      PartitionState state, View view, Key key, long limit, PageBudget budget) {
+  private CompletableFuture<OpenedPage> open(
+      View view, Key key, long limit, List<OpenedPage.Demand> demands, PageBudget budget) {
     NavigableMap<Long, OpenedPage> run = pages.get(key.series());
     Long next = run == null ? null : run.higherKey(key.offset());
     long end = next == null ? limit : Math.min(next, limit);
     View read = view.only(key.series().only());
-    List<OpenedPage.Demand> demands = demands(state, view, key);
     return budget.make(
         expectedBytes(end - key.offset()),
         () ->
@@ -242,8 +255,9 @@ final class PartitionPages {
   }
 
   /** The copies that a page's readers will probably want, the most wanted first. */
-  private List<OpenedPage.Demand> demands(PartitionState state, View view, Key key) {
-    if (isHistory(key.offset())) {
+  private List<OpenedPage.Demand> demands(
+      PartitionState state, View view, Key key, Distance distance) {
+    if (distance != Distance.TAIL) {
       return List.of(new OpenedPage.Demand(view.types(), FetchCodec.NONE, 1));
     }
     Map<Map.Entry<List<String>, FetchCodec>, Integer> counts = new LinkedHashMap<>();

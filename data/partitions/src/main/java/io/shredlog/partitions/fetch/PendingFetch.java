@@ -50,6 +50,7 @@ final class PendingFetch {
   private long firstBeat;
   private boolean modest;
   private boolean finished;
+  private int minBytes;
   private int maxBytes;
   private boolean loading;
   private @Nullable AwaitedPages awaited;
@@ -106,11 +107,13 @@ final class PendingFetch {
     }
     modest = cursors.stream().allMatch(cursor -> cursor != null && cursor.isModest());
     maxBytes = Math.min(fetch.maxBytes(), path.room.enter(modest));
+    boolean owed = cursors.stream().anyMatch(cursor -> cursor != null && cursor.progress.owed);
+    minBytes = Math.min(fetch.minBytes(), owed ? 1 : maxBytes / 2);
     boolean inStep = !due && keepsStep();
     if (inStep) {
       after(Duration.ofNanos(Naps.endNanos(arrivedNanos, fetch.maxWait()) - now), this::endInStep);
       // One that will most likely wait out its time does nothing until then.
-      if (cursors.stream().allMatch(cursor -> cursor != null && cursor.progress.sparse)) {
+      if (!owed && cursors.stream().allMatch(cursor -> cursor != null && cursor.progress.sparse)) {
         return;
       }
     }
@@ -129,13 +132,19 @@ final class PendingFetch {
         && !FetchPacing.isEager(fetch)
         && path.lanes.crowded()
         && fetch.maxWait().compareTo(Naps.LONGEST) <= 0
-        && cursors.stream().allMatch(cursor -> cursor != null && !cursor.inHistory());
+        && cursors.stream()
+            .allMatch(cursor -> cursor != null && cursor.distance() == Distance.TAIL);
   }
 
   private void endInStep() {
     ending = true;
     beats().catchUp();
     lastBeat = beats().current();
+    for (PartitionGatherer cursor : cursors) {
+      if (cursor != null) {
+        cursor.endWait(lastBeat);
+      }
+    }
     wake();
     if (!finished) {
       after(GRACE, this::finish);
@@ -192,8 +201,12 @@ final class PendingFetch {
     if (finished) {
       return;
     }
+    if (fetch.gone().getAsBoolean()) {
+      finish();
+      return;
+    }
     long bytes = gather();
-    boolean enough = bytes >= Math.min(fetch.minBytes(), maxBytes / 2);
+    boolean enough = bytes >= minBytes;
     boolean late = due || (ending && beats().current() > lastBeat);
     boolean mayLoad =
         loadRounds == 0

@@ -1,0 +1,82 @@
+package io.shredlog.partitions;
+
+import static io.shredlog.partitions.FetchCodec.NONE;
+import static io.shredlog.partitions.LogWorld.batch;
+import static io.shredlog.partitions.LogWorld.order;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Consumers that have fallen behind, or whose answer was withdrawn. */
+class LateReadersTest {
+  private static final Duration HELD = Duration.ofSeconds(3);
+
+  private final LogWorld log = LogWorld.sealed(8);
+  private final List<String> sent = new ArrayList<>();
+
+  private void append(int count) {
+    List<String> events =
+        IntStream.range(0, count).mapToObj(n -> order("p" + (sent.size() + n) % 97)).toList();
+    assertThat(log.offer(batch(events.toArray(String[]::new))).outcome()).isEqualTo(Outcome.OK);
+    sent.addAll(events);
+  }
+
+  @Test
+  void scatteredConsumersCatchUpWhileAReplayWaitsForBackgroundTime() {
+    List<Follower> late =
+        IntStream.range(0, 6).mapToObj(n -> Follower.patient(log, "late-" + n, NONE)).toList();
+    for (int stopped = 0; stopped < late.size(); stopped++) {
+      Follower.run(log, late.subList(stopped, late.size()), 300);
+      append(3000);
+    }
+    log.world.runFor(Duration.ofSeconds(15));
+    log.cluster.machine(log.leader()).holdBulkWork(HELD);
+    Follower replay = Follower.eager(log, "replay", NONE);
+
+    Follower.run(log, List.of(replay), 500);
+    Follower.run(log, late, 1000);
+
+    assertThat(late).allMatch(follower -> follower.values.equals(sent));
+    assertThat(replay.values).isEmpty();
+    Follower.run(log, List.of(replay), (int) HELD.toMillis());
+    assertThat(replay.values).isEqualTo(sent);
+  }
+
+  @Test
+  void aNewLeaderDoesNotTakeItsConsumersForReplays() {
+    append(1);
+    log.fetch("steady", 0);
+    log.world.runFor(Duration.ofSeconds(5));
+    log.cluster.machine(log.leader()).kill();
+    log.world.runFor(Duration.ofSeconds(5));
+    append(3000);
+    log.cluster.machine(log.leader()).holdBulkWork(HELD);
+
+    assertThat(LogWorld.events(log.fetch("steady", 1))).isNotEmpty();
+  }
+
+  @Test
+  void aPatientConsumerDoesNotWaitAgainForAnAnswerThatWasWithdrawn() {
+    append(3);
+    var wants = List.of(new Fetch.Want(LogWorld.ORDERS, 0, 1 << 20));
+    var fetch =
+        new Fetch(
+            new Fetch.Reader("patient", true), wants, 1 << 18, 1 << 20, Duration.ofMillis(500));
+    Partitions leader = log.partitions(log.leader());
+    Fetch.Answer overtaken = log.world.await(leader.fetch(fetch));
+    log.erase("p1");
+    assertThat(overtaken.release().getFirst().batches()).isEmpty();
+
+    var again = leader.fetch(fetch);
+    log.world.runFor(Duration.ofMillis(100));
+    assertThat(LogWorld.events(again.resultNow().release().getFirst())).hasSize(3);
+
+    var next = leader.fetch(fetch);
+    log.world.runFor(Duration.ofMillis(100));
+    assertThat(next).isNotDone();
+  }
+}

@@ -1,0 +1,27 @@
+package io.shredlog.partitions.fetch;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class HindmostFirstTest {
+  @Test
+  void oneIsMadeAtATimeFromTheLowestOffsetThoughSomeFail() {
+    var queue = new HindmostFirst(Runnable::run);
+    var started = new LinkedHashMap<Long, CompletableFuture<String>>();
+    for (long offset : List.of(50L, 90L, 10L, 30L)) {
+      queue.add(offset, () -> started.computeIfAbsent(offset, _ -> new CompletableFuture<>()));
+    }
+    assertThat(started.keySet()).containsExactly(50L);
+
+    started.lastEntry().getValue().complete("page");
+    started.lastEntry().getValue().cancel(false);
+    assertThat(started.keySet()).containsExactly(50L, 10L, 30L);
+
+    started.lastEntry().getValue().complete("page");
+    assertThat(started.keySet()).containsExactly(50L, 10L, 30L, 90L);
+  }
+}
