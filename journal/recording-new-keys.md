@@ -46,7 +46,7 @@ Over 4 s of each run, the keepers used 0.76 to 0.89 cores with records and 0.26 
 - We expected step 2 to save CPU. It saved latency, and the producers spent that on smaller batches.
 - We expected short rounds with no gathering to pay once records were cheap. In the quietest run they cost two thirds more CPU for the same median, so gathering stays.
 
-## Open: `small` may have got worse
+## It made `small` worse
 
 One pair of `small` runs, side by side on an overloaded machine, went the wrong way. The build before this work took 152 s, with a p99 of 1.3 s and no retry. The build after it took 206 s, stalled for 19 s at about the time of the storm, and had 14,141 retries.
-Every answer was right. The later build had other changes too, and 0.3.0 has shown such stalls on busy machines. The cause is not known.
+Every answer was right. The later build had other changes too, and 0.3.0 has shown such stalls on busy machines. It was [haste-2](bug-haste-2-slow-keepers-move-leaders.md).

@@ -152,7 +152,7 @@ public final class SystemThreads implements Threads {
 
   @Override
   public Loop ownLoop(String name) {
-    return timedLoop(Urgency.ORDINARY.threads(name));
+    return timedLoop(Urgency.PROMPT.threads(name));
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.shredlog.segmentlog;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Workers;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -78,10 +79,10 @@ public final class Journal {
   }
 
   /** Completes once the patch would survive a power cut. */
-  CompletableFuture<Void> write(SegmentLog log, Patch patch) {
+  CompletableFuture<Void> write(SegmentLog log, Patch patch, Workers disk) {
     var request = new Request(log, patch, new CompletableFuture<>());
     if (enqueue(request)) {
-      startWriter();
+      startWriter(disk);
     }
     return request.durable();
   }
@@ -92,13 +93,13 @@ public final class Journal {
   }
 
   /** It starts after the tasks that the loop gathers, which may add to its write. */
-  private void startWriter() {
+  private void startWriter(Workers disk) {
     env.threads()
         .raftLoop()
         .executeGathered(
             () -> {
               long began = env.clock().nanos();
-              env.threads().disk().execute(() -> writeOnce(began));
+              disk.execute(() -> writeOnce(began, disk));
             });
   }
 
@@ -110,13 +111,13 @@ public final class Journal {
     return idle;
   }
 
-  private void writeOnce(long beganNanos) {
+  private void writeOnce(long beganNanos, Workers disk) {
     writeQueued();
     long tookNanos = env.clock().nanos() - beganNanos;
     times.synced(tookNanos);
     deletions.synced(tookNanos);
     if (!becomeIdle()) {
-      startWriter();
+      startWriter(disk);
     }
   }
 

@@ -290,7 +290,7 @@ public final class SegmentLog implements LogStore {
   public CompletableFuture<Void> sync(Workers disk) {
     Optional<Patch> patch = takePatch();
     return journal != null && patch.isPresent()
-        ? journal.write(this, patch.get())
+        ? journal.write(this, patch.get(), disk)
         : disk.run(this::sync);
   }
 

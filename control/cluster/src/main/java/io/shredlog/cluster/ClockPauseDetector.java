@@ -53,7 +53,12 @@ public final class ClockPauseDetector {
   private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(300);
 
   private static final long QUIET_NANOS = 2 * ASK_ALL_EVERY.toNanos();
-  private static final Duration ASK_ALL_AFTER = Duration.ofMillis(20);
+
+  /** Asking every witness costs several rounds' work, which is what busy cores are short of. */
+  private static final int ASK_ALL_AFTER_ROUNDS = 4;
+
+  private static final long SOONEST_ASK_ALL_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long LATEST_ASK_ALL_NANOS = Duration.ofMillis(200).toNanos();
   private static final long ROUND_GAP_NANOS = Duration.ofMillis(1).toNanos();
 
   /**
@@ -101,6 +106,7 @@ public final class ClockPauseDetector {
   private int spare;
   private volatile long rounds;
   private long confirmed;
+  private long usualRoundNanos;
   private long freshNanos;
   private long begunNanos;
   private long doubtedUntilNanos;
@@ -188,8 +194,13 @@ public final class ClockPauseDetector {
     }
     if (!watching) {
       watching = true;
-      loop.after(ASK_ALL_AFTER, this::giveUpIfLate);
+      loop.after(Duration.ofNanos(askAllAfterNanos()), this::giveUpIfLate);
     }
+  }
+
+  private long askAllAfterNanos() {
+    return Math.clamp(
+        ASK_ALL_AFTER_ROUNDS * usualRoundNanos, SOONEST_ASK_ALL_NANOS, LATEST_ASK_ALL_NANOS);
   }
 
   /** Those who were enough last time are asked, and the rest only if they are slow. */
@@ -214,7 +225,7 @@ public final class ClockPauseDetector {
     var late = new ArrayList<Waiter>();
     synchronized (this) {
       long now = env.clock().nanos();
-      long left = awaitedFromNanos + ASK_ALL_AFTER.toNanos() - now;
+      long left = awaitedFromNanos + askAllAfterNanos() - now;
       watching = awaited != NO_ROUND && left > 0;
       if (watching) {
         loop.after(Duration.ofNanos(Math.max(left, ROUND_GAP_NANOS)), this::giveUpIfLate);
@@ -378,6 +389,7 @@ public final class ClockPauseDetector {
             .map(waiter -> answerTo(waiter, byHalf || keeperSeries.isBroken(waiter.sinceNanos)))
             .toList();
     confirmed = round;
+    usualRoundNanos += (now - asked - usualRoundNanos) / 8;
     noteKeepers(now);
     quickest =
         Stream.concat(

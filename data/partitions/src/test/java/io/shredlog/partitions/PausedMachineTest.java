@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -94,6 +95,28 @@ class PausedMachineTest {
     confirmations.forEach(log.world::await);
 
     assertThat(log.world.network().messages() - before).isLessThan(3000);
+  }
+
+  @Test
+  void witnessesThatAreAlwaysSlowAreNotAllAskedInEachRound() {
+    var log = LogWorld.sealed(1);
+    int node = log.follower();
+    var questions = new AtomicInteger();
+    log.world.runFor(Duration.ofSeconds(3));
+    log.world.network().slow(log.cluster.machine(node).id(), Duration.ofMillis(40), 0);
+    log.world
+        .network()
+        .intercept(
+            (from, _, method, _) -> {
+              questions.addAndGet(from.value() == node && method.equals("clock.steady") ? 1 : 0);
+              return Duration.ZERO;
+            });
+
+    for (int round = 0; round < 100; round++) {
+      log.world.await(log.partitions(node).confirmAwake());
+    }
+
+    assertThat(questions).hasValueLessThan(500);
   }
 
   @Test

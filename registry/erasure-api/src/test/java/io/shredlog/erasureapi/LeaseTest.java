@@ -84,6 +84,21 @@ class LeaseTest {
     assertThat(third.lease.valid()).isFalse();
   }
 
+  @Test
+  void keepersThatTakeASecondToAnswerCostNoNodeItsLease() {
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, to, method, _) ->
+                Duration.ofMillis(method.equals("ledger.renew") && to.value() > 100 ? 1000 : 0));
+
+    for (int tenth = 0; tenth < 100; tenth++) {
+      registry.world.runFor(Duration.ofMillis(100));
+      assertThat(third.lease.overdue()).isFalse();
+    }
+  }
+
   private void silenceThird() {
     registry
         .world

@@ -145,7 +145,8 @@ final class SimProcess implements Threads, Clock, Entropy {
   }
 
   void occupy(String ownLoop, Duration time) {
-    Objects.requireNonNull(own.get(ownLoop)).lastStart = world.nanos() + time.toNanos();
+    SimLoop loop = ownLoop.equals("raft") ? (SimLoop) raftLoop() : own.get(ownLoop);
+    Objects.requireNonNull(loop).lastStart = world.nanos() + time.toNanos();
   }
 
   @Override

@@ -656,9 +656,8 @@ final class HostedReplica<R> implements Replica<R> {
 
     @Override
     public void sync(Runnable synced) {
-      long began = resources.syncTimes().begin();
       executor.await(
-          store.sync(env.threads().disk()).whenComplete((_, _) -> resources.syncTimes().end(began)),
+          store.sync(this::runTimed),
           synced,
           error -> {
             throw env.halt().now("The log of group " + id() + " can't be synced.", error);
@@ -666,6 +665,18 @@ final class HostedReplica<R> implements Replica<R> {
       if (prompt) {
         store.hurrySync();
       }
+    }
+
+    /** The waits for this loop, before and after, say nothing of the disk. */
+    private void runTimed(Runnable sync) {
+      long began = resources.syncTimes().begin();
+      env.threads()
+          .disk()
+          .execute(
+              () -> {
+                sync.run();
+                resources.syncTimes().end(began);
+              });
     }
 
     @Override

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Judges whether this node is fit to lead, from its speed and the troubles that its services look
@@ -32,6 +34,7 @@ public final class FitnessWatch {
     }
   }
 
+  private static final Logger LOG = LoggerFactory.getLogger(FitnessWatch.class);
   private static final Duration LOOK_EVERY = Duration.ofMillis(100);
 
   /** By then the other nodes have said whether they have the same trouble. */
@@ -50,6 +53,7 @@ public final class FitnessWatch {
   private final Alarms alarms;
   private final Troubles disabling;
   private final Troubles slowing;
+  private boolean wasUnfitAlone;
 
   public FitnessWatch(Env env, String name, GroupHost groups, Metadata metadata, Alarms alarms) {
     this.env = env;
@@ -76,6 +80,11 @@ public final class FitnessWatch {
     Fitness able = disabling.look();
     Fitness quick = slowing.look();
     groups.declare(able == Fitness.FIT ? quick : able);
+    boolean unfitAlone = able == Fitness.UNFIT && groups.isUnfitAlone();
+    if (unfitAlone && !wasUnfitAlone) {
+      LOG.info("This node is unfit to lead. {}", String.join(" ", disabling.reasons));
+    }
+    wasUnfitAlone = unfitAlone;
     List<String> reasons = Stream.concat(disabling.lasting(), slowing.lasting()).toList();
     // A trouble that every node has is not this one's fault.
     if (!reasons.isEmpty() && groups.isUnfitAlone()) {

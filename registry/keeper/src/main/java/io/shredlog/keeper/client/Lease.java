@@ -29,6 +29,7 @@ final class Lease implements LeaseHolder {
    */
   private static final long PUBLISH_EVERY_NANOS = Duration.ofMillis(500).toNanos();
 
+  /** Of patient renewals, and of the others. */
   private static final int MOST_IN_FLIGHT = 3;
 
   private final Clock clock;
@@ -47,6 +48,7 @@ final class Lease implements LeaseHolder {
   private volatile boolean closed;
   private boolean wiped = true;
   private int renewalsInFlight;
+  private int patientInFlight;
   private long reportedPosition;
   private long lastAskedAtNanos;
   private int holders;
@@ -98,7 +100,7 @@ final class Lease implements LeaseHolder {
     if (!closed) {
       wipeIfDue();
       boolean justAsked = valid() && clock.nanos() - lastAskedAtNanos < RENEW_EVERY.toNanos() / 2;
-      if (!justAsked && renewalsInFlight < MOST_IN_FLIGHT) {
+      if (!justAsked && renewalsInFlight < 2 * MOST_IN_FLIGHT) {
         renew();
       }
       loop.after(valid() ? RENEW_EVERY : RENEW_EVERY.dividedBy(2), this::tick);
@@ -112,15 +114,17 @@ final class Lease implements LeaseHolder {
     }
   }
 
+  /** Nothing tells a slow keeper from a silent one, so half of the open renewals assume each. */
   private void renew() {
     long askedAtNanos = clock.nanos();
     lastAskedAtNanos = askedAtNanos;
     reportedPosition = position;
-    renewalsInFlight++;
+    boolean patient = 2 * patientInFlight < renewalsInFlight;
+    countInFlight(patient, 1);
     loop.when(
-        ledger.renew(holder, reportedPosition),
+        ledger.renew(holder, reportedPosition, patient),
         reply -> {
-          renewalsInFlight--;
+          countInFlight(patient, -1);
           sink.heardOfEpoch(reply.epoch());
 
           if (reply.granted() && askedAtNanos - renewedAtNanos > 0) {
@@ -132,7 +136,12 @@ final class Lease implements LeaseHolder {
 
           reportProgress();
         },
-        _ -> renewalsInFlight--);
+        _ -> countInFlight(patient, -1));
+  }
+
+  private void countInFlight(boolean patient, int change) {
+    renewalsInFlight += change;
+    patientInFlight += patient ? change : 0;
   }
 
   private void reportProgress() {

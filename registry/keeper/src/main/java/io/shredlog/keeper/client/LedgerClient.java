@@ -41,6 +41,7 @@ public final class LedgerClient implements Ledger {
   private static final Duration SLOW_LIMIT = Duration.ofSeconds(20);
   private static final Duration RENEWAL_TRY = Duration.ofMillis(700);
   private static final Duration RENEWAL_LIMIT = Duration.ofMillis(1500);
+  private static final Duration PATIENT_RENEWAL = Duration.ofMillis(2400);
   private static final int PAGES_PER_CALL = 1024;
 
   /** A large command is given time for a keeper that is this slow. */
@@ -117,12 +118,15 @@ public final class LedgerClient implements Ledger {
 
   @Override
   public CompletableFuture<Boolean> renewFor(String holder, long position) {
-    return renew(holder, position).thenApply(LedgerCalls.Renewed::granted);
+    return renew(holder, position, false).thenApply(LedgerCalls.Renewed::granted);
   }
 
-  CompletableFuture<LedgerCalls.Renewed> renew(String holder, long position) {
+  /** A patient renewal waits for a slow keeper, and any other soon passes a silent one over. */
+  CompletableFuture<LedgerCalls.Renewed> renew(String holder, long position, boolean patient) {
     var renewal = new LedgerCalls.Renewal(cluster, holder, position);
-    return call(LedgerCalls.RENEW, renewal, RENEWAL_TRY, RENEWAL_LIMIT);
+    return patient
+        ? call(LedgerCalls.RENEW, renewal, PATIENT_RENEWAL, PATIENT_RENEWAL)
+        : call(LedgerCalls.RENEW, renewal, RENEWAL_TRY, RENEWAL_LIMIT);
   }
 
   @Override
