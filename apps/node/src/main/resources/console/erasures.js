@@ -17,7 +17,7 @@ function button(label, key, action) {
 
 /** @param {any} request @param {boolean} repeat whether it asked for people whom other requests had erased */
 function receiptButton(request, repeat) {
-  const interim = request.state !== "erased";
+  const interim = request.state === "key-destroyed";
   return button(interim ? "Interim receipt" : "Receipt", `${request.first_position} ${repeat && request.ref}`, async () => {
     const token = sessionStorage.token;
     const wanted = repeat ? { ref: request.ref, interim } : { after: request.first_position - 1, through: request.last_position, interim };
@@ -32,7 +32,7 @@ function receiptButton(request, repeat) {
     URL.revokeObjectURL(link.href);
     link.hidden = !signed;
     link.href = URL.createObjectURL(new Blob([`${text}\n`], { type: "application/json" }));
-    link.download = `receipt-${request.first_position}${repeat ? "-repeat" : ""}${interim ? "-interim" : ""}.json`;
+    link.download = `receipt-${request.first_position}${repeat ? "-repeat" : ""}${interim ? "-interim" : ""}${request.kept ? "-in-part" : ""}.json`;
   });
 }
 
@@ -44,15 +44,23 @@ export function forgetErasures() {
   /** @type {HTMLDialogElement} */ (document.getElementById("receipt")).close();
 }
 
+/** @param {{purpose: string, until: string, basis?: string}} kept */
+const keptLine = ({ purpose, until, basis }) => `Kept for ${purpose} until ${time(until)} UTC${basis ? `: ${basis}` : ""}.`;
+
 /** @param {{request: any, waiting_for: string[], repeat?: boolean}} match */
 function row({ request, waiting_for, repeat = false }) {
   return [
     request.ref ?? "-",
     count(request.people) + (repeat ? ", asked for before" : ""),
     time(request.accepted_at),
-    element("td", `kind ${request.state === "erased" ? "good" : "warn"}`, request.state),
+    element("td", `kind ${request.state === "erased" ? "good" : "warn"}`, request.purpose ? `${request.purpose} alone: ${request.state}` : request.state),
     request.state === "accepted" ? "" : receiptButton(request, repeat),
-    element("td", "", ...waiting_for.map((reason) => element("div", "", ...prose(reason)))),
+    element(
+      "td",
+      "",
+      ...waiting_for.map((reason) => element("div", "", ...prose(reason))),
+      ...(request.kept ?? []).map((/** @type {any} */ kept) => element("div", "", keptLine(kept))),
+    ),
   ];
 }
 
@@ -86,6 +94,7 @@ const NOBODY = { note: "", matches: [], held: [] };
 const STANDINGS = {
   accepted: "The erasure of the person with this id is accepted, and their key has yet to be destroyed.",
   "key-destroyed": "The key of the person with this id is destroyed, but plaintext may remain.",
+  "erased-in-part": "The person with this id is erased in part.",
   erased: "The person with this id is erased.",
 };
 
@@ -99,10 +108,14 @@ async function person(id) {
     const meant = await person(found.also_means.id);
     return { ...meant, note: `Nobody has asked to erase an id that is this very text, as typed, but it also names a number or an id without quotes. ${meant.note}` };
   }
-  if (!found || (found.state === "none" && !found.held)) return NOBODY;
+  if (!found) return NOBODY;
+  const alone = Object.entries(found.purposes ?? {}).map(([purpose, state]) => `${purpose} is ${state}`);
+  if (found.state === "none" && !found.held) {
+    return alone.length === 0 ? NOBODY : { ...NOBODY, note: `Nobody has asked to erase the person with this id, but only some purposes: ${alone.join(", ")}.` };
+  }
   if (found.state === "none" || found.state === "held") return heldPerson(id, found.state === "held");
   const { erasures } = await call("erasure/search", { before: found.position + 1 });
-  return { note: STANDINGS[found.state], matches: erasures.slice(0, 1), held: [] };
+  return { note: [STANDINGS[found.state], ...(found.kept ?? []).map(keptLine)].join(" "), matches: erasures.slice(0, 1), held: [] };
 }
 
 /** @param {any} a @param {any} b */

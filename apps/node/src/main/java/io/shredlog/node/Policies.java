@@ -28,4 +28,9 @@ final class Policies implements PolicyReader {
   public void requireCompactable(String policy) {
     Policy.parse(policy).requireCompactable();
   }
+
+  @Override
+  public List<String> purposes(String policy) {
+    return Policy.parse(policy).purposeNames();
+  }
 }

@@ -365,6 +365,7 @@ final class Attribution {
     int people = cast.people.size();
     namesAnyone = people > 0;
     Boolean takesDrift = null;
+    int driftOwner = PersonalSpans.EVERYONE;
     boolean undeclared = false;
     Boolean lacksRole = null;
     ErasedPaths copied = null;
@@ -405,8 +406,9 @@ final class Attribution {
           holes.addCopy(found, hole, PersonalSpans.EVERYONE);
         }
       } else if (part < 0 && Boolean.TRUE.equals(takesDrift) && !stranger) {
+        driftOwner = drifted ? driftOwner : ownerOfDrift();
         drifted = true;
-        holes.addCopy(found, hole, PersonalSpans.EVERYONE);
+        holes.addCopy(found, hole, driftOwner);
       } else if (part < 0 || !walk.isEmpty(hole) || wasSealed(hole)) {
         if (reason == null) {
           reason = part < 0 ? Reason.UNDECLARED_FIELD : Reason.NO_ID;
@@ -439,8 +441,21 @@ final class Attribution {
    * The erased all have one entry. What was kept apart from them must not become theirs for that.
    */
   private boolean isAboutOnePerson() {
-    return cast.people.size() == 1
+    return (cast.people.size() == 1 || cast.onlyPerson(walk.entity.purposes()).isPresent())
         && !(rules.quarantinesUnowned() && (cast.hasSeveralGone() || lacksAnId()));
+  }
+
+  /**
+   * An undeclared field has no purpose, so it is under the person's own key if the event names
+   * that.
+   */
+  private int ownerOfDrift() {
+    return cast.people.size() == 1
+        ? PersonalSpans.EVERYONE
+        : cast.onlyPerson(walk.entity.purposes())
+            .map(own -> cast.people.indexOf(own.hi(), own.lo()))
+            .filter(entry -> entry >= 0)
+            .orElse(PersonalSpans.EVERYONE);
   }
 
   /** Whether some value is that of a person with no id, whose an undeclared field may be too. */

@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -269,6 +271,26 @@ final class EventPeople {
     int gone = people.indexOf(GONE.hi(), GONE.lo());
     return gone >= 0
         && IntStream.range(0, parts.size()).filter(part -> person(part) == gone).count() > 1;
+  }
+
+  /** The own id of the one person whose keys are all that is named, if that is so. */
+  Optional<KeyId> onlyPerson(List<Purpose> purposes) {
+    List<KeyId> named = people.ids().toList();
+    return named.stream()
+        .limit(1)
+        .flatMap(
+            first ->
+                Stream.concat(
+                    Stream.of(first),
+                    purposes.stream().flatMap(purpose -> purpose.ownersOf(first).stream())))
+        .filter(
+            own ->
+                named.stream()
+                    .allMatch(
+                        id ->
+                            id.equals(own)
+                                || purposes.stream().anyMatch(p -> p.idOf(own).equals(id))))
+        .findFirst();
   }
 
   /** Whether any part was given two ids of one rank. */

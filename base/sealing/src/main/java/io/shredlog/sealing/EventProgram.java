@@ -44,7 +44,12 @@ record EventProgram(
 
   /** Where an id lies, by landmarks, and how it is read. */
   record IdPlace(
-      int start, int end, byte[] prefix, PersonRule.@Nullable Binary as, boolean wasHexadecimal) {}
+      int start,
+      int end,
+      byte[] prefix,
+      @Nullable Purpose purpose,
+      PersonRule.@Nullable Binary as,
+      boolean wasHexadecimal) {}
 
   /** A hole. The start and end of one in the value are landmarks, and a header's are its number. */
   record Hole(Kind kind, int start, int end, int owner) {}
@@ -96,7 +101,7 @@ record EventProgram(
     if (!read || reader.namesNobody()) {
       return false;
     }
-    reader.hash(id.prefix, id.wasHexadecimal);
+    reader.hash(id.prefix, id.purpose, id.wasHexadecimal);
     return reader.former == null && reader.alias == null;
   }
 

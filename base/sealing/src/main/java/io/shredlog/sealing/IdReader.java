@@ -41,7 +41,9 @@ final class IdReader {
   private final PersonHasher hasher;
   private final CompiledPolicy policy;
   private final boolean upgraded;
-  private final StreamRules.ErasureEntries erasureEntries;
+  private final StreamRules rules;
+  // While an id is hashed for a purpose. Which of a person's ids counts then goes by that purpose.
+  private @Nullable Purpose purpose;
 
   // The text, if it has half a surrogate pair, which its bytes can't be decoded to.
   private @Nullable String halved;
@@ -58,7 +60,7 @@ final class IdReader {
   IdReader(StreamRules rules) {
     this.upgraded = rules.release().covers(Release.V0_3);
     this.hasher = rules.hasher();
-    this.erasureEntries = rules.erasureEntries();
+    this.rules = rules;
     this.policy = rules.policy().compiled();
   }
 
@@ -164,7 +166,22 @@ final class IdReader {
    * @param wasHexadecimal whether an earlier policy of the stream read that place with no {@code
    *     as}
    */
-  void hash(byte[] prefix, boolean wasHexadecimal) {
+  void hash(byte[] prefix, @Nullable Purpose forPurpose, boolean wasHexadecimal) {
+    if (forPurpose == null) {
+      hash(prefix, wasHexadecimal);
+      return;
+    }
+    purpose = forPurpose;
+    hash(prefix, wasHexadecimal);
+    purpose = null;
+    KeyId id = rules.idFor(forPurpose, new KeyId(hash.hi, hash.lo));
+    hash.hi = id.hi();
+    hash.lo = id.lo();
+    former = former == null ? null : rules.idFor(forPurpose, former);
+    isVerbatim = false;
+  }
+
+  private void hash(byte[] prefix, boolean wasHexadecimal) {
     former = null;
     alias = null;
     hexadecimal = wasHexadecimal ? hexadecimal : null;
@@ -251,8 +268,9 @@ final class IdReader {
     return policy.ignoresCase() ? hasher.hashInLowerCase(named) : hasher.hash(named);
   }
 
-  private boolean isErased(KeyId id) {
-    return erasureEntries.erasedAt(id.hi(), id.lo()) != 0;
+  private boolean isErased(KeyId own) {
+    KeyId id = purpose == null ? own : rules.idFor(purpose, own);
+    return rules.erasureEntries().erasedAt(id.hi(), id.lo()) != 0;
   }
 
   private String decoded() {

@@ -35,6 +35,7 @@ public final class Policy {
 
   private final String text;
   private final CompiledPolicy compiled;
+  private final List<Purpose> purposes;
   private final Map<String, Skeletons<SkeletonPlan>> shapes;
   private final BinaryShape.Cache binaryShapes = new BinaryShape.Cache();
 
@@ -45,6 +46,11 @@ public final class Policy {
   private Policy(String text, List<Policy> earlier) {
     this.text = text;
     this.compiled = PolicyParser.parse(text);
+    this.purposes =
+        compiled.entities().stream()
+            .flatMap(entity -> entity.purposes().stream())
+            .distinct()
+            .toList();
     this.doubtfulIds = Succession.doubtfulIds(compiledOf(earlier), compiled);
     this.clearIds = Succession.clearIds(compiledOf(earlier), compiled);
     this.formerlyHexadecimalIds = Succession.formerlyHexadecimalIds(compiledOf(earlier), compiled);
@@ -174,10 +180,29 @@ public final class Policy {
   /** The oldest release that can read it, of those that this build runs beside. */
   public Release firstRelease() {
     boolean shortensKeys =
-        Stream.concat(compiled.declared().stream(), Stream.of(compiled.noValue()))
+        compiled.entities().stream()
             .flatMap(entity -> entity.roles().stream())
             .anyMatch(role -> role.dropLast() > 0);
-    return shortensKeys || compiled.knownIds() ? Release.V0_4 : Release.PREVIOUS;
+    return shortensKeys || compiled.knownIds() || !purposes.isEmpty()
+        ? Release.V0_4
+        : Release.PREVIOUS;
+  }
+
+  /** The purposes that it names. */
+  public List<Purpose> purposes() {
+    return purposes;
+  }
+
+  public List<String> purposeNames() {
+    return purposes.stream().map(Purpose::name).toList();
+  }
+
+  /** Those that it names for one entity type. */
+  public List<Purpose> purposesOf(String type) {
+    return compiled.entities().stream()
+        .filter(entity -> entity.name().equals(type))
+        .flatMap(entity -> entity.purposes().stream())
+        .toList();
   }
 
   /** Whether ids that differ only in letter case are one person. */

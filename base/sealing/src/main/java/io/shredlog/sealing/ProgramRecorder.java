@@ -37,7 +37,7 @@ final class ProgramRecorder {
   private final int firstHole;
   private final IdPlace[] ids;
   private final List<Hole> holes = new ArrayList<>();
-  private boolean isRegular = true;
+  private boolean isRegular;
 
   ProgramRecorder(
       Attribution result,
@@ -56,6 +56,7 @@ final class ProgramRecorder {
     this.event = event;
     this.found = found;
     this.firstHole = firstHole;
+    this.isRegular = !result.drifted;
     this.ids = new IdPlace[people.size()];
   }
 
@@ -160,6 +161,7 @@ final class ProgramRecorder {
               start,
               end,
               entity.idPrefixes().get(source.role()),
+              entity.roles().get(source.role()).purpose(),
               entity.roles().get(source.role()).as(),
               policy.wasHexadecimal(entity, source));
       int person =

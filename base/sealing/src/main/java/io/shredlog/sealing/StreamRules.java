@@ -1,9 +1,11 @@
 package io.shredlog.sealing;
 
+import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.sealing.schema.Payload;
 import io.shredlog.sealing.schema.Schemas;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * All that planning needs to know of a stream.
@@ -79,6 +81,41 @@ public record StreamRules(
    */
   boolean quarantinesUnowned() {
     return policy.version() == 1 && policy.quarantines() && release.covers(Release.V0_4);
+  }
+
+  /**
+   * The id that a person's values for a purpose are under. Someone who was erased before the
+   * purpose was set keeps their own. It never changes, once the node has heard of the purpose's
+   * start.
+   */
+  public KeyId idFor(Purpose purpose, KeyId person) {
+    long erasedAt = erasureEntries.erasedAt(person.hi(), person.lo());
+    return erasedAt != 0 && erasedAt < startOf(purpose) ? person : purpose.idOf(person);
+  }
+
+  /** These people's ids, and those that they have for any of some purposes. */
+  public List<KeyId> withIdsFor(List<Purpose> purposes, List<KeyId> people) {
+    return Stream.concat(
+            people.stream(),
+            purposes.stream().flatMap(purpose -> people.stream().map(id -> idFor(purpose, id))))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns these rules, or refuses while {@link #idFor} could give the erased a fresh key. */
+  public StreamRules requirePurposesStarted() {
+    for (Purpose purpose : policy.purposes()) {
+      if (startOf(purpose) == 0) {
+        throw Refusal.unavailable(
+            "This node has yet to hear from the keepers of the purpose %s. Try again, and see `shredlog purpose list`."
+                .formatted(purpose));
+      }
+    }
+    return this;
+  }
+
+  private long startOf(Purpose purpose) {
+    return erasureEntries.erasedAt(purpose.start().hi(), purpose.start().lo());
   }
 
   /** The same rules, with these schemas. */

@@ -74,6 +74,11 @@ final class Verdicts {
       Attribution found, int event, long offset, List<KeyId> owners, boolean isHistory) {
     if (!owners.isEmpty()) {
       assign(found, event, owners);
+      if (assigned.get(event)) {
+        List<KeyId> people =
+            owners.stream().filter(id -> !id.equals(Assigned.ONLY_UNNAMED)).toList();
+        found.rules().withIdsFor(found.walk.entity.purposes(), people).forEach(found.people()::add);
+      }
     }
     // Nobody can say what is personal in an event whose schema is missing, whoever's it is.
     if (found.reason != null && (!isSettled(event) || found.unknownSchema != null)) {

@@ -723,7 +723,10 @@ final class Walk {
     if (cast.outranks(part, source.rank())) {
       return;
     }
-    ids.hash(entity.idPrefixes().get(source.role()), policy.wasHexadecimal(entity, source));
+    ids.hash(
+        entity.idPrefixes().get(source.role()),
+        entity.roles().get(source.role()).purpose(),
+        policy.wasHexadecimal(entity, source));
     if (isOverridden) {
       cast.offerOverridden(part, source.rank(), ids.hash.hi, ids.hash.lo);
     } else {

@@ -13,6 +13,7 @@ import io.shredlog.keeper.ledger.Command.Spelling;
 import io.shredlog.keeper.ledger.Erasures.Run;
 import io.shredlog.keeper.ledger.Erasures.Story;
 import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.keeper.ledger.Terms;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.Partitions;
@@ -20,8 +21,10 @@ import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.Purpose;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -43,7 +46,18 @@ final class Publisher {
   private static final int EVENTS_PER_BATCH = 2000;
 
   /** Some runs by their last positions, and their people's ids. */
-  private record Page(TreeMap<Long, Run> runs, Map<KeyId, String> ids) {}
+  private record Page(TreeMap<Long, Story> runs, Map<KeyId, String> ids) {
+    Story storyAt(long position) {
+      return Objects.requireNonNull(runs.ceilingEntry(position)).getValue();
+    }
+
+    /** An entry's id or, in a run for one purpose, the exact id whose purpose it would be. */
+    KeyId ownerOf(ErasureEntries entries, int index) {
+      var key = new KeyId(entries.hi(index), entries.lo(index));
+      String purpose = storyAt(entries.position(index)).run().termsInForce().purpose();
+      return purpose == null ? key : new Purpose(purpose).ownersOf(key).getFirst();
+    }
+  }
 
   private final Workers workers;
   private final LedgerClient ledger;
@@ -71,10 +85,10 @@ final class Publisher {
   }
 
   private CompletableFuture<Page> open(List<Story> stories) {
-    var runs = new TreeMap<Long, Run>();
-    stories.forEach(story -> runs.put(story.run().through(), story.run()));
+    var runs = new TreeMap<Long, Story>();
+    stories.forEach(story -> runs.put(story.run().through(), story));
     var lists = new ArrayList<CompletableFuture<List<String>>>();
-    List<Run> all = List.copyOf(runs.values());
+    List<Run> all = stories.stream().map(Story::run).toList();
     for (int first = 0, end = 1; first < all.size(); first = end++) {
       while (end < all.size() && all.get(end).sharesNoticeWith(all.get(first))) {
         end++;
@@ -128,9 +142,11 @@ final class Publisher {
         .erasureEntries(after, Math.min(end, after + EVENTS_PER_BATCH))
         .thenComposeAsync(
             erasureEntries ->
-                partitions
-                    .appender()
-                    .load(loadOf(streamId, page, erasureEntries))
+                ownPositions(page, erasureEntries)
+                    .thenComposeAsync(
+                        own ->
+                            partitions.appender().load(loadOf(streamId, page, erasureEntries, own)),
+                        workers)
                     .thenCompose(
                         result -> {
                           if (result.outcome() != Outcome.OK) {
@@ -139,6 +155,20 @@ final class Publisher {
                           return publish(streamId, page, erasureEntries.through());
                         }),
             workers);
+  }
+
+  /** For each entry, the position of its person's own. It is asked for only where a keep ends. */
+  private CompletableFuture<long[]> ownPositions(Page page, ErasureEntries entries) {
+    if (page.runs.values().stream()
+        .noneMatch(story -> story.run().termsInForce().kind() == Terms.Kind.END_OF_KEEP)) {
+      return CompletableFuture.completedFuture(new long[entries.size()]);
+    }
+    KeyIds owners =
+        KeyIds.of(
+            IntStream.range(0, entries.size()).mapToObj(i -> page.ownerOf(entries, i)).toList());
+    return ledger
+        .call(LedgerQueries.FIND, new LedgerQueries.Ids(owners))
+        .thenApply(LedgerQueries.Found::positions);
   }
 
   /** Someone who is named like a day may have that day's id, and then their own. */
@@ -153,18 +183,24 @@ final class Publisher {
             .anyMatch(key -> id.equals(page.ids.get(key)));
   }
 
-  private static Appender.Load loadOf(String streamId, Page page, ErasureEntries erasureEntries) {
+  private static Appender.Load loadOf(
+      String streamId, Page page, ErasureEntries erasureEntries, long[] own) {
     var events = new EventBatch();
     for (int i = 0; i < erasureEntries.size(); i++) {
       long position = erasureEntries.position(i);
-      Run run = Objects.requireNonNull(page.runs.ceilingEntry(position)).getValue();
+      Story story = page.storyAt(position);
+      Run run = story.run();
       Notice notice = run.context().notice();
-      var key = new KeyId(erasureEntries.hi(i), erasureEntries.lo(i));
+      KeyId key = page.ownerOf(erasureEntries, i);
+      boolean isPerson =
+          switch (run.termsInForce().kind()) {
+            case PEOPLE, START -> !key.caseBlind() && !isAnnouncedNext(page, erasureEntries, i);
+            case PURPOSE, OVERRIDE -> page.ids.containsKey(key);
+            case END_OF_KEEP -> own[i] > 0;
+          };
       // A run may have only case-blind ids, and a commit must be able to reach its end.
-      if (notice != null
-          && ((!key.caseBlind() && !isAnnouncedNext(page, erasureEntries, i))
-              || position == run.through())) {
-        events.add(Topic.eventOf(position, page.ids.get(key), run, notice.secret()));
+      if (notice != null && (isPerson || position == run.through())) {
+        events.add(Topic.eventOf(position, page.ids.get(key), own[i], story, notice.secret()));
       }
     }
     List<ByteBuffer> batches =

@@ -6,6 +6,7 @@ import io.shredlog.env.Words;
 import io.shredlog.erasureapi.Notices;
 import io.shredlog.erasureapi.Purges;
 import io.shredlog.keeper.ledger.Erasures;
+import io.shredlog.keeper.ledger.Terms;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.Event;
 import io.shredlog.sealing.PersonHasher;
@@ -29,11 +30,11 @@ final class Topic {
       type: $.type
       entities:
         erasure:
-          clear: [$.type, $.position, $.ref, $.accepted_at, $.day]
+          clear: [$.type, $.position, $.ref, $.accepted_at, $.day, $.purpose, $.of_position, $.kept.**]
           people:
             - id: $.day
               kind: %s
-              owns: [$.id]
+              owns: [$.id, $.person]
       """
           .formatted(PersonHasher.DAY_KIND);
 
@@ -48,16 +49,37 @@ final class Topic {
     return new PersonId(PersonHasher.DAY_KIND + ":" + Notices.dayOf(secret));
   }
 
-  static Event eventOf(long position, @Nullable String id, Erasures.Run run, String secret) {
+  /**
+   * A notice about one purpose has no {@code id}, or a consumer that knows nothing of purposes
+   * would purge a living person.
+   *
+   * @param ofPosition where a keep ends, that of the person's own notice
+   */
+  static Event eventOf(
+      long position, @Nullable String id, long ofPosition, Erasures.Story story, String secret) {
+    Erasures.Run run = story.run();
+    String purpose = run.termsInForce().purpose();
     ObjectNode value =
         JsonMapper.shared()
             .createObjectNode()
             .put("type", "erasure")
             .put("position", position)
-            .put("id", id)
+            .put("id", purpose == null ? id : null)
             .put("ref", run.ref())
             .put("accepted_at", Words.time(run.atMillis()))
             .put("day", Notices.dayOf(secret).toString());
+    if (run.termsInForce().kind() == Terms.Kind.END_OF_KEEP) {
+      value.put("purpose", purpose).put("of_position", ofPosition);
+    } else if (purpose != null) {
+      value.put("purpose", purpose).put("person", id);
+    }
+    for (Erasures.Sequel sequel : story.sequels()) {
+      value
+          .withArrayProperty("kept")
+          .addObject()
+          .put("purpose", sequel.kept().purpose())
+          .put("until", Words.time(sequel.kept().untilMillis()));
+    }
     byte[] json = JsonMapper.shared().writeValueAsBytes(value);
     // Retention goes by this. The request was dated by one keeper's clock, and its day by several.
     long dawn = Notices.dayOf(secret).atStartOfDay(ZoneOffset.UTC).toInstant().toEpochMilli();

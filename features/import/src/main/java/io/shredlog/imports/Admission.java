@@ -2,6 +2,7 @@ package io.shredlog.imports;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.PurposeNames;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
@@ -40,6 +41,7 @@ record Admission(NodeContext node, Rows rows) {
     if (policy != null) {
       policy.requireSafeDefaults();
       Releases.require(rows, policy.firstRelease(), "This policy");
+      PurposeNames.require(rows, policy.purposeNames());
     } else if (order.sealed() && contentsOf(topic.name(), null) != null) {
       throw Refusal.invalid(
           "There is no policy. Add TOPIC.yaml to --policies. To have one drafted, import it with no --policies, and run `shredlog policy suggest`.");

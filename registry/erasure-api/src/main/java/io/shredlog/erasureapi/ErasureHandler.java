@@ -2,6 +2,7 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.env.Words;
@@ -17,6 +18,7 @@ import io.shredlog.keeper.KeyInspector;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures;
+import io.shredlog.keeper.ledger.Holds;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Awaited;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
@@ -27,19 +29,22 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Answers {@code erase} and the questions about erasures. */
 public final class ErasureHandler {
   private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
+  private static final Duration WHILE_KEPT = Duration.ofMillis(500);
   private static final int PAGE_SIZE = 1000;
 
   private final NodeContext node;
   private final LedgerClient ledger;
   private final People people;
   private final PeopleCommands commands;
-  private final KeyInspector keys;
+  private final PurposeKeys keys;
   private final Workers workers;
 
   public ErasureHandler(
@@ -48,7 +53,7 @@ public final class ErasureHandler {
     this.ledger = ledger;
     this.people = people;
     this.commands = new PeopleCommands(ledger, people, notices);
-    this.keys = keys;
+    this.keys = new PurposeKeys(node, ledger, keys);
     this.workers = node.env().threads().live();
   }
 
@@ -106,45 +111,71 @@ public final class ErasureHandler {
     ErasureState until =
         checkGoal(Objects.requireNonNullElse(request.until(), ErasureState.ACCEPTED));
     long deadline = node.env().clock().nanos() + LONGEST_WAIT.toNanos();
+    var asker = new Holds.Asker(request.ref(), principal, AskedTerms.of(request, node));
     var choice = new FormChoice(request, new Previews(node, people, keys), workers);
     return choice
         .choose()
         .thenCompose(
             chosen ->
-                erase(chosen.ids(), request.ref(), principal, until, deadline)
+                erase(chosen.ids(), asker, until, deadline)
                     .thenCompose(accepted -> choice.finish(chosen, accepted)));
   }
 
   private CompletableFuture<Accepted> erase(
-      List<String> ids, @Nullable String ref, String principal, ErasureState until, long deadline) {
+      List<String> ids, Holds.Asker asker, ErasureState until, long deadline) {
     return people
         .nameForErasure(ids, new NamesakeKeys(node, ledger, keys))
         .thenCompose(
             named ->
                 commands
-                    .erase(named, ref, principal)
+                    .erase(named, asker, keys)
                     .thenCompose(done -> accepted(named, done, until, deadline)));
   }
 
   private CompletableFuture<Accepted> accepted(
       Named named, PeopleCommands.Done done, ErasureState until, long deadline) {
     int held = done.with(Standing.HELD).size();
+    Function<Reached, Accepted> answer =
+        reached ->
+            Accepted.of(
+                held > 0 ? ErasureState.HELD : reached.state(),
+                done.position(),
+                named.count() - held,
+                held,
+                withHolds(reached.waitingFor(), held > 0),
+                reached.readableIn());
+    if (done.position() == 0) {
+      return CompletableFuture.completedFuture(
+          answer.apply(new Reached(ErasureState.HELD, List.of(), List.of())));
+    }
     var unknown =
         new Reached(
             ErasureState.ACCEPTED,
             List.of("the keepers, which are out of reach"),
             readableIn(done.position()));
-    return await(done.position(), until, deadline)
-        .exceptionally(_ -> unknown)
-        .thenApply(
-            reached ->
-                Accepted.of(
-                    held > 0 ? ErasureState.HELD : reached.state(),
-                    done.position(),
-                    named.count() - held,
-                    held,
-                    withHolds(reached.waitingFor(), held > 0),
-                    reached.readableIn()));
+    // A date may be years away, so it is not waited for.
+    return await(
+            done.position(),
+            until == ErasureState.ERASED ? ErasureState.ERASED_IN_PART : until,
+            deadline)
+        .thenCompose(
+            progress -> {
+              Accepted accepted = answer.apply(reached(done.position(), progress));
+              return progress.inPart()
+                  ? keptOf(named).thenApply(accepted::keeping)
+                  : CompletableFuture.completedFuture(accepted);
+            })
+        .exceptionally(_ -> answer.apply(unknown));
+  }
+
+  private CompletableFuture<@Nullable List<Kept>> keptOf(Named named) {
+    return people
+        .find(named)
+        .thenApplyAsync(
+            found ->
+                Kept.listOf(
+                    IntStream.range(0, named.count()).boxed().flatMap(p -> named.kept(p, found))),
+            workers);
   }
 
   private CompletableFuture<Reached> await(ErasureRoutes.Wait request) {
@@ -154,14 +185,11 @@ public final class ErasureHandler {
     long limit = LONGEST_WAIT.toMillis();
     long millis = Math.clamp(Objects.requireNonNullElse(request.waitMillis(), limit), 0, limit);
     long deadline = node.env().clock().nanos() + Duration.ofMillis(millis).toNanos();
-    return await(request.position(), checkGoal(request.until()), deadline);
+    return await(request.position(), checkGoal(request.until()), deadline)
+        .thenApply(progress -> reached(request.position(), progress));
   }
 
-  private CompletableFuture<Reached> await(long position, ErasureState until, long deadline) {
-    if (position == 0) {
-      return CompletableFuture.completedFuture(
-          new Reached(ErasureState.HELD, List.of(), List.of()));
-    }
+  private CompletableFuture<Progress> await(long position, ErasureState until, long deadline) {
     var awaited = new Awaited(position, until);
     return ledger
         .call(LedgerQueries.PROGRESS, awaited)
@@ -170,15 +198,22 @@ public final class ErasureHandler {
               if (position > progress.end()) {
                 throw Refusal.notFound("The ledger has no tombstone at position " + position + ".");
               }
-              ErasureState state = progress.stateOf(position);
-              return state.reached(until) || node.env().clock().nanos() - deadline >= 0
-                  ? CompletableFuture.completedFuture(
-                      new Reached(
-                          state,
-                          waitingFor(position, progress),
-                          state == ErasureState.ERASED ? List.of() : readableIn(position)))
-                  : await(position, until, deadline);
+              ErasureState state = progress.stateOfAwaited(position);
+              if (state.reached(until) || node.env().clock().nanos() - deadline >= 0) {
+                return CompletableFuture.completedFuture(progress);
+              }
+              return (state == ErasureState.ERASED_IN_PART
+                      ? node.env().threads().sharedLoop().sleep(WHILE_KEPT)
+                      : Futures.done())
+                  .thenCompose(_ -> await(position, until, deadline));
             });
+  }
+
+  private Reached reached(long position, Progress progress) {
+    return new Reached(
+        progress.stateOfAwaited(position),
+        waitingFor(position, progress),
+        position <= progress.erased() ? List.of() : readableIn(position));
   }
 
   // The shards are asked second, so a person shown as key-destroyed is never shown with a key that
@@ -212,6 +247,7 @@ public final class ErasureHandler {
       boolean hasKey = named.formsOf(p).anyMatch(form -> has[form] == KeyInspector.HAS_KEY);
       boolean unknown =
           !hasKey && named.formsOf(p).anyMatch(form -> has[form] == KeyInspector.UNKNOWN);
+      var alone = named.askedAlone(p, found);
       shown.add(
           new Person(
               ids.get(p),
@@ -219,7 +255,9 @@ public final class ErasureHandler {
               unknown ? null : hasKey,
               named.held(p, found),
               position,
-              alsoMeans(named, p, found)));
+              alsoMeans(named, p, found),
+              Kept.listOf(named.kept(p, found)),
+              alone.isEmpty() ? null : alone));
     }
     long last = shown.stream().mapToLong(Person::position).reduce(0, Math::max);
     boolean anyHeld = shown.stream().anyMatch(person -> person.state() == ErasureState.HELD);
@@ -229,7 +267,7 @@ public final class ErasureHandler {
 
   /** Erasing 17 leaves alone whoever has the text 17.0 for an id, so each has a state. */
   private static ErasureRoutes.@Nullable Meaning alsoMeans(Named named, int person, Found found) {
-    ErasureState last = found.progress().stateOf(found.positions()[named.starts()[person + 1] - 1]);
+    ErasureState last = found.stateOf(named.starts()[person + 1] - 1);
     if (last.compareTo(named.state(person, found)) <= 0) {
       return null;
     }
@@ -250,6 +288,7 @@ public final class ErasureHandler {
                     Stream.concat(
                             Stream.ofNullable(reference.repeated()).map(Erasures.Repeated::story),
                             reply.stories().stream())
+                        .filter(story -> story.run().termsInForce().isRequest())
                         .filter(story -> page.ref() == null || page.ref().equals(story.run().ref()))
                         .map(ErasureHandler::requestOf)
                         .toList(),
@@ -259,18 +298,19 @@ public final class ErasureHandler {
   static ErasureRoutes.Request requestOf(Erasures.Story story) {
     Erasures.Run run = story.run();
     Erasures.Mark destroyed = story.keyDestroyed();
-    Erasures.Mark erased = story.erased();
-    ErasureState before = destroyed == null ? ErasureState.ACCEPTED : ErasureState.KEY_DESTROYED;
+    Erasures.Mark erased = story.finished();
     return new ErasureRoutes.Request(
         run.after() + 1,
         run.through(),
         run.people(),
-        erased == null ? before : ErasureState.ERASED,
+        story.state(),
         run.ref(),
         run.principal(),
         Words.time(run.atMillis()),
         destroyed == null ? null : Words.time(destroyed.atMillis()),
-        erased == null ? null : Words.time(erased.atMillis()));
+        erased == null ? null : Words.time(erased.atMillis()),
+        run.termsInForce().purpose(),
+        Kept.listOf(story.kept().stream()));
   }
 
   private List<String> waitingFor(long position, Progress progress) {
@@ -287,7 +327,7 @@ public final class ErasureHandler {
 
   private static ErasureState checkGoal(ErasureState until) {
     if (!until.reached(ErasureState.ACCEPTED)) {
-      throw Refusal.invalid("`until` is accepted, key-destroyed or erased.");
+      throw Refusal.invalid("`until` is accepted, key-destroyed, erased-in-part or erased.");
     }
     return until;
   }

@@ -7,6 +7,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ErasureState;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import org.jspecify.annotations.Nullable;
 
 /** The admin operations on erasures and legal holds. */
@@ -84,13 +85,28 @@ public final class ErasureRoutes {
    *
    * @param skipOtherForms erase the ids as given, though some are known in other forms too
    * @param includeOtherForms erase those forms as well
+   * @param purpose erase that alone
+   * @param overrideKeep erase that purpose though it is kept
+   * @param keepUntil a date or a time in ISO 8601, in place of each kept purpose's own
    */
   public record Erase(
       @PeoplesIds List<String> ids,
       @Nullable String ref,
       @Nullable ErasureState until,
       @Nullable Boolean skipOtherForms,
-      @Nullable Boolean includeOtherForms) {
+      @Nullable Boolean includeOtherForms,
+      @Nullable String purpose,
+      @Nullable Boolean overrideKeep,
+      @Nullable String keepUntil) {
+    public Erase(
+        List<String> ids,
+        @Nullable String ref,
+        @Nullable ErasureState until,
+        @Nullable Boolean skipOtherForms,
+        @Nullable Boolean includeOtherForms) {
+      this(ids, ref, until, skipOtherForms, includeOtherForms, null, null, null);
+    }
+
     public Erase(List<String> ids, @Nullable String ref, @Nullable ErasureState until) {
       this(ids, ref, until, null, null);
     }
@@ -111,6 +127,7 @@ public final class ErasureRoutes {
    * @param keysUnknown a key shard did not answer, so the ids may have other forms. Ask again.
    * @param historyUnsealed other forms that are only in history can be found once the state is
    *     erased. Ask again then.
+   * @param kept what stays of any of its people, so that the state can't be erased yet
    */
   public record Accepted(
       ErasureState state,
@@ -120,7 +137,8 @@ public final class ErasureRoutes {
       List<String> waitingFor,
       List<String> readableIn,
       @Nullable Boolean keysUnknown,
-      @Nullable Boolean historyUnsealed) {
+      @Nullable Boolean historyUnsealed,
+      @Nullable List<Kept> kept) {
     public static Accepted of(
         ErasureState state,
         long position,
@@ -128,7 +146,26 @@ public final class ErasureRoutes {
         int held,
         List<String> waitingFor,
         List<String> readableIn) {
-      return new Accepted(state, position, accepted, held, waitingFor, readableIn, null, null);
+      return new Accepted(
+          state, position, accepted, held, waitingFor, readableIn, null, null, null);
+    }
+
+    /** With what stays of its people. Their position may be that of others, of whom more does. */
+    public Accepted keeping(@Nullable List<Kept> stays) {
+      ErasureState own =
+          !state.reached(ErasureState.ERASED_IN_PART)
+              ? state
+              : stays == null ? ErasureState.ERASED : ErasureState.ERASED_IN_PART;
+      return new Accepted(
+          own,
+          position,
+          accepted,
+          held,
+          waitingFor,
+          readableIn,
+          keysUnknown,
+          historyUnsealed,
+          stays);
     }
 
     Accepted withDoubts(boolean ofKeys, boolean ofHistory) {
@@ -140,7 +177,8 @@ public final class ErasureRoutes {
           waitingFor,
           readableIn,
           ofKeys ? true : null,
-          ofHistory ? true : null);
+          ofHistory ? true : null,
+          kept);
     }
   }
 
@@ -154,6 +192,7 @@ public final class ErasureRoutes {
    * @param neverSeenIds the first few
    * @param keysUnknown a key shard did not answer, so people count as known, and only some other
    *     forms were looked for
+   * @param keeps the purposes that an erasure would keep, if any
    */
   public record Preview(
       int known,
@@ -164,7 +203,8 @@ public final class ErasureRoutes {
       boolean historyUnsealed,
       List<OtherCase> otherCase,
       List<String> neverSeenIds,
-      boolean keysUnknown) {}
+      boolean keysUnknown,
+      @Nullable List<PurposeHandler.Row> keeps) {}
 
   public record OtherCase(String id, String knownAs) {}
 
@@ -192,6 +232,8 @@ public final class ErasureRoutes {
    * @param hasKey whether the registry can unwrap a key for them, erasure entries aside; absent
    *     while a key shard does not answer
    * @param alsoMeans {@code 17} for {@code 17.0}, if that has got further than the text as typed
+   * @param kept what stays of them until a date, if anything
+   * @param purposes the states of those that were asked for alone, if any, until the person is
    */
   public record Person(
       String id,
@@ -199,10 +241,12 @@ public final class ErasureRoutes {
       @Nullable Boolean hasKey,
       boolean held,
       long position,
-      @Nullable Meaning alsoMeans) {
+      @Nullable Meaning alsoMeans,
+      @Nullable List<Kept> kept,
+      @Nullable SortedMap<String, ErasureState> purposes) {
     public Person(
         String id, ErasureState state, @Nullable Boolean hasKey, boolean held, long position) {
-      this(id, state, hasKey, held, position, null);
+      this(id, state, hasKey, held, position, null, null, null);
     }
   }
 
@@ -214,7 +258,11 @@ public final class ErasureRoutes {
   /** Ask again after {@code next}, if it is there. */
   public record Listed(List<Request> erasures, @Nullable Long next) {}
 
-  /** The people that one request added to the ledger. Times are ISO 8601. */
+  /**
+   * The people that one request added to the ledger. Times are ISO 8601.
+   *
+   * @param purpose if it was for that alone, whose state this then is
+   */
   public record Request(
       long firstPosition,
       long lastPosition,
@@ -224,7 +272,9 @@ public final class ErasureRoutes {
       String requestedBy,
       String acceptedAt,
       @Nullable String keyDestroyedAt,
-      @Nullable String erasedAt) {}
+      @Nullable String erasedAt,
+      @Nullable String purpose,
+      @Nullable List<Kept> kept) {}
 
   public record AddHold(@PeoplesIds List<String> ids, String ref) {}
 
@@ -248,8 +298,14 @@ public final class ErasureRoutes {
    *     kept
    * @param retentionSuspended the streams in which nothing expires under a hold, for want of a
    *     policy
+   * @param inPart how many of the held were erased already but for what is kept, if any
    */
-  public record HoldsChanged(int held, int erasing, int free, List<String> retentionSuspended) {
+  public record HoldsChanged(
+      int held, int erasing, int free, List<String> retentionSuspended, @Nullable Integer inPart) {
+    public HoldsChanged(int held, int erasing, int free, List<String> retentionSuspended) {
+      this(held, erasing, free, retentionSuspended, null);
+    }
+
     /** A node of an earlier release names none. */
     public HoldsChanged {
       retentionSuspended = Objects.requireNonNullElse(retentionSuspended, List.of());

@@ -111,7 +111,7 @@ public final class ErasureSearch {
               for (Erasures.Story story : reply.stories().reversed()) {
                 if (story.run().after() + 1 < before && found.size() < PAGE_SIZE) {
                   next = story.run().after() + 1;
-                  if (contains(story.run().ref(), text)) {
+                  if (contains(story.run().ref(), text) && story.run().termsInForce().isRequest()) {
                     found.add(story);
                   }
                 }
@@ -122,7 +122,7 @@ public final class ErasureSearch {
 
   private CompletableFuture<Match> match(Erasures.Story story) {
     ErasureRoutes.Request request = ErasureHandler.requestOf(story);
-    if (request.state() == ErasureState.ERASED) {
+    if (request.state().reached(ErasureState.ERASED_IN_PART)) {
       return CompletableFuture.completedFuture(new Match(request, List.of()));
     }
     long last = request.lastPosition();

@@ -17,6 +17,7 @@ public final class ErasureService {
     new ErasureHandler(node, ledger, people, notices, keys).serve();
     new HoldHandler(node, ledger, people, notices).serve(node.admin());
     new CopyHandler(node.metadata(), ledger).serve(node.admin());
+    new PurposeHandler(node, ledger).serve();
     new KeeperHandler(node, ledger).serve();
     new ReceiptHandler(node, ledger, keys).serve();
     new PurgeHandler(node, new NotedConsumers(ledger)).serve(node.admin());
@@ -28,5 +29,6 @@ public final class ErasureService {
     var ledger = new LedgerClient(node);
     ErasureWatcher.install(node, ledger);
     DeferredReleases.watch(node, ledger);
+    KeepWatcher.install(node, ledger);
   }
 }

@@ -47,7 +47,7 @@ record FormChoice(ErasureRoutes.Erase request, Previews previews, Workers worker
 
   /** Searches again once the shards answer, or once everyone in the awaited history has a key. */
   CompletableFuture<Accepted> finish(Chosen chosen, Accepted accepted) {
-    boolean erased = accepted.state().reached(ErasureState.ERASED);
+    boolean erased = accepted.state().reached(ErasureState.ERASED_IN_PART);
     boolean stillEarly = chosen.early && !erased;
     boolean mayFindMore =
         (chosen.partial && accepted.state().reached(ErasureState.KEY_DESTROYED))

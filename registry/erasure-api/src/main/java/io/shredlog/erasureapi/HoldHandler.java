@@ -78,7 +78,9 @@ public final class HoldHandler {
                     stream.expires() && stream.mayHoldPersonalData() && stream.policy() == null)
             .map(StreamInfo::name)
             .toList();
-    return new HoldsChanged(done.standings().length - tooLate, tooLate, 0, suspended);
+    int inPart = done.with(Standing.HELD_IN_PART).size();
+    return new HoldsChanged(
+        done.standings().length - tooLate, tooLate, 0, suspended, inPart == 0 ? null : inPart);
   }
 
   private boolean anyIgnoresCase() {

@@ -2,7 +2,9 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.keyring.Crypto;
@@ -102,15 +104,17 @@ public final class Notices {
     return !node.metadata().image().all(PlaintextCopy.TABLE).isEmpty();
   }
 
-  CompletableFuture<Context> contextFor(People.Named people) {
+  CompletableFuture<Context> contextFor(List<String> ids) {
     return node.time()
         .awaitKnown()
-        .thenApply(now -> LocalDate.ofInstant(Instant.ofEpochMilli(now), ZoneOffset.UTC))
-        .thenCompose(today -> contextFor(people, today));
+        .thenCompose(
+            now ->
+                contextFor(
+                    ids, LocalDate.ofInstant(Instant.ofEpochMilli(now), ZoneOffset.UTC), now));
   }
 
   // Clocks that were ahead may have expired today already. The ids then go with a later day's.
-  private CompletableFuture<Context> contextFor(People.Named people, LocalDate day) {
+  private CompletableFuture<Context> contextFor(List<String> ids, LocalDate day, long now) {
     String secret = SECRET_PREFIX + day;
     return key(secret)
         .thenComposeAsync(
@@ -119,13 +123,16 @@ public final class Notices {
                 return ledger
                     .identity()
                     .thenAccept(Notices::requireOwner)
-                    .thenCompose(_ -> contextFor(people, day.plusDays(1)));
+                    .thenCompose(_ -> contextFor(ids, day.plusDays(1), now));
               }
               byte[] nonce = node.env().entropy().bytes(Crypto.NONCE_BYTES);
-              byte[] plaintext = IdTexts.encode(people.forms());
+              byte[] plaintext = IdTexts.encode(ids);
               var notice =
                   new Notice(secret, nonce, Crypto.encrypt(key, nonce, UNBOUND, plaintext));
-              return CompletableFuture.completedFuture(new Context(notice, unsealedHistory()));
+              // A keeper of an earlier release would drop the time, and its state would differ.
+              Long agreed = Releases.allows(node.metadata().image(), Release.V0_4) ? now : null;
+              return CompletableFuture.completedFuture(
+                  new Context(notice, unsealedHistory(), null, agreed));
             },
             node.env().threads().live());
   }

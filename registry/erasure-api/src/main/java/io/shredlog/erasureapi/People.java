@@ -6,9 +6,11 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.ledger.Keeps;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.keeper.ledger.PersonIds;
+import io.shredlog.keeper.ledger.PurposeStates;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.PersonHasher;
@@ -16,9 +18,12 @@ import io.shredlog.sealing.PersonId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.LongPredicate;
@@ -104,13 +109,39 @@ public final class People {
     }
 
     boolean held(int person, Found found) {
-      return formsOf(person).anyMatch(form -> found.positions()[form] < 0);
+      return formsOf(person).anyMatch(form -> found.positions()[form] < 0)
+          || purposes(person, found).anyMatch(PurposeStates::held);
+    }
+
+    /** One for each of the person's ids, or none if no purpose is set. */
+    Stream<PurposeStates> purposes(int person, Found found) {
+      PurposeStates.OfList all = found.purposes();
+      return all == null ? Stream.empty() : formsOf(person).mapToObj(all::get);
+    }
+
+    Stream<Keeps.Kept> kept(int person, Found found) {
+      return purposes(person, found).flatMap(one -> one.kept().stream());
+    }
+
+    /** The states of the purposes that were asked for alone, in this very spelling. */
+    SortedMap<String, ErasureState> askedAlone(int person, Found found) {
+      var states = new TreeMap<String, ErasureState>();
+      purposes(person, found).limit(1).forEach(first -> states.putAll(first.asked()));
+      purposes(person, found)
+          .forEach(
+              one -> {
+                states.keySet().retainAll(one.asked().keySet());
+                states.replaceAll(
+                    (name, state) ->
+                        Collections.min(List.of(state, one.asked().getOrDefault(name, state))));
+              });
+      return states;
     }
 
     ErasureState state(int person, Found found) {
       return formsOf(person)
           .filter(form -> !further.get(form) || found.positions()[form] != 0)
-          .mapToObj(form -> found.progress().stateOf(found.positions()[form]))
+          .mapToObj(found::stateOf)
           .min(ErasureState::compareTo)
           .orElseThrow();
     }
@@ -260,13 +291,15 @@ public final class People {
               System.arraycopy(part.positions(), 0, positions, from, to - from);
               long own = Arrays.stream(part.positions()).reduce(0, Math::max);
               if (to < ids.size()) {
-                return find(ids, to, positions, Math.max(last, own));
+                return find(ids, to, positions, Math.max(last, own))
+                    .thenApply(rest -> rest.after(part));
               }
               var furthest = new LedgerQueries.Awaited(last, ErasureState.ACCEPTED);
               return (last > own
                       ? ledger.call(LedgerQueries.PROGRESS, furthest)
                       : CompletableFuture.completedFuture(part.progress()))
-                  .thenApply(progress -> new Found(positions, progress, part.version()));
+                  .thenApply(
+                      progress -> new Found(positions, progress, part.version(), part.purposes()));
             });
   }
 

@@ -5,8 +5,8 @@ import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.People.Named;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
-import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Command.Spelling;
+import io.shredlog.keeper.ledger.Holds;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.Standing;
@@ -54,8 +54,8 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
     }
   }
 
-  CompletableFuture<Done> erase(Named named, @Nullable String ref, String principal) {
-    return inParts(named.parts(IDS_PER_COMMAND), part -> erasePart(part, ref, principal));
+  CompletableFuture<Done> erase(Named named, Holds.Asker asker, PurposeKeys keys) {
+    return inParts(named.parts(IDS_PER_COMMAND), part -> erasePart(part, asker, keys));
   }
 
   private static CompletableFuture<Done> inParts(
@@ -80,22 +80,41 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
     return done;
   }
 
-  private CompletableFuture<Done> erasePart(Named named, @Nullable String ref, String principal) {
-    return notices
-        .contextFor(named)
-        .thenCompose(context -> erase(named, ref, principal, context, Map.of()));
+  private CompletableFuture<Done> erasePart(Named named, Holds.Asker asker, PurposeKeys keys) {
+    CompletableFuture<Map<String, long[]>> found =
+        asker.purpose() == null ? keys.unused(named) : CompletableFuture.completedFuture(Map.of());
+    return found.thenCompose(
+        unused ->
+            notices
+                .contextFor(named.forms())
+                .thenCompose(
+                    context ->
+                        erase(
+                            named,
+                            Map.of(),
+                            spellings ->
+                                new Command.ErasePeople(
+                                    named.grouped(),
+                                    asker.ref(),
+                                    asker.principal(),
+                                    context,
+                                    spellings,
+                                    asker.terms(),
+                                    unused.isEmpty() ? null : unused))));
   }
 
   // Only the ledger knows who is held at the commit, so it says whose spellings it must keep.
   private CompletableFuture<Done> erase(
       Named named,
-      @Nullable String ref,
-      String principal,
-      Context context,
-      Map<Integer, Spelling> spellings) {
-    return submit(new Command.ErasePeople(named.grouped(), ref, principal, context, spellings))
+      Map<Integer, Spelling> spellings,
+      Function<Map<Integer, Spelling>, Command.ErasePeople> command) {
+    return submit(command.apply(spellings))
         .thenCompose(
             done -> {
+              if (!done.with(Standing.NEEDS_OVERRIDE).isEmpty()) {
+                throw Refusal.conflict(
+                    "That purpose is kept, so nothing was erased. See `shredlog purpose list`. To erase it all the same, add --override-keep, which the receipt records.");
+              }
               List<Integer> unspelled = done.with(Standing.UNSPELLED);
               return unspelled.isEmpty()
                   ? CompletableFuture.completedFuture(done)
@@ -105,7 +124,7 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
                           more -> {
                             var all = new HashMap<>(spellings);
                             all.putAll(more);
-                            return erase(named, ref, principal, context, all);
+                            return erase(named, all, command);
                           });
             });
   }
@@ -128,7 +147,7 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
 
   private CompletableFuture<Done> releasePart(Named named, @Nullable String ref, long version) {
     return notices
-        .contextFor(named)
+        .contextFor(named.forms())
         .thenCompose(
             context -> submit(new Command.ReleasePeople(named.grouped(), ref, version, context)));
   }

@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Says what erasing some people would do, and which of their ids may be misspelt. */
-record Previews(NodeContext node, People people, KeyInspector keys) {
+record Previews(NodeContext node, People people, PurposeKeys keys) {
   private static final int MOST_CASES = 100_000;
   private static final int MOST_CASES_OF_ONE = 4096;
 
@@ -51,8 +51,9 @@ record Previews(NodeContext node, People people, KeyInspector keys) {
     var counts = new Counts(known, held, erased, unfinished);
     boolean unknown = shown.stream().anyMatch(person -> person.hasKey() == null);
     return otherForms(shown.stream().map(Person::id).toList())
-        .thenApply(
-            others ->
+        .thenCombine(
+            keys.kept(),
+            (others, kept) ->
                 new Preview(
                     counts.known,
                     unseen.size(),
@@ -62,7 +63,8 @@ record Previews(NodeContext node, People people, KeyInspector keys) {
                     unsealed,
                     others.found,
                     unseen.stream().limit(ErasureRoutes.MOST_NAMED).toList(),
-                    unknown || others.partial));
+                    unknown || others.partial,
+                    kept.isEmpty() ? null : kept.stream().map(PurposeHandler::rowOf).toList()));
   }
 
   /** Whether some ids may have no key yet, so that a search can't find them. */

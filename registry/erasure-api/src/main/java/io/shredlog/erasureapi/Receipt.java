@@ -18,13 +18,13 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 
 /**
- * A signed statement that the people of one request are erased or, in an interim one, that their
- * keys are destroyed. It names nobody.
+ * A signed statement that the people of one request are erased, wholly or in part, or, in an
+ * interim one, that their keys are destroyed. It names nobody.
  *
  * @param signature Ed25519, in hexadecimal, over the statement as compact JSON with sorted members
  */
 public record Receipt(Statement statement, String publicKey, String signature) {
-  private static final int LATEST_VERSION = 4;
+  private static final int LATEST_VERSION = 6;
 
   private static final ObjectMapper CANONICAL =
       JsonMapper.builder()
@@ -48,6 +48,10 @@ public record Receipt(Statement statement, String publicKey, String signature) {
    * @param consumersNotified the unconfirmed who have read these people's notices; absent if none
    * @param interim true if the people are not erased yet, and otherwise absent
    * @param mayStillHoldPlaintext in an interim receipt, the copies that the erasure waits for
+   * @param purpose if the request was for that alone. All else that is said is then said of it.
+   * @param keepOverridden true if it was to go even though it was kept, and otherwise absent
+   * @param kept what stays of any of the people. There is then no {@code erasedAt}.
+   * @param keptEarlier what stayed, and has gone since
    */
   public record Statement(
       int version,
@@ -69,14 +73,19 @@ public record Receipt(Statement statement, String publicKey, String signature) {
       List<String> consumersUnconfirmed,
       @Nullable List<String> consumersNotified,
       @Nullable Boolean interim,
-      @Nullable List<String> mayStillHoldPlaintext) {}
+      @Nullable List<String> mayStillHoldPlaintext,
+      @Nullable String purpose,
+      @Nullable Boolean keepOverridden,
+      @Nullable String erasedInPartAt,
+      @Nullable List<Kept> kept,
+      @Nullable List<Kept> keptEarlier) {}
 
   /**
-   * The lowest that fits, so that older checkers read what they can. An interim receipt's is even,
-   * so a checker that knows only final ones refuses it, and can't mistake it.
+   * The lowest that fits, so that older checkers read what they can. Unless a receipt is final, it
+   * is even, so a checker that knows only final ones refuses it, and can't mistake it.
    */
-  static int versionOf(boolean interim, boolean namesNotified) {
-    return (namesNotified ? 3 : 1) + (interim ? 1 : 0);
+  static int versionOf(boolean isFinal, boolean namesNotified, boolean namesPurposes) {
+    return (namesPurposes ? 5 : namesNotified ? 3 : 1) + (isFinal ? 0 : 1);
   }
 
   /** Reads one receipt or a list. Any member that isn't signed, or is repeated, is an error. */

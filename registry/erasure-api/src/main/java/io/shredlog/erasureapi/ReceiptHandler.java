@@ -19,11 +19,15 @@ import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.Erasures.Story;
 import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.keeper.ledger.Terms;
 import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.Purpose;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,7 +125,7 @@ public final class ReceiptHandler {
       asked.add(new Subject(reference.repeated().story(), reference.repeated().ids()));
     }
     page.stories().stream()
-        .filter(story -> story.run().after() < through)
+        .filter(story -> story.run().after() < through && story.run().termsInForce().isRequest())
         .filter(story -> wanted.ref() == null || wanted.ref().equals(story.run().ref()))
         .forEach(story -> asked.add(new Subject(story, null)));
     boolean interim = Boolean.TRUE.equals(wanted.interim());
@@ -169,15 +173,16 @@ public final class ReceiptHandler {
   private CompletableFuture<Receipt> receipt(Issuer issuer, Subject subject) {
     Story story = subject.story;
     return (subject.ids == null
-            ? countDestroyedKeys(story.run().after(), story.run().through())
-            : keys.inspect(subject.ids).thenApply(ReceiptHandler::countPunctured))
+            ? countDestroyedKeys(story, story.run().after())
+            : countDestroyedKeys(story, subject.ids))
         .thenApplyAsync(
             count -> Receipt.sign(statement(issuer, story, count), issuer.seed),
             node.env().threads().bulk());
   }
 
   // The shards are asked afresh, so that nothing is signed on the ledger's word alone.
-  private CompletableFuture<Long> countDestroyedKeys(long after, long through) {
+  private CompletableFuture<Long> countDestroyedKeys(Story story, long after) {
+    long through = story.run().through();
     if (after >= through) {
       return CompletableFuture.completedFuture(0L);
     }
@@ -185,10 +190,21 @@ public final class ReceiptHandler {
         .erasureEntries(after, through)
         .thenCompose(
             batch ->
-                keys.inspect(idsOf(batch))
-                    .thenApply(ReceiptHandler::countPunctured)
+                countDestroyedKeys(story, idsOf(batch))
                     .thenCompose(
-                        n -> countDestroyedKeys(batch.through(), through).thenApply(m -> n + m)));
+                        n -> countDestroyedKeys(story, batch.through()).thenApply(m -> n + m)));
+  }
+
+  /** Those of some ids, and of their purposes that were kept and have gone. */
+  private CompletableFuture<Long> countDestroyedKeys(Story story, KeyIds ids) {
+    var gone = new TreeSet<String>();
+    story.sequels().forEach(sequel -> gone.add(sequel.kept().purpose()));
+    story.kept().forEach(kept -> gone.remove(kept.purpose()));
+    return Futures.all(
+            Stream.concat(Stream.of(ids), gone.stream().map(name -> new Purpose(name).idsOf(ids)))
+                .map(keys::inspect)
+                .toList())
+        .thenApply(all -> all.stream().mapToLong(ReceiptHandler::countPunctured).sum());
   }
 
   private static long countPunctured(byte[] answers) {
@@ -218,19 +234,30 @@ public final class ReceiptHandler {
     Erasures.Mark erased = story.erased();
     Image image = issuer.copies.image;
     boolean unsealed = run.context().unsealedHistory();
+    Erasures.Mark finished = story.finished();
+    Terms terms = run.termsInForce();
+    String scope =
+        terms.purpose() != null
+            ? " for the purpose " + terms.purpose()
+            : story.kept().isEmpty() ? "" : " for all but what is kept";
     var destroyed = new ArrayList<String>();
     if (keysDestroyed > 0) {
-      destroyed.add("their data keys, in every replica, cache, snapshot and backup");
+      destroyed.add("their data keys" + scope + ", in every replica, cache, snapshot and backup");
     }
     if (unsealed && erased != null) {
-      destroyed.add("their plaintext, in every copy that is not written off");
+      destroyed.add("their plaintext" + scope + ", in every copy that is not written off");
     }
-    var people = new NotedConsumers.Span(run.after(), run.through());
+    var people =
+        new NotedConsumers.Span(
+            run.after(), Math.max(run.through(), finished == null ? 0 : finished.through()));
     // A command of an earlier release would drop the member, and so spoil the signature.
     List<String> notified =
         Releases.allows(image, Release.V0_4) ? issuer.purges.notified(people) : List.of();
     return new Receipt.Statement(
-        Receipt.versionOf(erased == null, !notified.isEmpty()),
+        Receipt.versionOf(
+            finished != null,
+            !notified.isEmpty(),
+            terms.purpose() != null || !story.sequels().isEmpty()),
         issuer.registry,
         run.ref(),
         run.principal(),
@@ -239,16 +266,26 @@ public final class ReceiptHandler {
         run.through(),
         Words.time(run.atMillis()),
         Words.time(Objects.requireNonNull(story.keyDestroyed()).atMillis()),
-        erased == null ? null : Words.time(erased.atMillis()),
+        finished == null ? null : Words.time(finished.atMillis()),
         Words.time(node.env().clock().epochMillis()),
         keysDestroyed,
-        keysDestroyed > 0 ? "yes" : unsealed ? "unknown" : "no",
+        keysDestroyed > 0 ? "yes" : unsealed || !story.kept().isEmpty() ? "unknown" : "no",
         destroyed,
-        erased == null ? Copies.writtenOff(image, run.through()) : erased.writtenOff(),
+        erased == null
+            ? Copies.writtenOff(image, run.through())
+            : story.marks().flatMap(mark -> mark.writtenOff().stream()).distinct().toList(),
         issuer.purges.confirmed(people),
         issuer.purges.unconfirmed(people),
         notified.isEmpty() ? null : notified,
         erased == null ? true : null,
-        erased == null ? Copies.outstanding(image, issuer.copies.progress, run.through()) : null);
+        erased == null ? Copies.outstanding(image, issuer.copies.progress, run.through()) : null,
+        terms.purpose(),
+        terms.kind() == Terms.Kind.OVERRIDE ? true : null,
+        erased == null || story.sequels().isEmpty() ? null : Words.time(erased.atMillis()),
+        Kept.listOf(story.kept().stream()),
+        Kept.latest(
+            story.sequels().stream()
+                .filter(sequel -> sequel.erased() != null)
+                .map(sequel -> Kept.of(sequel.kept(), sequel.erased()))));
   }
 }

@@ -92,7 +92,8 @@ class ErasureTest {
                 false,
                 List.of(new ErasureRoutes.OtherCase("courier:cy", "courier:Cy")),
                 List.of("courier:cy", "eve"),
-                false));
+                false,
+                null));
     assertThat(registry.stateOf("ada")).isEqualTo(NONE);
   }
 
@@ -255,7 +256,8 @@ class ErasureTest {
         .hasSize(3)
         .allMatch(s -> s.matches(".*'orders'.*no policy.*"));
     assertThat(registry.call(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(List.of("ada"))))
-        .isEqualTo(new ErasureRoutes.Preview(0, 0, 0, 0, 1, true, List.of(), List.of(), false));
+        .isEqualTo(
+            new ErasureRoutes.Preview(0, 0, 0, 0, 1, true, List.of(), List.of(), false, null));
     assertThat(registry.alarms()).contains("erasure-blocked");
     String disk = registry.call(CopyHandler.LIST, new CopyHandler.Filter(null))[0].id();
     assertThatThrownBy(

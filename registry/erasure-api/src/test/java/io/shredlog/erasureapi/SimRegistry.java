@@ -29,6 +29,7 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.Purpose;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -98,6 +99,9 @@ final class SimRegistry {
   /** Before a name: that person as releases before 0.3.0 hashed them, with no regard for days. */
   static final String BEFORE_030 = "before 0.3.0, ";
 
+  /** Between a name and a purpose: that person's key for it. */
+  static final String FOR = " for ";
+
   private final Map<KeyId, Key> table = new HashMap<>();
   private final long[] applied = new long[SHARDS];
   private final long[] nextSlot = new long[SHARDS];
@@ -144,6 +148,11 @@ final class SimRegistry {
   }
 
   KeyId idOf(String person) {
+    int split = person.indexOf(FOR);
+    if (split >= 0) {
+      return new Purpose(person.substring(split + FOR.length()))
+          .idOf(idOf(person.substring(0, split)));
+    }
     if (person.startsWith(BEFORE_030)) {
       return hasher.ofDays().hash(PersonId.parse(person.substring(BEFORE_030.length())));
     }

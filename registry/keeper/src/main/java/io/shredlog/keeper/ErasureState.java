@@ -12,8 +12,20 @@ public enum ErasureState {
   ACCEPTED,
   /** Nothing can decrypt the person's fields, and plaintext history is masked on read. */
   KEY_DESTROYED,
+  /** As erased, but for the purposes that are kept until a date. */
+  ERASED_IN_PART,
   /** No plaintext is left either, but in copies that an operator has written off. */
   ERASED;
+
+  /** The state of an erasure entry, given the ledger's two watermarks. Position 0 is none. */
+  public static ErasureState at(long position, long keyDestroyed, long erased) {
+    if (position == 0) {
+      return NONE;
+    } else if (position <= erased) {
+      return ERASED;
+    }
+    return position <= keyDestroyed ? KEY_DESTROYED : ACCEPTED;
+  }
 
   public boolean reached(ErasureState other) {
     return compareTo(other) >= 0;

@@ -2,6 +2,7 @@ package io.shredlog.scenarios;
 
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.scenarios.raft.RaftScenario;
+import io.shredlog.scenarios.system.PurposeScenario;
 import io.shredlog.scenarios.system.RecoveryScenario;
 import io.shredlog.scenarios.system.SystemScenario;
 import io.shredlog.scenarios.system.TableScenario;
@@ -18,6 +19,7 @@ enum Scenario {
   SYSTEM,
   TABLE,
   TRANSFER,
+  PURPOSE,
   RECOVERY;
 
   static Optional<Scenario> named(String word) {
@@ -34,6 +36,7 @@ enum Scenario {
       case SYSTEM -> SystemScenario.run(world, coverage);
       case TABLE -> TableScenario.run(world, coverage);
       case TRANSFER -> TransferScenario.run(world, coverage);
+      case PURPOSE -> PurposeScenario.run(world, coverage);
       case RECOVERY -> RecoveryScenario.run(world, coverage);
     }
   }
@@ -46,6 +49,7 @@ enum Scenario {
       case SYSTEM -> Stream.concat(faults, SystemScenario.required()).toList();
       case TABLE -> TableScenario.required().toList();
       case TRANSFER -> TransferScenario.required().toList();
+      case PURPOSE -> PurposeScenario.required().toList();
       case RECOVERY -> RecoveryScenario.required().toList();
     };
   }

@@ -3,6 +3,7 @@ package io.shredlog.scenarios;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.envsim.SimWorld;
+import io.shredlog.scenarios.system.PurposeScenario;
 import io.shredlog.scenarios.system.TableScenario;
 import io.shredlog.scenarios.system.TransferScenario;
 import java.io.IOException;
@@ -49,6 +50,12 @@ class SimulationTest {
   void transactionsAreWholeOrAbsentThroughAMigrationAndNoneHangs() {
     assertThat(Main.run(Scenario.TRANSFER, 0, 4, coverage)).isEmpty();
     assertThat(coverage.counts().keySet()).containsAll(TransferScenario.required().toList());
+  }
+
+  @Test
+  void eachPurposeGoesWhenItShouldAndNoSooner() {
+    assertThat(Main.run(Scenario.PURPOSE, 0, 4, coverage)).isEmpty();
+    assertThat(coverage.counts().keySet()).containsAll(PurposeScenario.required().toList());
   }
 
   @Test

@@ -4,22 +4,27 @@ import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Waiting;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.ErasureRoutes.Accepted;
 import io.shredlog.erasureapi.ErasureRoutes.OtherCase;
 import io.shredlog.erasureapi.ErasureRoutes.Preview;
 import io.shredlog.erasureapi.ErasureRoutes.Reached;
+import io.shredlog.erasureapi.Kept;
+import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.keeper.ErasureState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -46,7 +51,9 @@ final class EraseCommand extends ClusterCommand {
       int alreadyErased,
       List<String> waitingFor,
       List<String> readableIn,
-      List<String> neverSeenIds) {}
+      List<String> neverSeenIds,
+      @Nullable String purpose,
+      @Nullable List<Kept> kept) {}
 
   enum OtherForms {
     INCLUDE,
@@ -59,19 +66,22 @@ final class EraseCommand extends ClusterCommand {
       return Stream.of(ErasureState.values())
           .filter(state -> state.reached(ErasureState.ACCEPTED) && state.word().equals(word))
           .findAny()
-          .orElseThrow(() -> Refusal.invalid("--until is accepted, key-destroyed or erased."));
+          .orElseThrow(
+              () ->
+                  Refusal.invalid("--until is accepted, key-destroyed, erased-in-part or erased."));
     }
   }
 
   @Mixin private IdOptions people = new IdOptions();
 
+  @Mixin private PurposeOptions purposes = new PurposeOptions();
   @Mixin Confirmation confirmation = new Confirmation();
 
   @Option(
       names = "--until",
       paramLabel = "STATE",
       converter = Goal.class,
-      description = "Wait for accepted, key-destroyed or erased (the default).")
+      description = "Wait for accepted, key-destroyed, erased-in-part or erased (the default).")
   private ErasureState until = ErasureState.ERASED;
 
   @Option(
@@ -107,6 +117,7 @@ final class EraseCommand extends ClusterCommand {
   protected void run() throws IOException {
     List<String> ids = people.read(this::say);
     startedAtNanos = System.nanoTime();
+    purposes.check(() -> inTime(PurposeHandler.LIST, Nothing.NOTHING, "Nobody was erased."));
     Preview preview = preview(IdOptions.batches(ids), "Nobody was erased.");
     List<OtherCase> others = unlisted(preview.otherCase(), ids);
     if (otherForms == OtherForms.INCLUDE && !others.isEmpty()) {
@@ -116,7 +127,7 @@ final class EraseCommand extends ClusterCommand {
           Stream.concat(ids.stream(), others.stream().map(OtherCase::knownAs)).distinct().toList();
       preview = preview(IdOptions.batches(ids), "Nobody was erased.");
     }
-    String counts = describe(preview);
+    String counts = describe(preview) + purposes.wouldKeep(preview);
     if (dryRun) {
       print(preview, () -> counts);
       refuseUnsettled(others);
@@ -126,7 +137,7 @@ final class EraseCommand extends ClusterCommand {
     refuseUnsettled(others);
     List<List<String>> batches = IdOptions.batches(ids);
     long askedAtNanos = System.nanoTime();
-    confirmation.require("Erasing " + count(ids.size()) + " can't be undone.");
+    confirmation.require("Erasing " + purposes.what(ids.size()) + " can't be undone.");
     startedAtNanos += System.nanoTime() - askedAtNanos;
 
     Accepted accepted = submit(batches);
@@ -134,9 +145,22 @@ final class EraseCommand extends ClusterCommand {
     if (accepted.held() > 0 && timeout != null && releasedInTime(batches)) {
       accepted = submit(batches);
     }
-    report(preview, accepted, await(accepted));
+    Reached reached = await(accepted);
+    // A position may stand for others too, and not for an earlier batch.
+    if (reached.state() == ErasureState.ERASED_IN_PART
+        || (reached.state() == ErasureState.ERASED
+            && purposes.purpose == null
+            && (batches.size() > 1 || accepted.kept() != null))) {
+      accepted = accepted.keeping(stillKept(batches));
+      reached =
+          new Reached(
+              accepted.kept() == null ? ErasureState.ERASED : ErasureState.ERASED_IN_PART,
+              List.of(),
+              List.of());
+    }
+    report(preview, accepted, reached);
     if ((preview.keysUnknown() && until != ErasureState.ACCEPTED)
-        || (preview.historyUnsealed() && until == ErasureState.ERASED)) {
+        || (preview.historyUnsealed() && until.reached(ErasureState.ERASED_IN_PART))) {
       requireNoLateForms(ids);
     }
   }
@@ -152,6 +176,27 @@ final class EraseCommand extends ClusterCommand {
     if (now.keysUnknown() || !unlisted(now.otherCase(), ids).isEmpty()) {
       throw Refusal.conflict(ErasureRoutes.LATE_FORMS + " Run the command again.");
     }
+  }
+
+  private @Nullable List<Kept> stillKept(List<List<String>> batches) {
+    return Kept.latest(
+        batches.stream()
+            .map(
+                batch ->
+                    inTime(
+                        ErasureRoutes.SHOW,
+                        new ErasureRoutes.Ids(batch),
+                        "The request is accepted."))
+            .flatMap(shown -> shown.people().stream())
+            .map(ErasureRoutes.Person::kept)
+            .filter(Objects::nonNull)
+            .distinct()
+            .flatMap(List::stream));
+  }
+
+  /** A date may be years away, so it is never waited for. */
+  private boolean isOutOfReach(Accepted accepted) {
+    return accepted.kept() != null && until == ErasureState.ERASED;
   }
 
   private boolean skipsForms() {
@@ -170,7 +215,7 @@ final class EraseCommand extends ClusterCommand {
   }
 
   private Preview preview(List<List<String>> batches, String otherwise) {
-    var sum = new Preview(0, 0, 0, 0, 0, false, List.of(), List.of(), false);
+    var sum = new Preview(0, 0, 0, 0, 0, false, List.of(), List.of(), false, null);
     for (List<String> batch : batches) {
       Preview one = inTime(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(batch), otherwise);
       sum =
@@ -185,7 +230,8 @@ final class EraseCommand extends ClusterCommand {
               Stream.concat(sum.neverSeenIds().stream(), one.neverSeenIds().stream())
                   .limit(ErasureRoutes.MOST_NAMED)
                   .toList(),
-              sum.keysUnknown() || one.keysUnknown());
+              sum.keysUnknown() || one.keysUnknown(),
+              one.keeps());
     }
     return sum;
   }
@@ -209,29 +255,38 @@ final class EraseCommand extends ClusterCommand {
       Accepted one =
           inTime(
               ErasureRoutes.ERASE,
-              ErasureRoutes.Erase.exactly(batch, ref, ErasureState.ACCEPTED),
+              purposes.request(batch, ref),
               "The request may or may not have been accepted: run it again.");
       sum =
           Accepted.of(
-              ErasureState.ACCEPTED,
-              Math.max(sum.position(), one.position()),
-              sum.accepted() + one.accepted(),
-              sum.held() + one.held(),
-              List.of(),
-              one.readableIn());
+                  ErasureState.ACCEPTED,
+                  Math.max(sum.position(), one.position()),
+                  sum.accepted() + one.accepted(),
+                  sum.held() + one.held(),
+                  List.of(),
+                  one.readableIn())
+              .keeping(
+                  Kept.latest(
+                      Stream.of(sum, one)
+                          .flatMap(part -> Stream.ofNullable(part.kept()))
+                          .flatMap(List::stream)));
     }
     return sum;
   }
 
   private Reached await(Accepted accepted) {
     var reached = new Reached(ErasureState.ACCEPTED, List.of(), accepted.readableIn());
-    while (accepted.position() > 0 && !reached.state().reached(until) && nanosLeft() > 0) {
+    ErasureState goal = until == ErasureState.ERASED ? ErasureState.ERASED_IN_PART : until;
+    while (accepted.position() > 0
+        && !isOutOfReach(accepted)
+        && !reached.state().reached(goal)
+        && nanosLeft() > 0) {
       try {
         long millis = reached.waitingFor().isEmpty() ? 0 : WAIT_MILLIS;
         reached =
             inTime(
                 ErasureRoutes.WAIT, new ErasureRoutes.Wait(accepted.position(), until, millis), "");
-        if (!reached.state().reached(until)) {
+        if (!reached.state().reached(goal)) {
           tellWhy(
               reached.state().word()
                   + ", and waiting for: "
@@ -266,13 +321,22 @@ final class EraseCommand extends ClusterCommand {
             before.alreadyErased(),
             waitingFor,
             reached.readableIn(),
-            before.neverSeenIds());
+            before.neverSeenIds(),
+            purposes.purpose,
+            accepted.kept());
     print(
         result,
         () ->
             accepted.accepted() == 0
                 ? "Held: " + count(accepted.held()) + "."
-                : reached.state().word() + ": " + count(accepted.accepted()) + ".");
+                : reached.state().word()
+                    + ": "
+                    + purposes.what(accepted.accepted())
+                    + "."
+                    + Stream.ofNullable(accepted.kept())
+                        .flatMap(List::stream)
+                        .map(kept -> "\nKept: " + kept.words() + ".")
+                        .collect(Collectors.joining()));
     if (!reached.readableIn().isEmpty()) {
       say(
           "Still readable in streams with no policy: %s. See `shredlog migrate run`."
@@ -281,7 +345,9 @@ final class EraseCommand extends ClusterCommand {
     if (before.neverSeen() > 0) {
       say(unmatched(before));
     }
-    if (before.historyUnsealed() && reached.state() != ErasureState.ERASED && !skipsForms()) {
+    if (before.historyUnsealed()
+        && !reached.state().reached(ErasureState.ERASED_IN_PART)
+        && !skipsForms()) {
       say(
           "Unsealed history has not been searched for other forms of the ids. Run this again, and let it wait for erased.");
     }
@@ -289,6 +355,10 @@ final class EraseCommand extends ClusterCommand {
       throw Refusal.conflict(
           "A legal hold covers %s. The request is kept, and runs on `shredlog hold release`."
               .formatted(count(accepted.held())));
+    }
+    if (isOutOfReach(accepted)) {
+      throw Refusal.conflict(
+          "The request is accepted, but some values are kept, so it is not erased. They go by themselves on their date. To wait for the rest, add --until erased-in-part.");
     }
     if (!reached.state().reached(until)) {
       throw Refusal.timedOut(

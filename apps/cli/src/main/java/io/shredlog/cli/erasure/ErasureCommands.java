@@ -24,6 +24,10 @@ public final class ErasureCommands {
         "Keep people from being erased, for legal reasons.",
         List.of(HoldCommands.Add.class, HoldCommands.Release.class, HoldCommands.ListAll.class));
     tree.add(
+        "purpose",
+        "Say what values are for, and which must outlive an erasure.",
+        List.of(PurposeCommands.Declare.class, PurposeCommands.ListAll.class));
+    tree.add(
         "copy",
         "See where plaintext may remain.",
         List.of(CopyCommands.ListAll.class, CopyCommands.WriteOff.class));

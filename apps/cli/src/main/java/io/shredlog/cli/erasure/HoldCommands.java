@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -45,6 +46,12 @@ final class HoldCommands {
                   client()
                       .callPatiently(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(ids, ref)));
       print(changed, () -> "Held: " + EraseCommand.count(changed.held()) + ".");
+      Integer inPart = changed.inPart();
+      if (inPart != null) {
+        say(
+            "The erasure of %s was already accepted, so only the purposes that are kept are held."
+                .formatted(EraseCommand.count(inPart)));
+      }
       for (String stream : changed.retentionSuspended()) {
         say(
             "Stream '%s' has no policy, so nobody can tell whose its events are, and its retention waits for the release of every hold. See `shredlog migrate run %<s`."
@@ -77,7 +84,7 @@ final class HoldCommands {
       long waiting =
           shown.stream()
               .flatMap(some -> some.people().stream())
-              .filter(person -> person.state() == ErasureState.HELD)
+              .filter(HoldCommands::waitsForRelease)
               .count();
       if (waiting > 0) {
         confirmation.require(
@@ -125,6 +132,13 @@ final class HoldCommands {
     }
   }
 
+  private static boolean waitsForRelease(ErasureRoutes.Person person) {
+    var purposes = person.purposes();
+    return person.state() == ErasureState.HELD
+        || (purposes != null && purposes.containsValue(ErasureState.HELD))
+        || (person.held() && person.kept() != null);
+  }
+
   private static HoldsChanged sum(List<String> ids, Function<List<String>, HoldsChanged> change) {
     return ids.stream()
         .gather(Gatherers.windowFixed(ErasureRoutes.MOST_RELEASED))
@@ -135,7 +149,11 @@ final class HoldCommands {
                     a.held() + b.held(),
                     a.erasing() + b.erasing(),
                     a.free() + b.free(),
-                    b.retentionSuspended()))
+                    b.retentionSuspended(),
+                    Stream.of(a, b)
+                        .flatMap(one -> Stream.ofNullable(one.inPart()))
+                        .reduce(Integer::sum)
+                        .orElse(null)))
         .orElseThrow();
   }
 }

@@ -5,6 +5,7 @@ import io.shredlog.cli.Text;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.erasureapi.Kept;
 import io.shredlog.erasureapi.Receipt;
 import io.shredlog.erasureapi.ReceiptHandler;
 import io.shredlog.keeper.ErasureState;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -91,11 +94,12 @@ final class ReceiptCommands {
       return (statement.interim() == null ? "receipt-" : "interim-receipt-")
           + statement.firstPosition()
           + (receipt.equals(repeat) ? "-" + statement.acceptedAt().replaceAll("\\D", "") : "")
+          + (statement.kept() == null ? "" : "-in-part")
           + ".json";
     }
 
     private ErasureState needed() {
-      return interim ? ErasureState.KEY_DESTROYED : ErasureState.ERASED;
+      return interim ? ErasureState.KEY_DESTROYED : ErasureState.ERASED_IN_PART;
     }
 
     private void fetchFor(List<String> ids) {
@@ -208,16 +212,39 @@ final class ReceiptCommands {
 
   private static String table(List<Receipt> receipts) {
     return Text.table(
-        List.of(
-            "REF", "PEOPLE", "ERASED", "EVENTS MATCHED", "WRITTEN OFF", "CONSUMERS UNCONFIRMED"),
-        receipts.stream().map(Receipt::statement).toList(),
-        s ->
-            Arrays.asList(
-                s.ref(),
-                s.people(),
-                s.interim() == null ? s.erasedAt() : "not yet (interim)",
-                s.eventsMatched(),
-                s.writtenOff().size(),
-                s.consumersUnconfirmed().size()));
+            List.of(
+                "REF",
+                "PEOPLE",
+                "ERASED",
+                "EVENTS MATCHED",
+                "WRITTEN OFF",
+                "CONSUMERS UNCONFIRMED"),
+            receipts.stream().map(Receipt::statement).toList(),
+            s ->
+                Arrays.asList(
+                    s.ref(),
+                    s.people(),
+                    whenErased(s),
+                    s.eventsMatched(),
+                    s.writtenOff().size(),
+                    s.consumersUnconfirmed().size()))
+        + Stream.ofNullable(
+                Kept.latest(
+                    receipts.stream()
+                        .flatMap(receipt -> Stream.ofNullable(receipt.statement().kept()))
+                        .flatMap(List::stream)))
+            .flatMap(List::stream)
+            .map(kept -> "Kept: " + kept.words() + ".\n")
+            .collect(Collectors.joining());
+  }
+
+  private static String whenErased(Receipt.Statement statement) {
+    String when =
+        statement.interim() != null
+            ? "not yet (interim)"
+            : statement.kept() != null
+                ? "in part, " + statement.erasedInPartAt()
+                : statement.erasedAt();
+    return (statement.purpose() == null ? "" : statement.purpose() + " alone, ") + when;
   }
 }

@@ -6,6 +6,7 @@ import io.shredlog.env.Words;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.ErasureRoutes.Person;
 import io.shredlog.erasureapi.ErasureRoutes.Shown;
+import io.shredlog.erasureapi.Kept;
 import io.shredlog.keeper.ErasureState;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -13,7 +14,9 @@ import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,7 +35,9 @@ final class StateCommands {
         boolean held,
         long position,
         ErasureRoutes.@Nullable Meaning alsoMeans,
-        List<String> waitingFor) {}
+        List<String> waitingFor,
+        List<Kept> kept,
+        @Nullable SortedMap<String, ErasureState> purposes) {}
 
     @Mixin private IdOptions people = new IdOptions();
 
@@ -56,7 +61,9 @@ final class StateCommands {
                   first.held(),
                   first.position(),
                   first.alsoMeans(),
-                  waitingFor)
+                  waitingFor,
+                  Objects.requireNonNullElse(first.kept(), List.of()),
+                  first.purposes())
               : new Shown(shown, waitingFor, null),
           () ->
               Text.table(
@@ -69,9 +76,23 @@ final class StateCommands {
                               Objects.<Object>requireNonNullElse(person.hasKey(), "unknown"),
                               person.held()))
                   + shown.stream().map(Show::otherMeaning).collect(Collectors.joining())
+                  + shown.stream().flatMap(Show::purposeLines).collect(Collectors.joining())
                   + waitingFor.stream()
                       .map(reason -> "Waiting for " + reason + "\n")
                       .collect(Collectors.joining()));
+    }
+
+    private static Stream<String> purposeLines(Person person) {
+      return Stream.concat(
+          Stream.ofNullable(person.kept())
+              .flatMap(List::stream)
+              .map(kept -> "Kept of %s: %s.\n".formatted(person.id(), kept.words())),
+          Stream.ofNullable(person.purposes())
+              .flatMap(all -> all.entrySet().stream())
+              .map(
+                  one ->
+                      "The purpose %s of %s is %s.\n"
+                          .formatted(one.getKey(), person.id(), one.getValue().word())));
     }
 
     private static String otherMeaning(Person person) {
@@ -112,7 +133,12 @@ final class StateCommands {
                   requests,
                   r ->
                       Arrays.asList(
-                          r.acceptedAt(), r.people(), r.state(), r.ref(), r.requestedBy())));
+                          r.acceptedAt(), r.people(), stateOf(r), r.ref(), r.requestedBy())));
     }
+  }
+
+  private static String stateOf(ErasureRoutes.Request request) {
+    return (request.purpose() == null ? "" : request.purpose() + " alone: ")
+        + request.state().word();
   }
 }

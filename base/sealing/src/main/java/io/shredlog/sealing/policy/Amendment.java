@@ -255,6 +255,14 @@ public final class Amendment {
   private void compare(Rule before, Rule after, String path) {
     makesClear |= before.isUndeclared() && after.isClear();
     makesOwned |= before.isUndeclared() && isOwned(after);
+    // No search could find those events: they have an envelope for that purpose already.
+    expect(
+        !before.isUndeclared()
+            || !isOwned(after)
+            || later.roles().get(after.role()).purpose() == null
+            || !earlier.mixesPurposes(),
+        "in %s it gives %s a purpose, and events may have it under the person's own key"
+            .formatted(later.name(), path));
     boolean same =
         (isOwned(before) && isOwned(after))
             ? later.roles().get(after.role()).continues(earlier.roles().get(before.role()))
@@ -285,7 +293,10 @@ public final class Amendment {
 
   private static String describe(Rule rule, Entity entity) {
     if (isOwned(rule)) {
-      return "personal to " + entity.roles().get(rule.role()).ids().getFirst();
+      PersonRule role = entity.roles().get(rule.role());
+      return "personal to "
+          + role.ids().getFirst()
+          + (role.purpose() == null ? "" : " for " + role.purpose());
     }
     return rule.isClear() ? "clear" : "undeclared";
   }

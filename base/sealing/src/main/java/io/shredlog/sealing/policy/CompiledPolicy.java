@@ -3,6 +3,7 @@ package io.shredlog.sealing.policy;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.schema.Counting;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,6 +54,11 @@ public record CompiledPolicy(
 
   /** What goes before the name of a producer's header that starts like ours. */
   public static final String COPIED_PREFIX = "copied-";
+
+  /** The entities that can have people: those declared, and then {@code no_value}. */
+  public List<Entity> entities() {
+    return Stream.concat(declared.stream(), Stream.of(noValue)).toList();
+  }
 
   /** Whether a schema's name is among the places tried for the type. */
   public boolean typedBySchema() {

@@ -1,6 +1,8 @@
 package io.shredlog.sealing.policy;
 
+import io.shredlog.sealing.Purpose;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * The compiled rules for one entity type.
@@ -20,5 +22,15 @@ public record Entity(
   /** Whether the record key is read as JSON. */
   public boolean keyIsJson() {
     return key.children() != null;
+  }
+
+  /** The purposes that its roles name. */
+  public List<Purpose> purposes() {
+    return roles.stream().map(PersonRule::purpose).filter(Objects::nonNull).distinct().toList();
+  }
+
+  /** Whether its roles differ in their purpose, or in having one. */
+  public boolean mixesPurposes() {
+    return !roles.stream().allMatch(role -> role.hasPurposeOf(roles.getFirst()));
   }
 }

@@ -134,6 +134,11 @@ final class EntityCompiler {
       return rule;
     }
     for (Claim id : ids) {
+      if (!roles.get(id.role()).hasPurposeOf(roles.get(ids.getFirst().role()))) {
+        throw id.error(
+            id.path()
+                + " is an id for several purposes, and erasing one would hide whose the rest is. List it as clear.");
+      }
       if (!roles.get(id.role()).equals(roles.get(ids.getFirst().role()))) {
         throw id.error(
             id.path()

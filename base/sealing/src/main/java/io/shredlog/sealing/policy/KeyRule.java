@@ -1,7 +1,6 @@
 package io.shredlog.sealing.policy;
 
 import io.shredlog.env.Refusal;
-import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -18,7 +17,7 @@ public final class KeyRule {
 
   /** Whether any part of a record key may be sealed. */
   public static boolean sealsKeys(CompiledPolicy policy) {
-    return !entitiesOf(policy).stream().allMatch(entity -> isClear(entity.key()));
+    return !policy.entities().stream().allMatch(entity -> isClear(entity.key()));
   }
 
   /** Throws an invalid refusal that says what to change. */
@@ -32,7 +31,7 @@ public final class KeyRule {
       throw refusal(
           "a tombstone's key is not clear, as the others are. Add `no_value: {clear: [key]}` to its entities.");
     }
-    for (Entity entity : entitiesOf(policy)) {
+    for (Entity entity : policy.entities()) {
       if (entity.name().equals(CompiledPolicy.NO_VALUE) && !policy.listsNoValue()) {
         throw refusal(
             "nobody owns a tombstone's key. Add the entity no_value, with the same person and rules for the key as '%s'."
@@ -49,6 +48,11 @@ public final class KeyRule {
   }
 
   private static void requireOneOwner(Entity entity) {
+    if (entity.mixesPurposes()) {
+      throw refusal(
+          "the record key is sealed and '%s' has values for several purposes, so erasing one would delete the rest with the row. List `key` as clear in every entity."
+              .formatted(entity.name()));
+    }
     if (entity.roles().stream().distinct().count() > 1) {
       throw refusal(
           "the record key is sealed and '%s' has several people, so erasing one would delete the others' values with the row. List `key` as clear in every entity."
@@ -65,10 +69,6 @@ public final class KeyRule {
   private static boolean isOnePlaceInKey(FieldPath id) {
     return (id.area() == FieldPath.Area.KEY || id.area() == FieldPath.Area.KEY_JSON)
         && !id.hasWildcard();
-  }
-
-  private static List<Entity> entitiesOf(CompiledPolicy policy) {
-    return Stream.concat(policy.declared().stream(), Stream.of(policy.noValue())).toList();
   }
 
   private static boolean isClear(Place place) {

@@ -1,6 +1,8 @@
 package io.shredlog.sealing.policy;
 
+import io.shredlog.sealing.Purpose;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,8 +11,14 @@ import org.jspecify.annotations.Nullable;
  * @param idPrefix its kind and a colon, or nothing
  * @param as how an id in the record key or a header is read, or null for as text, or by its schema
  * @param dropLast how many bytes at the end of the record key are no part of the id
+ * @param purpose which of the person's keys its values are under, or null for their own
  */
-public record PersonRule(String idPrefix, List<FieldPath> ids, @Nullable Binary as, int dropLast) {
+public record PersonRule(
+    String idPrefix,
+    List<FieldPath> ids,
+    @Nullable Binary as,
+    int dropLast,
+    @Nullable Purpose purpose) {
   /** The forms of a binary id. Each is big-endian, and the integers are signed. */
   public enum Binary {
     INT32,
@@ -27,7 +35,11 @@ public record PersonRule(String idPrefix, List<FieldPath> ids, @Nullable Binary 
 
   /** Whether this names the same person, by the same id, wherever the earlier role names anyone. */
   boolean continues(PersonRule earlier) {
-    return as == earlier.as && readsIdsOf(earlier);
+    return as == earlier.as && hasPurposeOf(earlier) && readsIdsOf(earlier);
+  }
+
+  boolean hasPurposeOf(PersonRule other) {
+    return Objects.equals(purpose, other.purpose);
   }
 
   /** Whether this takes its id from the same bytes wherever the earlier role names anyone. */

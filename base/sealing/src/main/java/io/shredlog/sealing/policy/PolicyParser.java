@@ -4,6 +4,7 @@ import static io.shredlog.sealing.policy.CompiledPolicy.NO_VALUE;
 import static io.shredlog.sealing.policy.CompiledPolicy.UNKNOWN_TYPE;
 
 import io.shredlog.sealing.CaseFolding;
+import io.shredlog.sealing.Purpose;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.policy.Claim.Use;
 import io.shredlog.sealing.policy.CompiledPolicy.Unattributed;
@@ -159,7 +160,7 @@ public final class PolicyParser {
   }
 
   private PersonRule role(Yaml person, int number, List<Claim> claims) {
-    Map<String, Yaml> fields = person.fields("id", "kind", "as", "drop_last", "owns");
+    Map<String, Yaml> fields = person.fields("id", "kind", "purpose", "as", "drop_last", "owns");
     Yaml kind = fields.get("kind");
     if (kind != null && !kind.text().matches("[a-z][a-z0-9_-]*")) {
       throw kind.error("A kind is a word in lower case, such as courier.");
@@ -175,7 +176,8 @@ public final class PolicyParser {
             kind == null ? "" : kind.text() + ":",
             paths,
             as,
-            dropLast(fields.get("drop_last"), paths, as));
+            dropLast(fields.get("drop_last"), paths, as),
+            purpose(fields.get("purpose")));
     for (int rank = 0; rank < ids.size(); rank++) {
       FieldPath id = role.ids().get(rank);
       if (id.area() == Area.VALUE || id.deep() || (id.area() == Area.HEADER && id.hasWildcard())) {
@@ -196,6 +198,13 @@ public final class PolicyParser {
       claims.add(new Claim(path, Use.OWNS, number, 0, owned.line()));
     }
     return role;
+  }
+
+  private static @Nullable Purpose purpose(@Nullable Yaml setting) {
+    if (setting != null && !Purpose.isName(setting.text())) {
+      throw setting.error(Purpose.RULE);
+    }
+    return setting == null ? null : new Purpose(setting.text());
   }
 
   private PersonRule.@Nullable Binary as(Yaml person, @Nullable Yaml setting, List<FieldPath> ids) {

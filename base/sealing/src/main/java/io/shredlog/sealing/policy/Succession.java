@@ -29,7 +29,7 @@ public final class Succession {
 
   /** Throws an invalid refusal if an id of the later policy was sealed as someone else's value. */
   public static void check(CompiledPolicy earlier, CompiledPolicy later) {
-    for (Entity after : entitiesOf(later)) {
+    for (Entity after : later.entities()) {
       for (Entity before : likelyForerunners(earlier, later, after)) {
         for (PersonRule role : after.roles()) {
           role.ids().forEach(id -> placesAt(before, id).forEach(at -> check(before, at, role, id)));
@@ -40,12 +40,17 @@ public final class Succession {
 
   private static void check(Entity before, Ruled at, PersonRule role, FieldPath id) {
     Rule rule = at.rule();
-    if (rule.role() >= 0 && !role.readsIdsOf(before.roles().get(rule.role()))) {
+    if (rule.role() >= 0 && !wentWith(before, before.roles().get(rule.role()), role)) {
       throw Refusal.invalid(
           ("In %s, %s is sealed as a value of the person at %s. Where they are erased it is gone, so"
                   + " it can't name someone else. Use an id that was clear, or keep that entry as it was.")
               .formatted(before.name(), id, before.roles().get(rule.role()).ids().getFirst()));
     }
+  }
+
+  /** Whether the erasure that took an earlier role's id also took all that a later role owns. */
+  private static boolean wentWith(Entity before, PersonRule owner, PersonRule role) {
+    return role.readsIdsOf(owner) && (role.hasPurposeOf(owner) || before.purposes().isEmpty());
   }
 
   /**
@@ -60,7 +65,7 @@ public final class Succession {
           "The stream's ids ignore letter case. Without that, an erased person would come back"
               + " under another spelling. Keep `ids: ignore-case`.");
     }
-    for (Entity after : entitiesOf(later)) {
+    for (Entity after : later.entities()) {
       for (PersonRule role : after.roles()) {
         role.ids().forEach(id -> checkIdentity(earlier, later, after, role, id));
       }
@@ -138,7 +143,7 @@ public final class Succession {
   private static Set<IdPlace> idPlaces(
       List<CompiledPolicy> earlier, CompiledPolicy later, IdTest test) {
     var places = new HashSet<IdPlace>();
-    for (Entity after : entitiesOf(later)) {
+    for (Entity after : later.entities()) {
       List<Entity> forerunners =
           earlier.stream().flatMap(policy -> forerunners(policy, later, after).stream()).toList();
       for (int number = 0; number < after.roles().size(); number++) {
@@ -158,7 +163,8 @@ public final class Succession {
     Rule rule = at.rule();
     if (rule.role() >= 0) {
       PersonRule owner = before.roles().get(rule.role());
-      return !role.readsIdsOf(owner) && !owner.ids().contains(id);
+      return (!role.readsIdsOf(owner) && !owner.ids().contains(id))
+          || (!role.hasPurposeOf(owner) && !before.purposes().isEmpty());
     }
     // An undeclared member lost its name too, so no id is looked for in it.
     boolean inKey = id.area() == FieldPath.Area.KEY || id.area() == FieldPath.Area.KEY_JSON;
@@ -171,10 +177,6 @@ public final class Succession {
         ? inKey
         : before.roles().stream()
             .anyMatch(owner -> owner.wildcards() > 0 || !role.readsIdsOf(owner));
-  }
-
-  private static List<Entity> entitiesOf(CompiledPolicy policy) {
-    return Stream.concat(policy.declared().stream(), Stream.of(policy.noValue())).toList();
   }
 
   /** If the type has moved, an entity that keeps its name is still taken to keep its events. */

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.cluster.PurposeNames;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.env.Release;
@@ -23,6 +24,11 @@ public interface PolicyReader {
     return Release.PREVIOUS;
   }
 
+  /** The purposes that it names. */
+  default List<String> purposes(String policy) {
+    return List.of();
+  }
+
   /** As {@link #acceptNew(String)}, and refuses one that some node could not read. */
   default @Nullable String acceptNew(Rows rows, @Nullable String given) {
     if (given == null) {
@@ -30,6 +36,7 @@ public interface PolicyReader {
     }
     String policy = acceptNew(given);
     Releases.require(rows, firstRelease(policy), "A new stream with this policy");
+    PurposeNames.require(rows, purposes(policy));
     return policy;
   }
 

@@ -50,13 +50,14 @@ final class PolicyCache {
       parsed.clear();
     }
     return new StreamRules(
-        parsed.computeIfAbsent(lineage, PolicyCache::parse),
-        own ? keys.hasher().ofDays() : keys.hasher(),
-        quarantines.currentKey(streamId),
-        erasureEntries,
-        schemas.of(streamId),
-        StreamRules.Assigned.NONE,
-        Releases.inUse(metadata.image()));
+            parsed.computeIfAbsent(lineage, PolicyCache::parse),
+            own ? keys.hasher().ofDays() : keys.hasher(),
+            quarantines.currentKey(streamId),
+            erasureEntries,
+            schemas.of(streamId),
+            StreamRules.Assigned.NONE,
+            Releases.inUse(metadata.image()))
+        .requirePurposesStarted();
   }
 
   /** Without what the policies before it add. */

@@ -5,6 +5,7 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.PurposeNames;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.RestoreGuard;
@@ -529,6 +530,10 @@ final class Steps {
   private void order(StreamInfo changed, OrderedPolicy ordered) {
     Policy policy = Policy.parse(ordered.policy().text());
     Releases.require(tx, policy.firstRelease(), "Attaching this policy");
+    // A restore has its policies before it has the purposes' names.
+    if (Restoring.find(tx) == null) {
+      PurposeNames.require(tx, policy.purposeNames());
+    }
     // A drill masks by whatever its original has, which may be compacted no longer.
     if (changed.compacted() && Restoring.find(tx) == null) {
       policy.requireCompactable();

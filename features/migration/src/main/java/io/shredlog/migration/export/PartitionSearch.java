@@ -83,9 +83,10 @@ final class PartitionSearch {
     this.keys = keys;
     this.partition = partition;
     this.committed = partition.asOf(cut);
-    this.person = person;
+
     this.view = new View(state.oldestGeneration(), true, true);
     this.rules = partition.rules(policy);
+    this.person = rules.withIdsFor(rules.policy().purposes(), person);
     this.text = new EventText(schemas, rules);
     this.next = Math.max(place.offset(), state.startOffset());
     this.end = Math.min(Objects.requireNonNullElse(place.endOffset(), Long.MAX_VALUE), cut.end());

@@ -27,6 +27,7 @@ import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.Purpose;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.StreamRules.Assigned;
@@ -156,14 +157,19 @@ final class QuarantinedEvents {
         .thenCompose(
             _ -> {
               plan.scan(rules.assigning(Assigned.NONE), page.events(), Form.MASKED, people.clear());
-              if (plan.isPartlyQuarantined(0) && given.size() == 1) {
+              List<Purpose> purposes = rules.policy().purposesOf(plan.type(0));
+              if (plan.isPartlyQuarantined(0) && !purposes.isEmpty()) {
+                throw Refusal.conflict(
+                    "Only some values of this event are quarantined, and an assignment can't give them their purposes. Migrate the stream again with a policy that finds their id, or destroy them.");
+              } else if (plan.isPartlyQuarantined(0) && given.size() == 1) {
                 owners.add(Assigned.ONLY_UNNAMED);
               } else if (plan.isPartlyQuarantined(0)
                   && Stream.concat(given.stream(), plan.named(0).stream())
                       .anyMatch(this::isErased)) {
                 throw Refusal.conflict(
                     "Assigned to several people, all of an event goes with any of them, and one is erased. Assign its values with no id to one person.");
-              } else if (!plan.isPartlyQuarantined(0) && takesTheLiving(plan, given)) {
+              } else if (!plan.isPartlyQuarantined(0)
+                  && takesTheLiving(plan, rules.withIdsFor(purposes, given))) {
                 throw Refusal.conflict(
                     "All of an assigned event goes with any of its people, and one is erased. To keep the others' values, migrate the stream again: `shredlog migrate run --again`, with a policy that attributes the event.");
               }

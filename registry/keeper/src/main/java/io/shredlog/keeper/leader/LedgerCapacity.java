@@ -23,7 +23,7 @@ record LedgerCapacity(long memoryBytes) {
   Optional<Alarm> warning(Erasures erasures) {
     long percent =
         Math.max(
-            100 * erasures.erasureEntries().end() / mostErasureEntries(),
+            100 * entriesOf(erasures) / mostErasureEntries(),
             100 * erasures.heapBytes() / mostHeapBytes());
     String message =
         "The ledger fills %d%% of the room that a keeper has for it, and at 100%% erasures are refused. "
@@ -55,17 +55,21 @@ record LedgerCapacity(long memoryBytes) {
 
   private Optional<String> lackOfRoom(
       Erasures erasures, Requests.Growth growth, @Nullable Long nodesRoom) {
-    if (overflows(erasures.erasureEntries().end(), growth.erasureEntries(), mostErasureEntries())
+    if (overflows(entriesOf(erasures), growth.erasureEntries(), mostErasureEntries())
         || overflows(erasures.heapBytes(), growth.heapBytes(), mostHeapBytes())) {
       return Optional.of(
           "The keepers have no room for this request, so none of it was accepted. " + REMEDY);
     }
-    if (nodesRoom != null
-        && overflows(erasures.erasureEntries().end(), growth.erasureEntries(), nodesRoom)) {
+    if (nodesRoom != null && overflows(entriesOf(erasures), growth.erasureEntries(), nodesRoom)) {
       return Optional.of(
           "A node has no room for this request's tombstones, so none of it was accepted. Raise its memory_mb. See `shredlog alarms`.");
     }
     return Optional.empty();
+  }
+
+  /** Those that kept purposes will need count already, since their date can't be refused. */
+  private static long entriesOf(Erasures erasures) {
+    return erasures.erasureEntries().end() + erasures.keeps().left();
   }
 
   private static boolean overflows(long used, long more, long room) {

@@ -81,6 +81,8 @@ public final class LedgerMachine implements StateMachine<CompletableFuture<Outco
     serve(LedgerQueries.REFERENCE, LedgerRpcHandler::reference);
     serve(LedgerQueries.REPEATS, LedgerRpcHandler::repeats);
     serve(LedgerQueries.SECRETS, LedgerRpcHandler::secrets);
+    serve(LedgerQueries.PURPOSES, LedgerRpcHandler::purposes);
+    serve(LedgerQueries.KEEPS_DUE, LedgerRpcHandler::keepsDue);
     serve(LedgerQueries.STATUS, LedgerRpcHandler::status);
     setup
         .env()

@@ -17,6 +17,8 @@ import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
 import io.shredlog.keeper.ledger.LedgerState;
 import io.shredlog.keeper.ledger.LedgerState.Registry;
+import io.shredlog.keeper.ledger.PurposeStates;
+import io.shredlog.keeper.ledger.Purposes;
 import io.shredlog.keeper.ledger.Root;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
@@ -182,6 +184,7 @@ final class LedgerRpcHandler {
     Registry registry = admit(submission.cluster());
     Command.Request request = submission.request();
     validate(registry, request);
+    state.erasures().purposes().validate(request);
     leadership.releases.requireFor(request);
     new LedgerCapacity(term.setup().memoryBytes())
         .require(state.erasures(), request, submission.mostErasureEntries());
@@ -196,7 +199,7 @@ final class LedgerRpcHandler {
         switch (awaited.until()) {
           case NONE, HELD, ACCEPTED -> () -> true;
           case KEY_DESTROYED -> () -> erasures.keyDestroyedThrough() >= awaited.position();
-          case ERASED -> () -> erasures.erasedThrough() >= awaited.position();
+          case ERASED_IN_PART, ERASED -> () -> erasures.erasedThrough() >= awaited.position();
         };
     return term.await(reached, LONG_POLL)
         .thenCompose(_ -> confirmed(() -> progressOf(awaited.position())));
@@ -205,20 +208,32 @@ final class LedgerRpcHandler {
   /** A long list is read in slices, and the version is that of the first. */
   CompletableFuture<Found> find(LedgerQueries.Ids request) {
     long[] positions = new long[request.ids().size()];
-    return confirmed(() -> find(request.ids(), positions, 0, state.erasures().version()))
+    return confirmed(
+            () -> find(request.ids(), positions, new ArrayList<>(), 0, state.erasures().version()))
         .thenCompose(found -> found);
   }
 
-  private CompletableFuture<Found> find(KeyIds ids, long[] positions, int from, long version) {
+  private CompletableFuture<Found> find(
+      KeyIds ids, long[] positions, List<PurposeStates> purposes, int from, long version) {
     int to = Math.min(positions.length, from + IDS_A_SLICE);
     for (int i = from; i < to; i++) {
       positions[i] = positionOf(ids.hi(i), ids.lo(i));
     }
+    // If the first purpose was set between two slices, this catches up.
+    while (!state.erasures().purposes().all().isEmpty() && purposes.size() < to) {
+      purposes.add(PurposeStates.of(state.erasures(), ids.get(purposes.size())));
+    }
     if (to < positions.length) {
-      return confirmed(() -> find(ids, positions, to, version)).thenCompose(found -> found);
+      return confirmed(() -> find(ids, positions, purposes, to, version))
+          .thenCompose(found -> found);
     }
     long last = Arrays.stream(positions).reduce(0, Math::max);
-    return CompletableFuture.completedFuture(new Found(positions, progressOf(last), version));
+    return CompletableFuture.completedFuture(
+        new Found(
+            positions,
+            progressOf(last),
+            version,
+            purposes.isEmpty() ? null : PurposeStates.OfList.of(purposes)));
   }
 
   CompletableFuture<LedgerQueries.Stories> stories(LedgerQueries.After after) {
@@ -231,10 +246,7 @@ final class LedgerRpcHandler {
           for (Erasures.Story story : state.erasures().stories(after.position(), limit)) {
             Erasures.Run run = story.run().listedAfter(after.eachOnce() ? previous : null);
             previous = story.run();
-            stories.add(
-                after.withNotices()
-                    ? new Erasures.Story(run, story.keyDestroyed(), story.erased())
-                    : story.withoutNotice());
+            stories.add(after.withNotices() ? story.of(run) : story.withoutNotice());
             Command.Context context = stories.getLast().run().context();
             bytes += context.noticeBytes() + context.spellingBytes();
             if (bytes >= MOST_NOTICE_BYTES) {
@@ -247,15 +259,30 @@ final class LedgerRpcHandler {
   }
 
   CompletableFuture<LedgerQueries.HeldPage> held(LedgerQueries.HoldsAfter after) {
-    return confirmed(() -> new HoldPages(holds, term.number()).held(after));
+    return confirmed(
+        () -> new HoldPages(holds, state.erasures().purposes(), term.number()).held(after));
   }
 
   CompletableFuture<LedgerQueries.SummaryPage> holdSummary(LedgerQueries.HoldsAfter after) {
-    return confirmed(() -> new HoldPages(holds, term.number()).summary(after));
+    return confirmed(
+        () -> new HoldPages(holds, state.erasures().purposes(), term.number()).summary(after));
   }
 
   CompletableFuture<LedgerQueries.Askers> askers(LedgerQueries.Ids person) {
     return confirmed(() -> new LedgerQueries.Askers(holds.askersOf(person.ids().toList())));
+  }
+
+  CompletableFuture<Purposes.Setting[]> purposes(Nothing unused) {
+    return confirmed(() -> state.erasures().purposes().settings().toArray(Purposes.Setting[]::new));
+  }
+
+  CompletableFuture<Boolean> keepsDue(Long reachedMillis) {
+    return confirmed(
+        () ->
+            state
+                .erasures()
+                .keeps()
+                .anyDue(Math.min(reachedMillis, term.env().clock().epochMillis())));
   }
 
   CompletableFuture<Long> version(Nothing unused) {
@@ -354,7 +381,8 @@ final class LedgerRpcHandler {
         state.erasures().keyDestroyedThrough(),
         state.erasures().erasedThrough(),
         leadership.reporter.waitingFor(Math.min(position, state.end())),
-        state.drills());
+        state.drills(),
+        state.erasures().keeps().mayKeepAnyOf(position, state.erasures().erasedThrough()));
   }
 
   private CompletableFuture<byte[]> leaf(long leaf) {

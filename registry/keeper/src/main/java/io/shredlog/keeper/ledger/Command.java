@@ -63,14 +63,39 @@ public sealed interface Command {
    * Writes the erasure entries of each person, or keeps the request while any of their ids is held.
    *
    * @param spellings by person. One who is kept and has several ids needs it.
+   * @param unused by purpose, the bits of the people who have no key for it, so that nothing need
+   *     be kept
    */
   record ErasePeople(
       PersonIds people,
       @Nullable String ref,
       String principal,
       Context context,
-      Map<Integer, Spelling> spellings)
-      implements OfPeople, Request {}
+      Map<Integer, Spelling> spellings,
+      @Nullable Terms terms,
+      @Nullable Map<String, long[]> unused)
+      implements OfPeople, Request {
+    public ErasePeople(
+        PersonIds people,
+        @Nullable String ref,
+        String principal,
+        Context context,
+        Map<Integer, Spelling> spellings) {
+      this(people, ref, principal, context, spellings, null, null);
+    }
+
+    Holds.Asker asker() {
+      return new Holds.Asker(ref, principal, terms);
+    }
+  }
+
+  /** Sets a purpose. What is left out stays as it was, and what is kept already keeps its date. */
+  record SetPurpose(
+      String name, Purposes.@Nullable KeepFor keepFor, @Nullable String basis, String principal)
+      implements Request {}
+
+  /** Erases some of what was kept until a time that most of some nodes' clocks have reached. */
+  record EndKeeps(long reachedMillis, Context context) implements Request {}
 
   /** Places legal holds, or renews their version. */
   record HoldPeople(PersonIds people, String ref, String principal) implements OfPeople, Request {}
@@ -102,17 +127,25 @@ public sealed interface Command {
    *
    * @param unsealedHistory some history was not sealed, so a person with no key may have had events
    * @param spellings of people whose request was kept, where the notice is their release's
+   * @param agreedMillis when it was sent, by several nodes' clocks; absent before release 0.4.0
    */
   record Context(
-      @Nullable Notice notice, boolean unsealedHistory, @Nullable List<Spelling> spellings) {
+      @Nullable Notice notice,
+      boolean unsealedHistory,
+      @Nullable List<Spelling> spellings,
+      @Nullable Long agreedMillis) {
     public static final Context NONE = new Context(null, false);
 
     public Context(@Nullable Notice notice, boolean unsealedHistory) {
-      this(notice, unsealedHistory, null);
+      this(notice, unsealedHistory, null, null);
+    }
+
+    long sentAtMillis(long otherwise) {
+      return agreedMillis != null ? agreedMillis : otherwise;
     }
 
     Context with(List<Spelling> some) {
-      return new Context(notice, unsealedHistory, some.isEmpty() ? null : some);
+      return new Context(notice, unsealedHistory, some.isEmpty() ? null : some, agreedMillis);
     }
 
     public int noticeBytes() {

@@ -90,9 +90,13 @@ public final class ErasureTable {
     return ofShard(after, Math.min(through, after + limit), 0, 1);
   }
 
+  /** The id at a position, which may be a staged one. */
   KeyId at(long position) {
-    ErasureEntries one = range(position - 1, position, 1);
-    return new KeyId(one.hi(0), one.lo(0));
+    return new KeyId(half((int) position, 0), half((int) position, 1));
+  }
+
+  long positionOf(KeyId id) {
+    return positionOf(id.hi(), id.lo());
   }
 
   /** How far the ledger runs on from a position with no erasure entry of a shard. */

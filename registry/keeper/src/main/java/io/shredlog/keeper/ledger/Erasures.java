@@ -1,5 +1,6 @@
 package io.shredlog.keeper.ledger;
 
+import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Command.Notice;
 import io.shredlog.keeper.ledger.Holds.Asker;
@@ -7,12 +8,17 @@ import io.shredlog.keeper.ledger.Holds.HeldId;
 import io.shredlog.keeper.ledger.Repeats.Repeat;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.Purpose;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The part of the ledger that says who asked for what, and how far it has all got. */
@@ -35,7 +41,13 @@ public final class Erasures {
       @Nullable String ref,
       String principal,
       long atMillis,
-      Context context) {
+      Context context,
+      @Nullable Terms terms) {
+    /** Its terms, which are stored only if they are unusual. */
+    public Terms termsInForce() {
+      return Terms.orUsual(terms);
+    }
+
     /** Its notice counts only if the run before it has another. */
     long heapBytesAfter(@Nullable Run previous) {
       return RUN_BYTES
@@ -66,20 +78,66 @@ public final class Erasures {
     Run withNotice(@Nullable Notice notice) {
       var other =
           new Context(
-              notice, context.unsealedHistory(), notice == null ? null : context.spellings());
-      return new Run(after, through, people, ref, principal, atMillis, other);
+              notice,
+              context.unsealedHistory(),
+              notice == null ? null : context.spellings(),
+              context.agreedMillis());
+      return new Run(after, through, people, ref, principal, atMillis, other, terms);
     }
   }
 
   /** A watermark's step: everyone through the position had reached its state by then. */
   public record Mark(long through, long atMillis, List<String> writtenOff) {}
 
-  /** A run with the steps that finished it, where they have. */
-  public record Story(Run run, @Nullable Mark keyDestroyed, @Nullable Mark erased) {
+  /**
+   * A run with the steps that finished it, where they have, and what it left to be erased later.
+   */
+  public record Story(
+      Run run, @Nullable Mark keyDestroyed, @Nullable Mark erased, List<Sequel> sequels) {
+    /** A keeper of an earlier release sends none. */
+    public Story {
+      sequels = Objects.requireNonNullElse(sequels, List.of());
+    }
+
+    public Story of(Run other) {
+      return new Story(other, keyDestroyed, erased, sequels);
+    }
+
     public Story withoutNotice() {
-      return new Story(run.withNotice(null), keyDestroyed, erased);
+      return of(run.withNotice(null));
+    }
+
+    /** The step by which the last of its people's purposes was erased too, if that has come. */
+    public @Nullable Mark finished() {
+      return erased == null || !kept().isEmpty()
+          ? null
+          : marks().max(Comparator.comparingLong(Mark::through)).orElseThrow();
+    }
+
+    /** The steps by which its own entries, and then its kept purposes, have been erased so far. */
+    public Stream<Mark> marks() {
+      return Stream.concat(
+          Stream.ofNullable(erased),
+          sequels.stream().flatMap(sequel -> Stream.ofNullable(sequel.erased)));
+    }
+
+    /** What is not erased yet. */
+    public List<Keeps.Kept> kept() {
+      return sequels.stream().filter(sequel -> sequel.erased == null).map(Sequel::kept).toList();
+    }
+
+    public ErasureState state() {
+      if (erased == null) {
+        return keyDestroyed == null ? ErasureState.ACCEPTED : ErasureState.KEY_DESTROYED;
+      }
+      return finished() == null ? ErasureState.ERASED_IN_PART : ErasureState.ERASED;
     }
   }
+
+  /**
+   * A purpose that a run kept, and the step by which it was erased for all its people, if it is.
+   */
+  public record Sequel(Keeps.Kept kept, @Nullable Mark erased) {}
 
   /**
    * The people who were asked for under a reference when they had their erasure entries already.
@@ -93,7 +151,17 @@ public final class Erasures {
       List<Mark> keyDestroyed,
       List<Mark> erased,
       List<HeldId> held,
-      @Nullable List<Repeat> repeats) {
+      @Nullable List<Repeat> repeats,
+      @Nullable OfPurposes ofPurposes) {
+    Stored(
+        List<Run> runs,
+        List<Mark> keyDestroyed,
+        List<Mark> erased,
+        List<HeldId> held,
+        @Nullable List<Repeat> repeats) {
+      this(runs, keyDestroyed, erased, held, repeats, null);
+    }
+
     static final Stored EMPTY = new Stored(List.of(), List.of(), List.of(), List.of(), null);
 
     /** The same in parts of about a megabyte, so that no copy of the whole is ever made. */
@@ -109,6 +177,13 @@ public final class Erasures {
           .forEach(some -> parts.add(new Stored(List.of(), List.of(), List.of(), some, null)));
       split(repeats == null ? List.of() : repeats, Repeat::heapBytes)
           .forEach(some -> parts.add(new Stored(List.of(), List.of(), List.of(), List.of(), some)));
+      if (ofPurposes != null) {
+        ofPurposes
+            .parts()
+            .forEach(
+                some ->
+                    parts.add(new Stored(List.of(), List.of(), List.of(), List.of(), null, some)));
+      }
       return parts;
     }
 
@@ -124,12 +199,26 @@ public final class Erasures {
     }
   }
 
+  record OfPurposes(
+      List<Purposes.Setting> settings, List<Keeps.Keep> keeps, List<Keeps.Reach> reaches) {
+    List<OfPurposes> parts() {
+      var parts = new ArrayList<>(List.of(new OfPurposes(settings, List.of(), List.of())));
+      Stored.split(keeps, _ -> RUN_BYTES)
+          .forEach(some -> parts.add(new OfPurposes(List.of(), some, List.of())));
+      Stored.split(reaches, _ -> MARK_BYTES)
+          .forEach(some -> parts.add(new OfPurposes(List.of(), List.of(), some)));
+      return parts;
+    }
+  }
+
   private final ErasureTable erasureEntries;
   private final List<Run> runs = new ArrayList<>();
   private final List<Mark> keyDestroyed = new ArrayList<>();
   private final List<Mark> erased = new ArrayList<>();
   private final Holds holds = new Holds();
   private final Repeats repeats = new Repeats();
+  private final Purposes purposes = new Purposes();
+  private final Keeps keeps = new Keeps();
 
   private long runBytes;
   private long version;
@@ -153,6 +242,11 @@ public final class Erasures {
     part.held.forEach(holds::put);
     if (part.repeats != null) {
       part.repeats.forEach(repeats::add);
+    }
+    if (part.ofPurposes != null) {
+      part.ofPurposes.settings.forEach(purposes::put);
+      part.ofPurposes.keeps.forEach(keeps::put);
+      part.ofPurposes.reaches.forEach(keeps::add);
     }
   }
 
@@ -183,7 +277,8 @@ public final class Erasures {
     return runBytes
         + (long) MARK_BYTES * (keyDestroyed.size() + erased.size())
         + holds.heapBytes()
-        + repeats.heapBytes();
+        + repeats.heapBytes()
+        + keeps.heapBytes();
   }
 
   /** How many commands that name people it has applied. None was, before release 0.3.0. */
@@ -211,6 +306,25 @@ public final class Erasures {
     return holds;
   }
 
+  public Purposes purposes() {
+    return purposes;
+  }
+
+  public Keeps keeps() {
+    return keeps;
+  }
+
+  /** The keep under which someone's purpose is still waiting for its erasure entry, if it is. */
+  Keeps.@Nullable Keep keepOf(KeyId own, Purpose purpose) {
+    return erasureEntries.positionOf(purpose.idOf(own)) > 0
+        ? null
+        : keeps.at(erasureEntries.positionOf(own), purpose.name());
+  }
+
+  boolean keepsAnyOf(KeyId own) {
+    return purposes.all().stream().anyMatch(purpose -> keepOf(own, purpose) != null);
+  }
+
   Repeats repeats() {
     return repeats;
   }
@@ -223,7 +337,7 @@ public final class Erasures {
   public List<Story> stories(long after, int limit) {
     int first = firstReaching(runs, Run::through, after + 1);
     return runs.subList(first, Math.min(runs.size(), first + limit)).stream()
-        .map(this::storyOf)
+        .map(run -> storyOf(run, keeps.positionsOfRun(run.through)))
         .toList();
   }
 
@@ -243,8 +357,9 @@ public final class Erasures {
             ref,
             repeat.principal(),
             repeat.atMillis(),
-            new Context(null, unsealed));
-    return new Repeated(storyOf(run), KeyIds.of(ids));
+            new Context(null, unsealed),
+            null);
+    return new Repeated(storyOf(run, Arrays.stream(positions)), KeyIds.of(ids));
   }
 
   /** The same for the newest few references that contain a text, which is in lower case. */
@@ -254,8 +369,23 @@ public final class Erasures {
         .toList();
   }
 
-  private Story storyOf(Run run) {
-    return new Story(run, markOf(keyDestroyed, run), markOf(erased, run));
+  private Story storyOf(Run run, LongStream positions) {
+    List<Sequel> sequels =
+        positions
+            .mapToObj(keeps::at)
+            .flatMap(Collection::stream)
+            .distinct()
+            .map(
+                keep ->
+                    new Sequel(
+                        keep.what(),
+                        keep.left() > 0 ? null : markOf(erased, keep.through(), keep.last())))
+            .toList();
+    return new Story(
+        run,
+        markOf(keyDestroyed, run.after, run.through),
+        markOf(erased, run.after, run.through),
+        sequels);
   }
 
   /**
@@ -273,10 +403,17 @@ public final class Erasures {
     for (KeyId id : ids) {
       long before = erasureEntries.stagedEnd();
       long position = erasureEntries.stage(id.hi(), id.lo());
-      stagedPeople += position > before && !id.caseBlind() ? 1 : 0;
+      if (position > before) {
+        countStaged(id);
+      }
       last = Math.max(last, position);
     }
     return last;
+  }
+
+  /** Notes that an entry is staged for someone's id, or for a purpose of it alone. */
+  void countStaged(KeyId own) {
+    stagedPeople += own.caseBlind() ? 0 : 1;
   }
 
   /** Makes one run of all that is staged. */
@@ -292,7 +429,8 @@ public final class Erasures {
               asker.ref(),
               asker.principal(),
               atMillis,
-              context));
+              context,
+              asker.terms()));
     }
     stagedPeople = 0;
   }
@@ -300,6 +438,7 @@ public final class Erasures {
   void markKeyDestroyed(long through, long atMillis) {
     if (through > keyDestroyedThrough()) {
       keyDestroyed.add(new Mark(through, atMillis, List.of()));
+      passStarts(atMillis);
     }
   }
 
@@ -307,6 +446,15 @@ public final class Erasures {
     long through = Math.min(claim.through(), keyDestroyedThrough());
     if (through > erasedThrough()) {
       erased.add(new Mark(through, atMillis, claim.writtenOff()));
+      passStarts(atMillis);
+    }
+  }
+
+  /** A purpose's start is nobody's entry, so no plaintext holds it up, and it raises no alarm. */
+  private void passStarts(long atMillis) {
+    while (erasedThrough() < Math.min(keyDestroyedThrough(), erasureEntries.end())
+        && runAt(erasedThrough() + 1).termsInForce().kind() == Terms.Kind.START) {
+      erased.add(new Mark(erasedThrough() + 1, atMillis, List.of()));
     }
   }
 
@@ -336,13 +484,16 @@ public final class Erasures {
         List.copyOf(keyDestroyed),
         List.copyOf(erased),
         holds.all(),
-        version == 0 ? null : repeats.all());
+        version == 0 ? null : repeats.all(),
+        purposes.all().isEmpty()
+            ? null
+            : new OfPurposes(purposes.settings(), keeps.all(), keeps.reaches()));
   }
 
   // A run may take several steps to finish. What any of them wrote off counts against it.
-  private static @Nullable Mark markOf(List<Mark> marks, Run run) {
-    int first = firstReaching(marks, Mark::through, run.after + 1);
-    int last = firstReaching(marks, Mark::through, run.through);
+  private static @Nullable Mark markOf(List<Mark> marks, long after, long through) {
+    int first = firstReaching(marks, Mark::through, after + 1);
+    int last = firstReaching(marks, Mark::through, through);
     if (last == marks.size()) {
       return null;
     }
@@ -351,7 +502,7 @@ public final class Erasures {
             .flatMap(mark -> mark.writtenOff.stream())
             .distinct()
             .toList();
-    return new Mark(run.through, marks.get(last).atMillis, writtenOff);
+    return new Mark(through, marks.get(last).atMillis, writtenOff);
   }
 
   private static <T> int firstReaching(List<T> rising, ToLongFunction<T> through, long position) {

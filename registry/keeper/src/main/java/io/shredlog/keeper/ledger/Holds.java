@@ -3,6 +3,7 @@ package io.shredlog.keeper.ledger;
 import io.shredlog.keeper.ledger.Command.Spelling;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.Purpose;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,10 +38,26 @@ public final class Holds {
       String ref, String principal, long atMillis, @Nullable KeyId by, long version) {}
 
   /** Who asked for an erasure, and under which reference. */
-  public record Asker(@Nullable String ref, String principal) {}
+  public record Asker(@Nullable String ref, String principal, @Nullable Terms terms) {
+    Asker(@Nullable String ref, String principal) {
+      this(ref, principal, null);
+    }
+
+    /** The one purpose that is to go, or null for the person. */
+    public @Nullable String purpose() {
+      return Terms.orUsual(terms).purpose();
+    }
+
+    /** From someone's own id to the one that is asked for. */
+    UnaryOperator<KeyId> wanted() {
+      String only = purpose();
+      return only == null ? UnaryOperator.identity() : new Purpose(only)::idOf;
+    }
+  }
 
   /** A request to erase one person, with all their ids. It hangs on one of those that is held. */
-  public record Waiting(KeyIds ids, Asker asker, @Nullable Spelling spelling) {}
+  public record Waiting(
+      KeyIds ids, Asker asker, @Nullable Spelling spelling, @Nullable Long askedAtMillis) {}
 
   /**
    * A held key id.
@@ -288,7 +306,8 @@ public final class Holds {
     }
     for (Waiting request : entry.requests()) {
       add(keptUnder, request.asker.ref, sign);
-      request.ids.toList().forEach(id -> add(asked, id, sign));
+
+      request.ids.toList().stream().map(request.asker.wanted()).forEach(id -> add(asked, id, sign));
     }
   }
 

@@ -10,10 +10,12 @@ import io.shredlog.env.Release;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What operators' commands ask the ledger's leader. Every answer is as of the call or later. */
@@ -50,6 +52,16 @@ public final class LedgerQueries {
   public static final Method<Nothing, Status> STATUS =
       Method.of("ledger.status", CONTROL, Nothing.class, Status.class);
 
+  /** It needs release 0.4.0. */
+  public static final Method<Nothing, Purposes.Setting[]> PURPOSES =
+      Method.of("ledger.purposes", LIVE, Nothing.class, Purposes.Setting[].class);
+
+  /**
+   * Whether an {@link Command.EndKeeps} with that time would do anything. It needs release 0.4.0.
+   */
+  public static final Method<Long, Boolean> KEEPS_DUE =
+      Method.of("ledger.keeps-due", CONTROL, Long.class, Boolean.class);
+
   private LedgerQueries() {}
 
   /** The reply waits up to a second for a position to reach a state beyond {@code accepted}. */
@@ -60,22 +72,25 @@ public final class LedgerQueries {
    *
    * @param waitingFor what holds up the awaited position from key-destroyed
    * @param drills the notes in which restored clusters declare plaintext
+   * @param inPart whether a purpose may be kept of someone for whom the position is awaited
    */
   public record Progress(
       long end,
       long keyDestroyed,
       long erased,
       List<String> waitingFor,
-      SortedMap<String, byte[]> drills) {
+      SortedMap<String, byte[]> drills,
+      boolean inPart) {
+    /** The state of the request that waits for the position which this was asked about. */
+    public ErasureState stateOfAwaited(long position) {
+      return inPart && position <= erased ? ErasureState.ERASED_IN_PART : stateOf(position);
+    }
+
     /** The state of an erasure entry's position, or of one of {@link Found}'s constants. */
     public ErasureState stateOf(long position) {
-      if (position <= 0) {
-        return position == Found.HELD_AND_ASKED ? ErasureState.HELD : ErasureState.NONE;
-      }
-      if (position <= erased) {
-        return ErasureState.ERASED;
-      }
-      return position <= keyDestroyed ? ErasureState.KEY_DESTROYED : ErasureState.ACCEPTED;
+      return position == Found.HELD_AND_ASKED
+          ? ErasureState.HELD
+          : ErasureState.at(Math.max(0, position), keyDestroyed, erased);
     }
   }
 
@@ -85,11 +100,39 @@ public final class LedgerQueries {
 
   /**
    * For each id, its erasure entry's position or one of the constants; and the ledger's version.
+   *
+   * @param purposes absent unless some purpose is set
    */
-  public record Found(long[] positions, Progress progress, long version) {
+  public record Found(
+      long[] positions, Progress progress, long version, PurposeStates.@Nullable OfList purposes) {
     public static final long NOTHING = 0;
     public static final long HELD = -1;
     public static final long HELD_AND_ASKED = -2;
+
+    /** The state of one of the ids. */
+    public ErasureState stateOf(int id) {
+      ErasureState state = progress.stateOf(positions[id]);
+      return state == ErasureState.ERASED && purposes != null && !purposes.get(id).kept().isEmpty()
+          ? ErasureState.ERASED_IN_PART
+          : state;
+    }
+
+    /** The same, with the purposes of an earlier part of the list before its own. */
+    public Found after(Found earlier) {
+      if (purposes == null) {
+        return this;
+      }
+      List<PurposeStates> first =
+          earlier.purposes != null
+              ? earlier.purposes.each()
+              : Collections.nCopies(earlier.positions.length, PurposeStates.NONE);
+      return new Found(
+          positions,
+          progress,
+          version,
+          PurposeStates.OfList.of(
+              Stream.concat(first.stream(), purposes.each().stream()).toList()));
+    }
   }
 
   /** With {@code eachOnce}, a notice that runs share has its ciphertext only in the first. */
@@ -111,15 +154,15 @@ public final class LedgerQueries {
   /** If there are more, they come after {@code next}. */
   public record HeldPage(Edition edition, List<HeldGroup> groups, @Nullable KeyId next) {}
 
-  /** Ids whose holds have the same references. */
+  /** Ids whose holds have the same references, with those of their purposes. */
   public record HeldGroup(List<String> refs, KeyIds ids) {
-    public static List<HeldGroup> of(List<Holds.HeldId> held) {
+    public static List<HeldGroup> of(List<Holds.HeldId> held, Purposes purposes) {
       return held.stream()
           .collect(
               Collectors.groupingBy(
                   entry -> entry.holds().stream().map(Holds.Hold::ref).toList(),
                   LinkedHashMap::new,
-                  Collectors.mapping(Holds.HeldId::id, Collectors.toList())))
+                  Collectors.flatMapping(entry -> purposes.idsOf(entry.id()), Collectors.toList())))
           .entrySet()
           .stream()
           .map(group -> new HeldGroup(group.getKey(), KeyIds.of(group.getValue())))

@@ -25,7 +25,7 @@ public final class LedgerState {
   public static final long HASH_KEY_LEAF = Address.leafOf(Address.SECRETS, 0);
 
   private static final StoredFormat<Stored> FORMAT =
-      new StoredFormat<>("SLLS", 3, Codec.cbor(Stored.class));
+      new StoredFormat<>("SLLS", 4, Codec.cbor(Stored.class));
   private static final StoredFormat<Erasures.Stored> PART =
       new StoredFormat<>("SLLP", 1, Codec.cbor(Erasures.Stored.class));
   private static final String SNAPSHOT = "The ledger's snapshot";
@@ -150,7 +150,8 @@ public final class LedgerState {
     boolean inParts = mayBeInParts || erasures.version() > 0;
     Erasures.Stored all = erasures.freeze();
     List<Erasures.Stored> parts = inParts ? all.parts() : List.of();
-    int version = erasures.version() > 0 ? 3 : inParts ? 2 : 1;
+    int withoutPurposes = erasures.version() > 0 ? 3 : inParts ? 2 : 1;
+    int version = all.ofPurposes() == null ? withoutPurposes : 4;
     var format = new StoredFormat<>(FORMAT.magic(), version, FORMAT.codec());
     var stored =
         new Stored(
@@ -293,6 +294,12 @@ public final class LedgerState {
       }
       case Command.ReleasePeople release -> {
         return new Requests(erasures).release(release, atMillis);
+      }
+      case Command.SetPurpose set -> {
+        return new PurposeRequests(erasures).set(set, atMillis);
+      }
+      case Command.EndKeeps end -> {
+        return new PurposeRequests(erasures).endKeeps(end, atMillis);
       }
       case Command.EraseUnlessHeld erase -> {
         return new Requests(erasures).erase(erase, atMillis);

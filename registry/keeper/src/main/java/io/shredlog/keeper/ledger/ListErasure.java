@@ -6,7 +6,10 @@ import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.LongStream;
 
 /**
@@ -25,10 +28,12 @@ final class ListErasure {
   private final byte[] standings;
   private final BitSet kept = new BitSet();
   private final LongStream.Builder repeated = LongStream.builder();
-  private boolean anyUnspelled;
+  private final RunWriter writer;
+  private final Map<String, BitSet> unused = new HashMap<>();
+  private boolean refused;
   private int sorted;
+  private int stagedPurposes;
   private int staged;
-  private long last;
 
   ListErasure(Erasures erasures, Command.ErasePeople request) {
     this.erasures = erasures;
@@ -36,6 +41,10 @@ final class ListErasure {
     requests = new Requests(erasures);
     people = request.people();
     standings = new byte[people.count()];
+    writer = new RunWriter(erasures, request.asker());
+    stagedPurposes = erasures.purposes().all().isEmpty() ? people.count() : 0;
+    Objects.requireNonNullElse(request.unused(), Map.<String, long[]>of())
+        .forEach((purpose, bits) -> unused.put(purpose, BitSet.valueOf(bits)));
   }
 
   /** Does the next slice, and says whether only {@link #finish} is left. */
@@ -44,32 +53,51 @@ final class ListErasure {
     for (; work < PEOPLE_A_SLICE && sorted < people.count(); work++) {
       sort(sorted++);
     }
-    for (; work < PEOPLE_A_SLICE && !anyUnspelled && staged < people.count(); work++) {
+    for (; work < PEOPLE_A_SLICE && !refused && stagedPurposes < people.count(); work++) {
+      stagePurposes(stagedPurposes++);
+    }
+    for (; work < PEOPLE_A_SLICE && !refused && staged < people.count(); work++) {
       stage(staged++);
     }
-    return sorted == people.count() && (anyUnspelled || staged == people.count());
+    return sorted == people.count() && (refused || staged == people.count());
   }
 
   private void sort(int p) {
     List<KeyId> person = people.of(p);
-    if (erasures.holds().covers(person)) {
+    if (writer.needsOverride(person)) {
+      standings[p] = Standing.NEEDS_OVERRIDE;
+      refused = true;
+    } else if (erasures.holds().covers(person) && !isRepeat(person)) {
       kept.set(p);
       if (person.size() > 1 && !request.spellings().containsKey(p)) {
         standings[p] = Standing.UNSPELLED;
-        anyUnspelled = true;
+        refused = true;
       }
+    }
+  }
+
+  /** Someone who is erased in part may be held, and then there is nothing for this to wait for. */
+  private boolean isRepeat(List<KeyId> person) {
+    return request.asker().purpose() == null
+        && person.stream().allMatch(id -> erasures.erasureEntries().positionOf(id) > 0);
+  }
+
+  private void stagePurposes(int p) {
+    if (!kept.get(p)) {
+      writer.stagePurposes(
+          people.of(p),
+          purpose -> unused.containsKey(purpose.name()) && unused.get(purpose.name()).get(p));
     }
   }
 
   private void stage(int p) {
     if (!kept.get(p)) {
       List<KeyId> person = people.of(p);
-      if (request.ref() != null) {
+      if (request.ref() != null && request.asker().purpose() == null) {
         requests.repeated(person, request.ref()).forEach(repeated);
       }
-      long position = erasures.stage(person);
-      standings[p] = Standing.of(person, _ -> position);
-      last = Math.max(last, position);
+      writer.stageOwn(person);
+      standings[p] = Standing.of(person, _ -> 1);
     }
   }
 
@@ -78,17 +106,25 @@ final class ListErasure {
     for (boolean ready = false; !ready; ) {
       ready = advance();
     }
-    if (anyUnspelled) {
+    if (refused) {
       return new Outcome(0, 0, 0, null, standings);
     }
     erasures.nextVersion();
     long before = erasures.erasureEntries().end();
-    var asker = new Asker(request.ref(), request.principal());
+    Asker asker = request.asker();
     requests.noteRepeated(repeated.build().toArray(), asker, atMillis);
-    erasures.endRun(asker, request.context(), atMillis);
+    long last =
+        writer.finish(request.context(), atMillis, request.context().sentAtMillis(atMillis));
     for (int p : kept.stream().toArray()) {
       List<KeyId> person = people.of(p);
-      erasures.holds().keep(new Waiting(KeyIds.of(person), asker, request.spellings().get(p)));
+      erasures
+          .holds()
+          .keep(
+              new Waiting(
+                  KeyIds.of(person),
+                  asker,
+                  request.spellings().get(p),
+                  request.context().agreedMillis()));
       standings[p] = requests.standingOf(person);
     }
     int added = (int) (erasures.erasureEntries().end() - before);

@@ -16,6 +16,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -65,14 +66,15 @@ public final class Requests {
         (int) (erasureEntries.end() - before), request.ids().size() - free.size(), last);
   }
 
-  // An erasure entry always finishes, so a hold that comes after one is not placed.
+  // An erasure entry always finishes, so a hold that comes after one is not placed, unless
+  // some purpose is still kept.
   Outcome hold(Command.HoldPeople request, long atMillis) {
     long version = erasures.nextVersion();
     int placed = 0;
     for (int p = 0; p < request.people().count(); p++) {
       Hold hold = null;
       for (KeyId id : request.people().of(p).reversed()) {
-        boolean living = positionOf(id) == 0;
+        boolean living = positionOf(id) == 0 || erasures.keepsAnyOf(id);
         if (!id.caseBlind()) {
           hold =
               living ? new Hold(request.ref(), request.principal(), atMillis, id, version) : null;
@@ -129,7 +131,7 @@ public final class Requests {
               .flatMap(entry -> Stream.ofNullable(entry.kept()))
               .toList();
       for (Asker asker : new LinkedHashSet<>(askers)) {
-        var whole = new Waiting(KeyIds.of(person), asker, null);
+        var whole = new Waiting(KeyIds.of(person), asker, null, null);
         result.add(new HeldId(person.getLast(), List.of(), null, List.of(whole)));
       }
       for (HeldId entry : own) {
@@ -174,13 +176,31 @@ public final class Requests {
     }
     long last = 0;
     for (var due : ids.entrySet()) {
-      last = Math.max(last, erasures.addRun(due.getValue(), due.getKey(), context, atMillis));
+      last =
+          Math.max(
+              last,
+              write(
+                  List.of(due.getValue()),
+                  due.getKey(),
+                  context,
+                  atMillis,
+                  context.sentAtMillis(atMillis)));
     }
     for (var due : people.entrySet()) {
       List<List<KeyId>> whole = due.getValue().stream().map(w -> w.ids().toList()).toList();
       List<Spelling> spellings =
           due.getValue().stream().flatMap(w -> Stream.ofNullable(w.spelling())).toList();
-      last = Math.max(last, enter(whole, due.getKey(), context.with(spellings), atMillis));
+      // One date does for them all, and is nobody's too soon.
+      long askedAtMillis =
+          due.getValue().stream()
+              .mapToLong(
+                  w ->
+                      Objects.requireNonNullElse(w.askedAtMillis(), context.sentAtMillis(atMillis)))
+              .max()
+              .orElseThrow();
+      last =
+          Math.max(
+              last, enter(whole, due.getKey(), context.with(spellings), atMillis, askedAtMillis));
     }
     return last;
   }
@@ -188,16 +208,24 @@ public final class Requests {
   /**
    * Gives people their erasure entries. Whoever has them all already is noted under the reference.
    */
-  private long enter(List<List<KeyId>> people, Asker asker, Context context, long atMillis) {
+  private long enter(
+      List<List<KeyId>> people, Asker asker, Context context, long atMillis, long askedAtMillis) {
     String ref = asker.ref();
-    if (ref != null) {
+    if (ref != null && asker.purpose() == null) {
       noteRepeated(
           people.stream().flatMapToLong(person -> repeated(person, ref)).toArray(),
           asker,
           atMillis);
     }
-    List<KeyId> ids = people.stream().flatMap(List::stream).toList();
-    return erasures.addRun(ids, asker, context, atMillis);
+    return write(people, asker, context, atMillis, askedAtMillis);
+  }
+
+  private long write(
+      List<List<KeyId>> people, Asker asker, Context context, long atMillis, long askedAtMillis) {
+    var writer = new RunWriter(erasures, asker);
+    people.forEach(person -> writer.stagePurposes(person, _ -> false));
+    people.forEach(writer::stageOwn);
+    return writer.finish(context, atMillis, askedAtMillis);
   }
 
   void noteRepeated(long[] positions, Asker asker, long atMillis) {
@@ -228,8 +256,10 @@ public final class Requests {
   }
 
   byte standingOf(List<KeyId> person) {
-    return Standing.of(
-        person, i -> holds.get(person.get(i)) == null ? positionOf(person.get(i)) : -1);
+    byte standing =
+        Standing.of(person, i -> holds.get(person.get(i)) == null ? positionOf(person.get(i)) : -1);
+    boolean inPart = holds.get(person.getLast()) != null && positionOf(person.getLast()) > 0;
+    return (byte) (standing | (inPart ? Standing.HELD_IN_PART : 0));
   }
 
   private long positionOf(KeyId id) {
@@ -256,24 +286,30 @@ public final class Requests {
   }
 
   private Growth growthOf(Command.ErasePeople request, boolean exactly) {
-    var asker = new Asker(request.ref(), request.principal());
+    Asker asker = request.asker();
+
+    UnaryOperator<KeyId> wanted = asker.wanted();
+    int entriesAnId = asker.purpose() == null ? 1 + erasures.purposes().all().size() : 1;
     long living = 0;
     long bytes = 0;
     for (int p = 0; p < request.people().count(); p++) {
       List<KeyId> person = request.people().of(p);
       if (!holds.covers(person)) {
         living +=
-            exactly ? person.stream().filter(id -> positionOf(id) == 0).count() : person.size();
+            exactly
+                ? person.stream().map(wanted).filter(id -> positionOf(id) == 0).count()
+                : person.size();
         if (request.ref() != null
             && (!exactly || repeated(person, request.ref()).findAny().isPresent())) {
           bytes += Repeats.heapBytesOf(bytes == 0 ? request.ref() : null, person.size());
         }
       } else if (!holds.keeps(person, asker)) {
         bytes +=
-            Holds.heapBytesOf(new Waiting(KeyIds.of(person), asker, request.spellings().get(p)));
+            Holds.heapBytesOf(
+                new Waiting(KeyIds.of(person), asker, request.spellings().get(p), null));
       }
     }
-    return growthOfRun(living, request.context(), bytes);
+    return growthOfRun(living * entriesAnId, request.context(), bytes);
   }
 
   private Growth growthOfHolds(KeyIds ids, String ref) {
@@ -291,7 +327,10 @@ public final class Requests {
     long kept = held.stream().filter(entry -> entry.kept() != null).count();
     long waiting =
         held.stream().flatMap(e -> e.requests().stream()).mapToLong(w -> w.ids().size()).sum();
-    return growthOfRun(kept + waiting, context, -waiting * Holds.heapBytesOfHold(""));
+    return growthOfRun(
+        (kept + waiting) * (1 + erasures.purposes().all().size()),
+        context,
+        -waiting * Holds.heapBytesOfHold(""));
   }
 
   private static Growth growthOfRun(long erasureEntries, Context context, long otherBytes) {

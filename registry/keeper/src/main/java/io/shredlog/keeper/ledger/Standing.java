@@ -21,6 +21,16 @@ public final class Standing {
   /** A release has left a hold from before 0.3.0 on them, as it may be another spelling's. */
   public static final byte IN_DOUBT = 16;
 
+  /**
+   * Nothing of the request was done, since it would erase a purpose that is kept of this person.
+   */
+  public static final byte NEEDS_OVERRIDE = 32;
+
+  /**
+   * They are held, though an exact id of theirs has an erasure entry: something of them is kept.
+   */
+  public static final byte HELD_IN_PART = 64;
+
   private Standing() {}
 
   /** From each id's position, which is negative if it is held, and 0 if it has no erasure entry. */

@@ -119,6 +119,47 @@ class ConsoleAnswersTest {
 
   @Test
   @Order(1)
+  void whatIsKeptOfSomeoneIsToldAlikeByTheCommandsTheReceiptsAndTheConsole() {
+    Shredlog shredlog = cluster.shredlog();
+    Path invoices =
+        Folders.write(
+            cluster.scratch().resolve("tax.yaml"), POLICY.replace("owns", "purpose: tax, owns"));
+    Object[] create = {"stream", "create", "invoices", "--partitions", 1, "--policy", invoices};
+    assertThat(shredlog.attempt(create).text()).contains("purpose set tax");
+    shredlog.run("purpose", "set", "tax", "--keep-for", "10y", "--basis", "VAT Act");
+    shredlog.run(create);
+    produce("invoices", 1);
+
+    var refused =
+        shredlog.attempt("erase", "u0", "--ref", "TAX-1", "--keep-until", "2099-12-30", "--yes");
+    assertThat(refused.exitCode()).isNotZero();
+    assertThat(refused.text()).contains("Kept: tax until 2099-12-31T00:00:00Z (VAT Act).");
+    assertThat(shredlog.run("erase", "u0", "--until", "erased-in-part", "--yes").out())
+        .contains("erased-in-part: 1 person");
+    assertThat(shredlog.json("erasure", "receipts", "u0").at("/0/statement/kept"))
+        .hasSize(1)
+        .isEqualTo(shredlog.json("erasure", "show", "u0").get("kept"));
+    browser.type("erasures-filter", "u0");
+    browser.awaitText(
+        "erasures", "is erased in part. Kept for tax until 2099-12-31 00:00:00 UTC: VAT Act.");
+
+    assertThat(shredlog.attempt("erase", "u0", "--purpose", "tax", "--yes").text())
+        .contains("--override-keep");
+    shredlog.run("erase", "u0", "--purpose", "tax", "--override-keep", "--yes");
+    shredlog.run("erase", "u0", "--yes");
+    Path receipts =
+        Folders.write(
+            cluster.scratch().resolve("receipts.json"),
+            shredlog.json("erasure", "receipts").toString());
+    assertThat(shredlog.run("erasure", "verify", receipts).out())
+        .contains("tax alone")
+        .doesNotContain("in part");
+    shredlog.run("stream", "delete", "invoices", "--yes");
+    shredlog.run("purpose", "set", "tax", "--keep-for", "0");
+  }
+
+  @Test
+  @Order(1)
   void aTokenOfSpacesIsRefusedInWords() {
     browser.driver.findElement(By.id("sign-out")).click();
     browser.signIn("   ");
@@ -272,6 +313,10 @@ class ConsoleAnswersTest {
 
   private void plaintext(String stream, int events) {
     cluster.shredlog().run("stream", "create", stream, "--partitions", 1, "--plaintext");
+    produce(stream, events);
+  }
+
+  private void produce(String stream, int events) {
     String lines =
         IntStream.range(0, events)
             .mapToObj("{\"type\":\"order\",\"user\":\"u%d\",\"name\":\"n\"}\n"::formatted)

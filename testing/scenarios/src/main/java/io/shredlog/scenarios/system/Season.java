@@ -1,14 +1,10 @@
 package io.shredlog.scenarios.system;
 
-import io.shredlog.cluster.ConsumerInfo;
-import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.Futures;
 import io.shredlog.envsim.SimWorld;
-import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
-import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.scenarios.Nemesis;
 import java.time.Duration;
@@ -19,7 +15,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 
 /** An operator who migrates one small stream, and erases person after person, amid storms. */
 final class Season {
@@ -33,7 +28,7 @@ final class Season {
   private final Nemesis nemesis;
   private final String stream;
   private final String policy;
-  private final MigrationRoutes.Of migration;
+
   private final Sightings sightings = new Sightings();
   private final Set<Integer> doomed;
   private final Set<Integer> erased = new TreeSet<>();
@@ -49,14 +44,13 @@ final class Season {
     this.stream = stream;
     this.policy = policy;
     this.doomed = doomed;
-    migration = new MigrationRoutes.Of(stream);
   }
 
   /** Runs the storms, and after each has the clients demand progress. */
   void weather(boolean migrates, Runnable demandProgress) {
     site.repeat(600, site::snapshotSomething);
     site.repeat(3000, this::erase);
-    site.repeat(3000, this::writeOffLostDisks);
+    site.repeat(3000, new Chores(site)::writeOffLostDisks);
     site.repeat(1000, this::migrate);
     for (int storm = 0; storm < STORMS; storm++) {
       world.runFor(Duration.ofMillis(world.random().nextInt(2000, 8000)));
@@ -88,24 +82,8 @@ final class Season {
     if (step == null || step.compareTo(lastStep) > 0) {
       return Futures.done();
     }
-    CompletableFuture<?> ordered =
-        switch (step) {
-          case READERS ->
-              site.admin(
-                  MigrationRoutes.READERS,
-                  new MigrationRoutes.Readers(stream, policy, ConsumerInfo.Reads.OPEN, null));
-          case WRITERS -> site.admin(MigrationRoutes.WRITERS, migration);
-          case BACKFILL ->
-              site.admin(
-                  MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(stream, null, null));
-          case CUTOVER ->
-              site.admin(
-                  MigrationRoutes.CUTOVER, new MigrationRoutes.Cutover(stream, null, null, true));
-          default -> site.admin(MigrationRoutes.RETIRE, migration);
-        };
-    return ordered
-        .handle((_, _) -> migration)
-        .thenCompose(of -> site.admin(MigrationRoutes.STATUS, of))
+    return new Chores(site)
+        .order(step, stream, policy)
         .thenAccept(status -> steps.removeIf(status::hasFinished));
   }
 
@@ -151,23 +129,5 @@ final class Season {
                             .require(
                                 secret.person() != person,
                                 () -> "P3: " + secret + " is erased, and still in " + path)));
-  }
-
-  private CompletableFuture<?> writeOffLostDisks() {
-    return site.admin(CopyHandler.LIST, new CopyHandler.Filter(null))
-        .thenCompose(
-            copies ->
-                Futures.all(
-                    Stream.of(copies)
-                        .filter(
-                            copy ->
-                                copy.kind().equals(PlaintextCopy.LOST_DISK)
-                                    && copy.writtenOff() == null)
-                        .map(
-                            copy ->
-                                site.admin(
-                                    CopyHandler.WRITE_OFF,
-                                    new CopyHandler.WriteOff(copy.id(), "shredded")))
-                        .toList()));
   }
 }

@@ -1,0 +1,172 @@
+package io.shredlog.erasureapi;
+
+import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.PurposeNames;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import io.shredlog.env.RequestScope;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.ledger.Command;
+import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.keeper.ledger.Purposes;
+import io.shredlog.sealing.Purpose;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Answers the {@code purpose} commands. */
+public final class PurposeHandler {
+  public static final Route<Row, Row> SET =
+      Route.action(
+          "purpose/set",
+          "Set a purpose, and how long it outlives its person's erasure.",
+          Grant.ADMIN,
+          Row.class,
+          Row.class);
+  public static final Route<Nothing, Row[]> LIST =
+      Route.query("purpose/list", "List the purposes.", Grant.ERASE, Nothing.class, Row[].class);
+
+  private static final Pattern LENGTH = Pattern.compile("(\\d{1,10})([smhdy])|0");
+  private static final List<Map.Entry<String, Long>> SECONDS_IN =
+      List.of(
+          Map.entry("d", 86_400L), Map.entry("h", 3600L), Map.entry("m", 60L), Map.entry("s", 1L));
+  private static final int MOST_YEARS = 100;
+  private static final int LONGEST_BASIS = 200;
+  private static final Duration PATIENCE = Duration.ofSeconds(15);
+
+  /**
+   * A purpose. In a request, what is left out stays as it was.
+   *
+   * @param keepFor such as {@code 10y} or {@code 30d}; {@code 0} in a request for not at all
+   * @param basis why it is kept, for receipts
+   */
+  public record Row(String name, @Nullable String keepFor, @Nullable String basis) {}
+
+  private final NodeContext node;
+  private final LedgerClient ledger;
+
+  PurposeHandler(NodeContext node, LedgerClient ledger) {
+    this.node = node;
+    this.ledger = ledger;
+  }
+
+  void serve() {
+    node.admin().serve(SET, this::set);
+    node.admin().serve(LIST, (_, _) -> list().thenApply(rows -> rows.toArray(Row[]::new)));
+  }
+
+  private CompletableFuture<List<Row>> list() {
+    if (!Releases.allows(node.metadata().image(), Release.V0_4)) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return ledger
+        .call(LedgerQueries.PURPOSES, Nothing.NOTHING)
+        .thenApply(all -> Stream.of(all).map(PurposeHandler::rowOf).toList());
+  }
+
+  private CompletableFuture<Row> set(String principal, Row wanted) {
+    if (!Purpose.isName(wanted.name)) {
+      throw Refusal.invalid(Purpose.RULE);
+    }
+    String basis = wanted.basis;
+    if (basis != null
+        && (basis.isBlank()
+            || basis.length() > LONGEST_BASIS
+            || basis.chars().anyMatch(Character::isISOControl))) {
+      throw Refusal.invalid(
+          "A basis is one line of 1 to " + LONGEST_BASIS + " characters, such as a law's name.");
+    }
+    var command =
+        new Command.SetPurpose(
+            wanted.name, wanted.keepFor == null ? null : parse(wanted.keepFor), basis, principal);
+    Releases.require(node.metadata().image(), Release.V0_4, "A purpose");
+    long deadline = node.env().clock().nanos() + PATIENCE.toNanos();
+    return ledger
+        .submit(command)
+        .thenCompose(
+            outcome ->
+                Futures.afterCommit(
+                    RequestScope.regardless(
+                        () ->
+                            awaitStart(outcome.position(), deadline)
+                                .thenCompose(
+                                    _ ->
+                                        node.metadata()
+                                            .update(
+                                                tx ->
+                                                    tx.put(
+                                                        PurposeNames.TABLE,
+                                                        wanted.name,
+                                                        wanted.name)))
+                                .thenCompose(_ -> node.metadata().awaitSpread())
+                                .thenCompose(_ -> list()))))
+        .thenApply(
+            rows ->
+                rows.stream().filter(row -> row.name.equals(wanted.name)).findAny().orElseThrow());
+  }
+
+  /** An entry is key-destroyed only once every node with a lease has it. */
+  private CompletableFuture<Void> awaitStart(long position, long deadline) {
+    return ledger
+        .call(
+            LedgerQueries.PROGRESS, new LedgerQueries.Awaited(position, ErasureState.KEY_DESTROYED))
+        .thenCompose(
+            progress -> {
+              if (progress.keyDestroyed() >= position) {
+                return Futures.done();
+              } else if (node.env().clock().nanos() - deadline >= 0) {
+                throw Refusal.timedOut(
+                    "No policy can name the purpose yet, so run the command again. It is waiting for: "
+                        + String.join("; ", progress.waitingFor())
+                        + ".");
+              }
+              return awaitStart(position, deadline);
+            });
+  }
+
+  private static Purposes.KeepFor parse(String text) {
+    Matcher parts = LENGTH.matcher(text);
+    if (!parts.matches()) {
+      throw Refusal.invalid(
+          "Write the time to keep it for as 10y, 30d, 12h, 5m (minutes) or 45s, or 0 for not at all.");
+    } else if (parts.group(1) == null) {
+      return Purposes.KeepFor.NOTHING;
+    }
+    long count = Long.parseLong(parts.group(1));
+    long seconds =
+        SECONDS_IN.stream()
+            .filter(unit -> unit.getKey().equals(parts.group(2)))
+            .mapToLong(unit -> count * unit.getValue())
+            .sum();
+    long years = parts.group(2).equals("y") ? count : 0;
+    if (years > MOST_YEARS || seconds > MOST_YEARS * ChronoUnit.YEARS.getDuration().toSeconds()) {
+      throw Refusal.invalid("A purpose can be kept for " + MOST_YEARS + " years at most.");
+    }
+    return new Purposes.KeepFor((int) years, seconds);
+  }
+
+  static Row rowOf(Purposes.Setting setting) {
+    Purposes.KeepFor length = setting.keepFor();
+    String text =
+        length.years() > 0
+            ? length.years() + "y"
+            : SECONDS_IN.stream()
+                .filter(unit -> length.seconds() % unit.getValue() == 0)
+                .map(unit -> length.seconds() / unit.getValue() + unit.getKey())
+                .findFirst()
+                .orElseThrow();
+    return new Row(setting.name(), setting.isKept() ? text : null, setting.basis());
+  }
+}

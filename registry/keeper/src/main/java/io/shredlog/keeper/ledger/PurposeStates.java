@@ -1,0 +1,69 @@
+package io.shredlog.keeper.ledger;
+
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.Purpose;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Where one key id's purposes stand.
+ *
+ * @param kept those that outlive its erasure entry, and are not erased yet
+ * @param asked while it has no entry, the states of the purposes that were asked for alone
+ * @param held whether it is under a hold, which a position can't say once it has an entry
+ */
+public record PurposeStates(
+    List<Keeps.Kept> kept, SortedMap<String, ErasureState> asked, boolean held) {
+  static final PurposeStates NONE =
+      new PurposeStates(List.of(), Collections.emptySortedMap(), false);
+
+  /** Those of a list of ids, in which most are alike. */
+  public record OfList(List<PurposeStates> distinct, int[] byId) {
+    public static OfList of(List<PurposeStates> each) {
+      var numbers = new LinkedHashMap<PurposeStates, Integer>();
+      int[] byId =
+          each.stream()
+              .mapToInt(one -> numbers.computeIfAbsent(one, _ -> numbers.size()))
+              .toArray();
+      return new OfList(List.copyOf(numbers.keySet()), byId);
+    }
+
+    public List<PurposeStates> each() {
+      return Arrays.stream(byId).mapToObj(distinct::get).toList();
+    }
+
+    public PurposeStates get(int id) {
+      return distinct.get(byId[id]);
+    }
+  }
+
+  public static PurposeStates of(Erasures erasures, KeyId own) {
+    ErasureTable entries = erasures.erasureEntries();
+    long position = entries.positionOf(own);
+    Holds.HeldId hold = erasures.holds().get(own);
+    var kept = new ArrayList<Keeps.Kept>();
+    var asked = new TreeMap<String, ErasureState>();
+    for (Purpose purpose : erasures.purposes().all()) {
+      ErasureState state =
+          ErasureState.at(
+              entries.positionOf(purpose.idOf(own)),
+              erasures.keyDestroyedThrough(),
+              erasures.erasedThrough());
+      Keeps.Keep keep = erasures.keeps().at(position, purpose.name());
+      if (keep != null && state != ErasureState.ERASED) {
+        kept.add(keep.what());
+      } else if (position == 0 && state != ErasureState.NONE) {
+        asked.put(purpose.name(), state);
+      } else if (position == 0 && erasures.holds().isAskedFor(purpose.idOf(own))) {
+        asked.put(purpose.name(), ErasureState.HELD);
+      }
+    }
+    return new PurposeStates(kept, asked, hold != null);
+  }
+}

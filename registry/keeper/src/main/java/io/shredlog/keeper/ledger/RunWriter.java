@@ -1,0 +1,140 @@
+package io.shredlog.keeper.ledger;
+
+import io.shredlog.keeper.ledger.Command.Context;
+import io.shredlog.keeper.ledger.Holds.Asker;
+import io.shredlog.keeper.ledger.Keeps.Keep;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.Purpose;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Writes the erasure entries of one request's people, by its terms. Give everyone to {@link
+ * #stagePurposes}, then everyone to {@link #stageOwn}, so that their own ids lie together. Nothing
+ * shows until {@link #finish}.
+ */
+final class RunWriter {
+  private final Erasures erasures;
+  private final ErasureTable entries;
+  private final Keeps keeps;
+  private final Asker asker;
+  private final Terms terms;
+  private final @Nullable Purpose only;
+  private final Map<String, Set<KeyId>> keptIds = new TreeMap<>();
+  // By the end of a keep's span, how many of its ids are staged.
+  private final Map<Long, Integer> takenFromKeeps = new TreeMap<>();
+  private final LongStream.Builder shared = LongStream.builder();
+  private long ownAfter = -1;
+  private long firstKeptEarlier = Long.MAX_VALUE;
+  private long last;
+
+  RunWriter(Erasures erasures, Asker asker) {
+    this.erasures = erasures;
+    this.asker = asker;
+    entries = erasures.erasureEntries();
+    keeps = erasures.keeps();
+    terms = Terms.orUsual(asker.terms());
+    String purpose = terms.purpose();
+    only = purpose == null ? null : new Purpose(purpose);
+  }
+
+  /** Whether it would erase what is to be kept of someone, and does not say that it may. */
+  boolean needsOverride(List<KeyId> person) {
+    Purpose purpose = only;
+    return purpose != null
+        && terms.kind() == Terms.Kind.PURPOSE
+        && (erasures.purposes().settingOf(purpose).isKept()
+            || person.stream().anyMatch(id -> erasures.keepOf(id, purpose) != null));
+  }
+
+  /** The person has nothing for the purposes that are {@code unused}, so those aren't kept. */
+  void stagePurposes(List<KeyId> person, Predicate<Purpose> unused) {
+    if (only != null) {
+      for (KeyId id : person) {
+        stageOnly(only, id);
+      }
+      return;
+    }
+    for (Purpose purpose : erasures.purposes().all()) {
+      boolean keep = erasures.purposes().settingOf(purpose).isKept() && !unused.test(purpose);
+      for (KeyId own : person) {
+        KeyId id = purpose.idOf(own);
+        long position = entries.positionOf(own);
+        if (position > 0) {
+          long ofPurpose = entries.positionOf(id);
+          if (keeps.at(position, purpose.name()) != null
+              && (ofPurpose == 0 || ofPurpose > erasures.erasedThrough())) {
+            firstKeptEarlier = Math.min(firstKeptEarlier, position);
+            if (person.stream().anyMatch(other -> entries.positionOf(other) == 0)) {
+              shared.add(position);
+            }
+          }
+        } else if (!keep) {
+          entries.stage(id.hi(), id.lo());
+        } else if (entries.positionOf(id) == 0) {
+          keptIds.computeIfAbsent(purpose.name(), _ -> new HashSet<>()).add(id);
+        }
+      }
+    }
+  }
+
+  private void stageOnly(Purpose purpose, KeyId own) {
+    KeyId id = purpose.idOf(own);
+    long before = entries.stagedEnd();
+    long position = entries.stage(id.hi(), id.lo());
+    last = Math.max(last, position);
+    if (position > before) {
+      erasures.countStaged(own);
+      Keep keep = erasures.keepOf(own, purpose);
+      if (keep != null) {
+        takenFromKeeps.merge(keep.through(), 1, Integer::sum);
+      }
+    }
+  }
+
+  void stageOwn(List<KeyId> person) {
+    if (only == null) {
+      ownAfter = ownAfter < 0 ? entries.stagedEnd() : ownAfter;
+      last = Math.max(last, erasures.stage(person));
+    }
+  }
+
+  /**
+   * Shows it all, and gives the last position among the people.
+   *
+   * @param askedAtMillis from when the kept purposes' time runs
+   */
+  long finish(Context context, long atMillis, long askedAtMillis) {
+    keptIds.forEach((purpose, ids) -> addKeep(new Purpose(purpose), ids, askedAtMillis));
+    erasures.endRun(asker, context, atMillis);
+    takenFromKeeps.forEach(
+        (through, count) ->
+            keeps.countErased(through, Objects.requireNonNull(only).name(), count, entries.end()));
+    if (firstKeptEarlier < last) {
+      keeps.add(new Keeps.Reach(last, firstKeptEarlier, shared.build().toArray()));
+    }
+    return last;
+  }
+
+  private void addKeep(Purpose purpose, Set<KeyId> ids, long askedAtMillis) {
+    // Two people of a list may share an id, and only one of them have had the purpose unused.
+    for (long position = entries.end() + 1; position <= ownAfter; position++) {
+      ids.remove(entries.at(position));
+    }
+    if (!ids.isEmpty()) {
+      Purposes.Setting setting = erasures.purposes().settingOf(purpose);
+      long until =
+          Objects.requireNonNullElse(
+              terms.keepUntilMillis(), setting.keepFor().after(askedAtMillis));
+      var what = new Keeps.Kept(purpose.name(), setting.basis(), until);
+      keeps.put(new Keep(what, ownAfter, entries.stagedEnd(), ownAfter, ids.size(), 0));
+    }
+  }
+}
