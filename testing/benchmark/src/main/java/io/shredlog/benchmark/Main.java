@@ -21,6 +21,7 @@ public final class Main {
         PeerCommand.class,
         AppendsCommand.class,
         OverloadCommand.class,
+        TransactionsCommand.class,
         WideCommand.class,
         RegistryCommand.class,
         WorkerCommand.class,

@@ -77,9 +77,10 @@ public final class AppendTrial implements Sender.Listener {
     Time.sleepUntil(timetable.due((long) load.rate() * load.warmUpSeconds()));
     latencies.start();
     long acknowledgedBefore = receipts.count();
-    long cpuBefore = cpuNanos();
+    long cpuBefore = contender.cpuNanos();
     Time.sleepUntil(timetable.due(load.events()));
-    double cpuMicros = (cpuNanos() - cpuBefore) / 1e3 / (receipts.count() - acknowledgedBefore);
+    double cpuMicros =
+        (contender.cpuNanos() - cpuBefore) / 1e3 / (receipts.count() - acknowledgedBefore);
     if (!Time.whileProgressing(
         PATIENCE, receipts::count, () -> receipts.count() == load.events())) {
       throw new RunFailed("Some appends were never acknowledged.");
@@ -112,11 +113,5 @@ public final class AppendTrial implements Sender.Listener {
   @Override
   public void failed(long number, String reason) {
     receipts.fail("Event %d was not written: %s".formatted(number, reason));
-  }
-
-  private long cpuNanos() {
-    return contender.servers().stream()
-        .mapToLong(server -> server.info().totalCpuDuration().orElseThrow().toNanos())
-        .sum();
   }
 }

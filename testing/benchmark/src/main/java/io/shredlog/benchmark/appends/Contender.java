@@ -15,6 +15,15 @@ public interface Contender extends AutoCloseable {
   /** Every process whose CPU counts. */
   List<ProcessHandle> servers();
 
+  default long cpuNanos() {
+    return servers().stream()
+        .mapToLong(server -> server.info().totalCpuDuration().orElseThrow().toNanos())
+        .sum();
+  }
+
+  /** Called once the producers have their transactional ids. */
+  default void beforeTransactions() {}
+
   @Override
   void close();
 }

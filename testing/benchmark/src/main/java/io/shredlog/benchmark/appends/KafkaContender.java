@@ -10,8 +10,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.KafkaFuture;
+import org.apache.kafka.common.config.ConfigResource;
 
 /** The peer's three brokers. They store plaintext, so they do less than Shredlog does. */
 public final class KafkaContender implements Contender {
@@ -53,6 +56,19 @@ public final class KafkaContender implements Contender {
     // Every broker must have heard of it, and opened its logs.
     Time.sleep(Duration.ofSeconds(2));
     new Connection(bootstrap, stream).partitionsByLeader();
+  }
+
+  /** Its coordinators' log must be synced too, or a commit could be lost. */
+  @Override
+  public void beforeTransactions() {
+    if (syncs) {
+      var log = new ConfigResource(ConfigResource.Type.TOPIC, "__transaction_state");
+      var sync =
+          new AlterConfigOp(new ConfigEntry("flush.messages", "1"), AlterConfigOp.OpType.SET);
+      try (var admin = Admin.create(Map.of("bootstrap.servers", bootstrap))) {
+        await(admin.incrementalAlterConfigs(Map.of(log, List.of(sync))).all());
+      }
+    }
   }
 
   private static <T> T await(KafkaFuture<T> answer) {

@@ -76,21 +76,30 @@ final class Receipts {
 
   /** Throws unless the stream holds just the acknowledged events, each where it was put. */
   void readBack(Connection connection) {
+    readBack(connection, false);
+  }
 
-    try (var consumer = connection.consumer(Contender.READER, Map.of())) {
+  /** In Kafka the end of a transaction takes an offset too. */
+  void readBack(Connection connection, boolean transactional) {
+    Map<String, Object> settings =
+        transactional ? Map.of("isolation.level", "read_committed") : Map.of();
+    try (var consumer = connection.consumer(Contender.READER, settings)) {
       List<TopicPartition> partitions =
           IntStream.range(0, traffic.layout().partitions())
               .mapToObj(partition -> new TopicPartition(connection.stream(), partition))
               .toList();
       consumer.assign(partitions);
       consumer.seekToBeginning(partitions);
-      long stored = consumer.endOffsets(partitions).values().stream().mapToLong(end -> end).sum();
-      if (stored != count()) {
+      Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
+      long stored = ends.values().stream().mapToLong(end -> end).sum();
+      if (!transactional && stored != count()) {
         throw new RunFailed("%,d events were sent, and %,d stored.".formatted(count(), stored));
       }
-      while (read() < stored) {
+      while (read() < count()
+          || partitions.stream()
+              .anyMatch(one -> consumer.position(one) < ends.getOrDefault(one, 0L))) {
         var records = consumer.poll(AppendTrial.PATIENCE);
-        if (records.isEmpty()) {
+        if (records.isEmpty() && records.nextOffsets().isEmpty()) {
           throw new RunFailed("Some acknowledged events could not be read.");
         }
         records.forEach(this::check);
