@@ -34,9 +34,14 @@ final class Teller {
   /** What becomes of a transaction once all of it is written. */
   enum Plan {
     COMMITTED,
+    COMMITTED_LATE,
     ABORTED,
     FENCED_BY_A_RESTART,
     LEFT_TO_TIME_OUT;
+
+    boolean commits() {
+      return this == COMMITTED || this == COMMITTED_LATE;
+    }
 
     String label() {
       return "transaction: " + name().toLowerCase(Locale.ROOT).replace('_', ' ');
@@ -64,6 +69,7 @@ final class Teller {
   private @Nullable ProducerEpoch epoch;
   private Transfers.Transfer transfer;
   private Plan plan = Plan.COMMITTED;
+  private long lateNanos;
   private int added;
   private int sent;
   private int commits;
@@ -147,7 +153,10 @@ final class Teller {
       restart();
       return Futures.done();
     }
-    boolean commit = plan == Plan.COMMITTED;
+    if (plan == Plan.COMMITTED_LATE && site.world().nanos() < lateNanos) {
+      return Futures.done();
+    }
+    boolean commit = plan.commits();
     transfer.commitAsked = commit;
     return ask(coordinator(), line -> line.coordinator().end(as, producer, commit, line.caller))
         .thenAccept(verdict -> heed(verdict, this::ended));
@@ -155,7 +164,7 @@ final class Teller {
 
   private void ended() {
     site.coverage().reached(plan.label());
-    transfer.acknowledged = plan == Plan.COMMITTED;
+    transfer.acknowledged = plan.commits();
     commits += transfer.acknowledged ? 1 : 0;
     begin();
   }
@@ -177,12 +186,17 @@ final class Teller {
 
   private void begin() {
     transfer = book.draw();
+    lateNanos =
+        site.world().nanos()
+            + site.world().random().nextLong(TIMEOUT_MILLIS / 2, TIMEOUT_MILLIS * 3 / 2)
+                * 1_000_000;
     added = 0;
     sent = 0;
     plan =
         switch (site.world().random().nextInt(60)) {
           case 0 -> Plan.LEFT_TO_TIME_OUT;
           case 1, 2, 3 -> Plan.FENCED_BY_A_RESTART;
+          case 4, 5 -> Plan.COMMITTED_LATE;
           default -> site.world().random().nextInt(5) == 0 ? Plan.ABORTED : Plan.COMMITTED;
         };
   }
