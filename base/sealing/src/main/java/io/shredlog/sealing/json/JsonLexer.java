@@ -48,14 +48,13 @@ final class JsonLexer {
 
   int string(byte[] bytes, int start, int end) {
     escaped = false;
-    long seen = 0;
-    for (int at = start + 1; at < end; ) {
+    for (int at = start + 1; at != INVALID && at < end; ) {
       long word = wordAt(bytes, at);
-      // A borrow only spoils the bytes above the first match, which is the only one used.
-      long quote = (word ^ (ONES * '"')) - ONES;
+      // Flipping a bit makes the quote the last of the control characters. A borrow only spoils the
+      // bytes above the first match, which is the only one used.
+      long quoteOrControl = (word ^ (ONES * 2)) - ONES * '!';
       long backslash = (word ^ (ONES * '\\')) - ONES;
-      long special = (quote | backslash | (word - ONES * ' ')) & ~word & HIGH_BITS;
-      seen |= word & (special ^ (special - 1));
+      long special = (quoteOrControl | backslash | word) & HIGH_BITS;
       if (special == 0) {
         at += Long.BYTES;
         continue;
@@ -65,13 +64,10 @@ final class JsonLexer {
         break;
       }
       if (bytes[at] == '"') {
-        return (seen & HIGH_BITS) == 0 || Utf8.isValid(bytes, start, at) ? at + 1 : INVALID;
+        return at + 1;
       }
-      at = bytes[at] == '\\' ? escape(bytes, at, end) : INVALID;
-      if (at == INVALID) {
-        break;
-      }
-      escaped = true;
+      escaped |= bytes[at] >= 0;
+      at = bytes[at] < 0 ? Utf8.afterRun(bytes, at, end) : bytes[at] == '\\' ? escape(bytes, at, end) : INVALID;
     }
     return INVALID;
   }

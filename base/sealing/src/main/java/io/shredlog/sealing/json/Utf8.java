@@ -17,6 +17,7 @@ public final class Utf8 {
   private static final int AFTER_F0 = 42;
   private static final int AFTER_F4 = 48;
 
+  private static final long IN_A_RUN = Long.MIN_VALUE;
   private static final long[] ROWS = new long[256];
 
   static {
@@ -36,6 +37,8 @@ public final class Utf8 {
     allow(AFTER_ED, 0x80, 0x9f, ONE_MORE);
     allow(AFTER_F0, 0x90, 0xbf, TWO_MORE);
     allow(AFTER_F4, 0x80, 0x8f, TWO_MORE);
+ ROWS[' '] |= IN_A_RUN;
+ for (int value = 0x80; value < ROWS.length; value++) { ROWS[value] |= IN_A_RUN; }
   }
 
   private Utf8() {}
@@ -65,6 +68,16 @@ public final class Utf8 {
 
   public static boolean isValid(byte[] bytes, int start, int end) {
     return isAscii(bytes, start, end) || isValidByBytes(bytes, start, end);
+  }
+
+  /** Steps over spaces and characters beyond ASCII. Returns -1 if those are not UTF-8. */
+  static int afterRun(byte[] bytes, int start, int end) {
+    long state = WHOLE;
+    int at = start;
+    for (long row; at < end && (row = ROWS[bytes[at] & 0xff]) < 0; at++) {
+      state = row >>> state;
+    }
+    return (state & 63) == WHOLE ? at : -1;
   }
 
   /** It may miss a short text at the array's end. */
