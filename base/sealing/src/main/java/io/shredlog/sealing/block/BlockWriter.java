@@ -127,7 +127,7 @@ public final class BlockWriter {
     byte[] bytes = sealed.bytes();
     directory.take(sealed, event, stencil, cuts);
     Section section = open(route.type(), sealed, event);
-    section.text.reserve(sealed.valueLength(event) + LongAccess.SLACK);
+    section.reserve(sealed.valueLength(event));
     int lengths = cuts.lengths(event);
     StencilCutter.deal(
         route,

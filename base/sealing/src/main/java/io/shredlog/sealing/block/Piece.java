@@ -37,6 +37,9 @@ final class Piece {
   /** After a varint this large, such as a time or a counter, the next is likely to be near it. */
   private static final long LARGE = 1L << 28;
 
+  /** Numbers share fewer leading bytes by chance, and saying so costs more than it saves. */
+  private static final int LEAST_SHARED = 3;
+
   private static final int MOST_FOLLOWERS = 16;
   private static final Piece[] NO_PIECES = {};
 
@@ -134,6 +137,29 @@ final class Piece {
 
   void copyTo(byte[] out, int at) {
     LongAccess.copy(bytes, 0, out, at, length);
+  }
+
+  /** Takes the number that follows it, and returns how many digits the last one is to supply. */
+  int share(byte[] value, int start, int digits) {
+    long low = LongAccess.get(value, start);
+    long high = LongAccess.get(value, start + Long.BYTES);
+    int shared = Math.min(bytesLikeLast(low, high), Math.min(digits, lastLength));
+    lastLow = low;
+    lastHigh = high;
+    lastLength = Math.min(digits, NIBBLE);
+    return shared < LEAST_SHARED ? 0 : shared;
+  }
+
+  private int bytesLikeLast(long low, long high) {
+    return low != lastLow
+        ? Long.numberOfTrailingZeros(low ^ lastLow) >>> 3
+        : Long.BYTES + (Long.numberOfTrailingZeros(high ^ lastHigh) >>> 3);
+  }
+
+  /** Writes how many of a number's digits are shared and how many not, and returns the end. */
+  static int writeSize(int shared, int rest, byte[] sizes, int at) {
+    sizes[at] = (byte) (shared << 4 | Math.min(rest, NIBBLE));
+    return rest < NIBBLE ? at + 1 : Bytes.writeVarint(sizes, at + 1, rest - (long) NIBBLE);
   }
 
   void addFollower(Piece piece) {

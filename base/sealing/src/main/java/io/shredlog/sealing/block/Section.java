@@ -83,6 +83,23 @@ final class Section {
     return piece;
   }
 
+  /** Makes room for the scalars of a JSON value of that size, and slack. */
+  void reserve(int bytes) {
+    sizes.reserve(bytes + LongAccess.SLACK);
+    text.reserve(bytes + LongAccess.SLACK);
+    digits.reserve(bytes + LongAccess.SLACK);
+  }
+
+  /** Notes which piece comes after another. */
+  @SuppressWarnings("ReferenceEquality")
+  void follow(Piece before, Piece piece) {
+    if (piece == before.next) {
+      run++;
+    } else {
+      turn(before, piece);
+    }
+  }
+
   /** Ends a run, with a piece that was not the one expected after another. */
   void turn(Piece before, Piece piece) {
     order.putVarint(run);

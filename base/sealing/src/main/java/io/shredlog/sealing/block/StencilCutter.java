@@ -33,6 +33,7 @@ final class StencilCutter {
   /**
    * The way that a stencil's values take through the open block, if their scalars have these kinds.
    *
+   * @param gaps for each piece but the last, the gap that follows it
    * @param owners what they add to that column
    * @param storedIds by envelope, whether no clear scalar gives its key id
    * @param other another route of the stencil, and {@code others} how many there are
@@ -41,6 +42,7 @@ final class StencilCutter {
       int type,
       byte[] kinds,
       Piece[] pieces,
+      int[] gaps,
       byte[] owners,
       boolean[] storedIds,
       @Nullable Route other,
@@ -103,8 +105,9 @@ final class StencilCutter {
     pieces.add(cutter.piece(bytes, from, end, Piece.END, end, 0, section));
     boolean[] storedIds = new boolean[stencil.owners().length];
     byte[] owners = owners(stencil, scalars, storedIds);
+    int[] gaps = IntStream.range(0, kinds.length).filter(gap -> kinds[gap] != NULL).toArray();
     var route =
-        new Route(type, kinds, pieces.toArray(Piece[]::new), owners, storedIds, other, others);
+        new Route(type, kinds, pieces.toArray(Piece[]::new), gaps, owners, storedIds, other, others);
     routes.put(stencil, route);
     return route;
   }
@@ -131,40 +134,43 @@ final class StencilCutter {
     return column.toArray();
   }
 
-  /** Deals out a value that has the route. The text must have room for it, and slack. */
+  /** Deals out a value that has the route. Its columns must have room for it, and slack. */
   @SuppressWarnings("ReferenceEquality")
   static void deal(
       Route route, byte[] bytes, int start, int[] lengths, int first, Section section) {
-    Bytes text = section.text;
+    byte[] sizes = section.sizes.array();
+    byte[] text = section.text.array();
+    byte[] digits = section.digits.array();
+    int sizesEnd = section.sizes.size();
+    int textEnd = section.text.size();
+    int digitsEnd = section.digits.size();
     Piece last = section.last;
     int at = start;
-    int gap = 0;
-    for (Piece piece : route.pieces) {
-      if (piece == last.next) {
-        section.run++;
-      } else {
-        section.turn(last, piece);
-      }
+    for (int nth = 0; nth < route.gaps.length; nth++) {
+      Piece piece = route.pieces[nth];
+      section.follow(last, piece);
       last = piece;
-      if (piece.then == Piece.END) {
-        break;
-      }
-      while (route.kinds[gap] == NULL) {
-        gap++;
-      }
       at += piece.length;
-      int length = lengths[first + gap++];
+      int length = lengths[first + route.gaps[nth]];
       if (piece.then == Piece.STRING) {
-        section.sizes.putVarint(length - 2L);
-        LongAccess.copy(bytes, at + 1, text.array(), text.size(), length - 2);
-        text.setSize(text.size() + length - 2);
+        sizesEnd = Bytes.writeVarint(sizes, sizesEnd, length - 2L);
+        LongAccess.copy(bytes, at + 1, text, textEnd, length - 2);
+        textEnd += length - 2;
       } else if (piece.then == Piece.NUMBER) {
-        ValueCutter.dealNumber(piece, bytes, at, length, section);
+        int shared = piece.share(bytes, at, length);
+        sizesEnd = Piece.writeSize(shared, length - shared, sizes, sizesEnd);
+        LongAccess.copy(bytes, at + shared, digits, digitsEnd, length - shared);
+        digitsEnd += length - shared;
       } else {
-        section.sizes.put(bytes[at] == 't' ? 1 : 0);
+        sizes[sizesEnd++] = (byte) (bytes[at] == 't' ? 1 : 0);
       }
       at += length;
     }
+    section.sizes.setSize(sizesEnd);
+    section.text.setSize(textEnd);
+    section.digits.setSize(digitsEnd);
+    section.follow(last, route.pieces[route.gaps.length]);
+    last = route.pieces[route.gaps.length];
     if (section.last != last) {
       section.last = last;
     }

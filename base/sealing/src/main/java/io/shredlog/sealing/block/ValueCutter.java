@@ -12,8 +12,6 @@ final class ValueCutter {
   private static final int MOST_PIECES = 4096;
   static final int MOST_SCALARS = 64 << 10;
 
-  /** Numbers share fewer leading bytes by chance, and saying so costs more than it saves. */
-  private static final int LEAST_SHARED = 3;
 
   /** After that many pieces of one hash, it is quicker to define another. */
   private static final int MOST_TRIES = 16;
@@ -241,23 +239,11 @@ final class ValueCutter {
   }
 
   /** Times and counters start as the last one did, so only the rest is stored. */
-  static void dealNumber(Piece piece, byte[] bytes, int start, int length, Section section) {
-    long low = LongAccess.get(bytes, start);
-    long high = LongAccess.get(bytes, start + Long.BYTES);
-    int shared =
-        low != piece.lastLow
-            ? Long.numberOfTrailingZeros(low ^ piece.lastLow) >>> 3
-            : Long.BYTES + (Long.numberOfTrailingZeros(high ^ piece.lastHigh) >>> 3);
-    shared = Math.min(Math.min(shared, piece.lastLength), Math.min(length, Piece.NIBBLE));
-    shared = shared < LEAST_SHARED ? 0 : shared;
-    piece.lastLow = low;
-    piece.lastHigh = high;
-    piece.lastLength = length;
+  private static void dealNumber(Piece piece, byte[] bytes, int start, int length, Section section) {
+    int shared = piece.share(bytes, start, length);
     int rest = length - shared;
-    section.sizes.put(shared << 4 | Math.min(rest, Piece.NIBBLE));
-    if (rest >= Piece.NIBBLE) {
-      section.sizes.putVarint(rest - (long) Piece.NIBBLE);
-    }
+    Bytes sizes = section.sizes;
+    sizes.setSize(Piece.writeSize(shared, rest, sizes.reserve(LongAccess.SLACK), sizes.size()));
     Bytes digits = section.digits;
     LongAccess.copy(
         bytes, start + shared, digits.reserve(rest + LongAccess.SLACK), digits.size(), rest);
