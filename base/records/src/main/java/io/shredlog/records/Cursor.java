@@ -2,12 +2,23 @@ package io.shredlog.records;
 
 /** Reads varints and fields from part of an array, and never past its end. Reusable. */
 public final class Cursor {
-  private byte[] bytes = new byte[0];
+  private byte[] bytes;
   private int position;
   private int end;
 
   /** Set by a varint that is not, or may not be, in its shortest form. */
   boolean padded;
+
+  public Cursor() {
+    this(new byte[0], 0, 0);
+  }
+
+  /** One that never leaves its method costs nothing to make, and is kept in registers. */
+  public Cursor(byte[] bytes, int start, int end) {
+    this.bytes = bytes;
+    this.position = start;
+    this.end = end;
+  }
 
   @SuppressWarnings("ReferenceEquality")
   public void reset(byte[] bytes, int start, int end) {

@@ -71,6 +71,12 @@ final class EnvelopeCipher {
     }
   }
 
+  /** Takes a record's first nonce. By words, which can be read back with no wait. */
+  void useNonce(byte[] record, int start) {
+    LONG.set(nonce, 0, (long) LONG.get(record, start));
+    LONG.set(nonce, 4, (long) LONG.get(record, start + 4));
+  }
+
   /** Picks the next envelope's key. That of several people needs every one of their keys. */
   void useKeys(KeyBatch keys, IntRows entries, int first, int count) {
     joint = count > 1;

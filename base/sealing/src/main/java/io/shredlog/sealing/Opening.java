@@ -68,14 +68,22 @@ public final class Opening {
 
   final EventRewriter editor = new EventRewriter(holes);
   private final EnvelopeCipher cipher = new EnvelopeCipher();
+  final OnePassOpener onePass = new OnePassOpener(this, cipher, editor.fills);
   private final Map<String, String> typesSeen = new LinkedHashMap<>();
   private NameTable<String> typeTable = new NameTable<>(typesSeen);
   private EventBatch events = new EventBatch();
   private KeyBatch keys = new KeyBatch();
   private int lostEnvelopes;
+  private boolean usesOnePass = true;
 
   /** That of the event whose type was last read. */
   private int format;
+
+  /** From now on, every event takes the general path, which the other must agree with. */
+  Opening withoutOnePass() {
+    usesOnePass = false;
+    return this;
+  }
 
   /** Reads the envelopes, and adds their people to the keys. Both must stay until done. */
   public void collect(EventBatch sealed, KeyBatch keys) {
@@ -287,7 +295,7 @@ public final class Opening {
   public static boolean isSealed(EventBatch served, int event) {
     int last = served.headerCount(event) - 1;
     return last >= 0
-        && served.headerIs(event, last, OwnHeaders.SEALED)
+        && Utf8Names.is(OwnHeaders.SEALED, served.bytes(), served.headerNameStart(event, last), served.headerNameLength(event, last))
         && served.headerValueLength(event, last) > 0;
   }
 
@@ -333,13 +341,44 @@ public final class Opening {
     int lost = 0;
     lostEnvelopes = 0;
     for (int event = 0; event < types.size(); event++) {
-      boolean withhold = quarantined.get(event) && (!mayReadQuarantine || lacksKey(event));
-      unseal(event, withhold);
-      write(event, withhold, out.beginEvent());
+      if (!openInOnePass(event, out.beginEvent())) {
+        boolean withhold = quarantined.get(event) && (!mayReadQuarantine || lacksKey(event));
+        unseal(event, withhold);
+        write(event, withhold, out.beginEvent());
+        lost += editor.erasedAny() ? 1 : 0;
+      }
       out.endEvent(events.offset(event), events.timestamp(event));
-      lost += editor.erasedAny() ? 1 : 0;
     }
     return lost;
+  }
+
+  /** Appends an event's body if {@link #onePass} can, and otherwise returns false. */
+  boolean openInOnePass(int event, Bytes body) {
+    if (!usesOnePass || starts.get(event, FORMAT) != ProgramWriter.FORMAT) {
+      return false;
+    }
+    int first = firstEnvelope(event);
+    int end = firstEnvelope(event + 1);
+    for (int envelope = first; envelope < end; envelope++) {
+      if (envelopes.get(envelope, KEY_COUNT) != 1
+          || keys.outcome(keyEntries.get(envelopes.get(envelope, FIRST_KEY), 0))
+              != KeyBatch.Outcome.LIVE) {
+        return false;
+      }
+      envelopes.set(envelope, NEXT_FILL, 0);
+    }
+    return onePass.open(events, event, first, end - first, starts.get(event, NONCE_START), body);
+  }
+
+  int firstEnvelope(int event) {
+    return starts.get(event, FIRST_ENVELOPE);
+  }
+
+  /** Readies the cipher for an envelope, and returns the size of its plaintext. */
+  int useKeysOf(int envelope) {
+    cipher.useKeys(
+        keys, keyEntries, envelopes.get(envelope, FIRST_KEY), envelopes.get(envelope, KEY_COUNT));
+    return envelopes.get(envelope, LENGTH);
   }
 
   private boolean lacksKey(int event) {
@@ -377,8 +416,7 @@ public final class Opening {
           events.bytes(),
           starts.get(event, NONCE_START),
           events.bodyStart(event) + events.bodyLength(event));
-      System.arraycopy(
-          events.bytes(), cursor.skip(Gcm.NONCE_SIZE), cipher.nonce, 0, Gcm.NONCE_SIZE);
+      cipher.useNonce(events.bytes(), cursor.skip(Gcm.NONCE_SIZE));
       readHoles(event, first, count);
       decrypt(event, first, count, withhold);
       fillHoles();
@@ -576,8 +614,7 @@ public final class Opening {
         cipher.next();
         continue;
       }
-      cipher.useKeys(
-          keys, keyEntries, envelopes.get(envelope, FIRST_KEY), envelopes.get(envelope, KEY_COUNT));
+      useKeysOf(envelope);
       if (cipher.decrypt(events.bytes(), start, length, fills.reserve(length), fills.size())) {
         envelopes.set(envelope, NEXT_FILL, fills.size());
         fills.setSize(fills.size() + length);

@@ -209,11 +209,16 @@ final class ProgramWriter {
     return end;
   }
 
-  private static int putField(byte[] from, int start, int length, byte[] out, int at) {
+  /** Whether JSON's null is there, in a sealed event's value. */
+  static boolean isNull(byte[] sealed, int at) {
+    return ((long) EnvelopeCipher.LONG.get(sealed, at) ^ NULL) >>> Integer.SIZE == 0;
+  }
+
+  static int putField(byte[] from, int start, int length, byte[] out, int at) {
     return put(from, start, Math.max(0, length), out, Bytes.writeVarint(out, at, length));
   }
 
-  private static int put(byte[] from, int start, int length, byte[] out, int at) {
+  static int put(byte[] from, int start, int length, byte[] out, int at) {
     if (length > 0) {
       System.arraycopy(from, start, out, at, length);
     }

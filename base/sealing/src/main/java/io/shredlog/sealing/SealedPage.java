@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import java.util.BitSet;
 
@@ -35,6 +36,11 @@ public final class SealedPage {
   /** The entity type that readers' filters go by. */
   public String type(int event) {
     return opening.type(event);
+  }
+
+  /** See {@link Opening#openInOnePass}. */
+  boolean openInOnePass(int event, Bytes body) {
+    return !unreadable.get(event) && opening.openInOnePass(event, body);
   }
 
   /**

@@ -21,7 +21,8 @@ final class Workbench {
 
   final SealPlan plan = new SealPlan();
   final Set<KeyId> erased = new HashSet<>();
-  private final Opening opening = new Opening();
+  final Opening opening = new Opening();
+  final Opening general = new Opening().withoutOnePass();
   private final KeyBatch keys = new KeyBatch();
 
   final StreamRules rules;
@@ -115,10 +116,17 @@ final class Workbench {
   }
 
   List<Event> open(List<Event> sealed, boolean mayReadQuarantine) {
+    List<Event> opened = openBy(opening, sealed, mayReadQuarantine);
+    // So whatever any test opens is also a test of the one-pass opener.
+    assertThat(opened).isEqualTo(openBy(general, sealed, mayReadQuarantine));
+    return opened;
+  }
+
+  List<Event> openBy(Opening opener, List<Event> sealed, boolean mayReadQuarantine) {
     var out = new EventBatch();
-    opening.collect(EventBatch.of(sealed), keys.clear());
+    opener.collect(EventBatch.of(sealed), keys.clear());
     resolve(keys);
-    opening.open(mayReadQuarantine, out);
+    opener.open(mayReadQuarantine, out);
     return out.events();
   }
 
