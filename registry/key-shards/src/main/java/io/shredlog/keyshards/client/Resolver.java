@@ -244,7 +244,7 @@ public final class Resolver implements Keys {
     return shards
         .ask(
             distinct,
-            fillFromCache(batch, distinct, liveCache.keys(), _ -> true),
+            fillFromCache(batch, everyEntry(batch), liveCache.keys(), _ -> true),
             LookupRequest.Kind.FIND,
             Urgency.BULK)
         .thenAcceptAsync(parts -> fill(batch, parts, liveCache, epoch), threads.live())
@@ -270,7 +270,7 @@ public final class Resolver implements Keys {
 
   /** Answers what this node can, and gives the entries that are left. */
   private int[] fillLocally(KeyBatch batch, KeyIds ids, KeyCache.Admission admission) {
-    int[] misses = fillFromCache(batch, ids, liveCache.keys(), _ -> true);
+    int[] misses = fillFromCache(batch, everyEntry(batch), liveCache.keys(), _ -> true);
     if (misses.length > 0) {
       misses = borrow(batch, misses, admission);
     }
@@ -291,11 +291,12 @@ public final class Resolver implements Keys {
   /** The bulk cache is only for other nodes' shards, since a replica here is as quick. */
   private int[] fillLocallyInBulk(KeyBatch batch, KeyIds ids) {
     bulkWorkSeen = true;
+    int[] closed = hosted.copyOpenKeys(ids, everyEntry(batch), batch.secretKeys(), batch::setLive);
     int[] misses =
-        fillFromCache(batch, ids, bulkCache.keys(), entry -> isWorthCaching(batch, entry));
+        fillFromCache(batch, closed.clone(), bulkCache.keys(), entry -> isWorthCaching(batch, entry));
     int sampled = 0;
     int found = 0;
-    for (int entry = 0; entry < batch.size(); entry++) {
+    for (int entry : closed) {
       if (CacheTrial.samples(batch.lo(entry))
           && isWorthCaching(batch, entry)
           && batch.outcome(entry) != KeyBatch.Outcome.ERASED) {
@@ -304,8 +305,8 @@ public final class Resolver implements Keys {
       }
     }
     trial.count(sampled, found);
-    cacheMisses.add(misses.length);
-    return hosted.unwrapInBulk(ids, misses, batch.secretKeys(), batch::setLive);
+    cacheMisses.add((long) batch.size() - closed.length + misses.length);
+    return hosted.unwrap(ids, misses, batch.secretKeys(), batch::setLive);
   }
 
   private void dropBulkKeysIfIdle() {
@@ -333,15 +334,24 @@ public final class Resolver implements Keys {
     return Arrays.copyOf(misses, left);
   }
 
-  private int[] fillFromCache(KeyBatch batch, KeyIds ids, KeyCache cache, IntPredicate cached) {
-    int[] misses = NO_MISSES;
+  private static int[] everyEntry(KeyBatch batch) {
+    int[] entries = new int[batch.size()];
+    for (int entry = 0; entry < entries.length; entry++) {
+      entries[entry] = entry;
+    }
+    return entries;
+  }
+
+  /** Gives the entries that are left, and spoils the array of those asked about. */
+  private int[] fillFromCache(KeyBatch batch, int[] entries, KeyCache cache, IntPredicate cached) {
     int count = 0;
-    ReadAhead ahead = batch.size() < ReadAhead.FEWEST ? null : new ReadAhead();
-    for (int entry = 0; entry < batch.size(); entry++) {
-      if (ahead != null && entry % ReadAhead.GROUP == 0) {
-        for (int next = entry; next < Math.min(batch.size(), entry + ReadAhead.GROUP); next++) {
-          if (cached.test(next)) {
-            cache.readAhead(ids.hi(next), ids.lo(next), ahead);
+    ReadAhead ahead = entries.length < ReadAhead.FEWEST ? null : new ReadAhead();
+    for (int i = 0; i < entries.length; i++) {
+      int entry = entries[i];
+      if (ahead != null && i % ReadAhead.GROUP == 0) {
+        for (int next = i; next < Math.min(entries.length, i + ReadAhead.GROUP); next++) {
+          if (cached.test(entries[next])) {
+            cache.readAhead(batch.hi(entries[next]), batch.lo(entries[next]), ahead);
           }
         }
         ahead.run();
@@ -351,11 +361,10 @@ public final class Resolver implements Keys {
         batch.setLive(entry);
       } else if (!markIfErased(batch, entry)) {
         batch.setPending(entry);
-        misses = count == 0 ? new int[batch.size() - entry] : misses;
-        misses[count++] = entry;
+        entries[count++] = entry;
       }
     }
-    return count == misses.length ? misses : Arrays.copyOf(misses, count);
+    return count == 0 ? NO_MISSES : Arrays.copyOf(entries, count);
   }
 
   private static void remember(

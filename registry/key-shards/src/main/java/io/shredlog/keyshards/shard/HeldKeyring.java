@@ -1,5 +1,7 @@
 package io.shredlog.keyshards.shard;
 
+import io.shredlog.keeper.ErasureEntries;
+import java.util.function.LongPredicate;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
@@ -32,6 +34,7 @@ final class HeldKeyring {
   private final int shard;
   private final LedgerView view;
   private final Supplier<ShardTable> table;
+  private final LongPredicate isRecorded;
   private volatile @Nullable ShardKeyring keyring;
   private volatile @Nullable OpenKeys open;
   private CompletableFuture<?> filling = Futures.done();
@@ -41,7 +44,8 @@ final class HeldKeyring {
   private boolean loading;
   private boolean closed;
 
-  HeldKeyring(int shard, LedgerView view, Supplier<ShardTable> table) {
+  HeldKeyring(int shard, LedgerView view, Supplier<ShardTable> table, LongPredicate isRecorded) {
+ this.isRecorded = isRecorded;
     this.shard = shard;
     this.view = view;
     this.table = table;
@@ -65,7 +69,7 @@ final class HeldKeyring {
     OpenKeys known = openKeysOf(rows);
     if (known == null || known.outgrown()) {
       closeKeys();
-      open = held == null ? null : new OpenKeys(rows, held, view.erased(), mostBytes);
+      open = held == null ? null : new OpenKeys(rows, held, view.erased(), isRecorded, mostBytes);
     }
     OpenKeys keys = open;
     if (keys != null && keys.isBehind() && filling.isDone()) {
@@ -122,9 +126,10 @@ final class HeldKeyring {
   }
 
   /** A keyring that is being installed meanwhile will see the rows itself. */
-  void puncture(long[] slots) {
-    for (long slot : slots) {
-      puncture(slot);
+  void puncture(ErasureEntries applied) {
+    ShardTable rows = table.get();
+    for (int i = 0; i < applied.size(); i++) {
+      puncture(rows, applied.hi(i), applied.lo(i));
     }
   }
 
@@ -138,8 +143,7 @@ final class HeldKeyring {
     while (puncturedThrough < view.erased().size()) {
       KeyId id = view.erased().at(++puncturedThrough);
       if (Identity.shardOf(id.hi(), shards) == shard) {
-        int row = rows.find(id.hi(), id.lo());
-        puncture(row == RowTable.ABSENT ? Ledger.NO_SLOT : rows.slot(row));
+        puncture(rows, id.hi(), id.lo());
       }
     }
   }
@@ -177,13 +181,15 @@ final class HeldKeyring {
     recheck();
   }
 
-  private void puncture(long slot) {
+  private void puncture(ShardTable rows, long hi, long lo) {
+ int row = rows.find(hi, lo);
+ long slot = row == RowTable.ABSENT ? Ledger.NO_SLOT : rows.slot(row);
     ShardKeyring held = keyring;
     if (held != null && slot != Ledger.NO_SLOT) {
       held.puncture(slot);
       OpenKeys keys = open;
       if (keys != null) {
-        keys.forget(slot);
+        keys.forget(hi, lo);
       }
     }
   }

@@ -97,19 +97,24 @@ public final class HostedShards implements LeaseHolder.Sink {
         });
   }
 
-  /** The same for bulk work, for which the replicas keep their keys open. */
-  public int[] unwrapInBulk(KeyIds ids, int[] entries, byte[] keys, IntConsumer unwrapped) {
+  /**
+   * The same for bulk work, from the keys that replicas keep open for it. None of those is open
+   * past its erasure entry.
+   */
+  public int[] copyOpenKeys(KeyIds ids, int[] entries, byte[] keys, IntConsumer copied) {
     int[][] byShard = ByShard.split(ids, entries, shards.length());
     var left = IntBuffer.allocate(entries.length);
     for (int number = 0; number < byShard.length; number++) {
       ShardMachine shard = shards.get(number);
-      if (shard == null) {
-        left.put(byShard[number]);
-      } else {
-        shard.demand().add(byShard[number].length);
-        var closed = IntStream.builder();
-        shard.copyOpenKeys(ids, byShard[number], keys, unwrapped, closed);
-        left.put(unwrap(ids, closed.build().toArray(), keys, unwrapped));
+      int[] own = byShard[number];
+      int closed = own.length;
+      if (shard != null) {
+        shard.demand().add(own.length);
+        closed = shard.copyOpenKeys(ids, own, keys);
+      }
+      left.put(own, 0, closed);
+      for (int i = closed; i < own.length; i++) {
+        copied.accept(own[i]);
       }
     }
     return Arrays.copyOf(left.array(), left.position());
@@ -121,10 +126,8 @@ public final class HostedShards implements LeaseHolder.Sink {
     if (shard == null) {
       return false;
     }
-    ShardTable table = shard.table();
-    OpenKeys open = shard.keyring().openKeysOf(table);
-    int row = table.find(id.hi(), id.lo());
-    return open != null && row != RowTable.ABSENT && open.holdsAnyOf(table.slot(row));
+    OpenKeys open = shard.keyring().openKeysOf(shard.table());
+    return open != null && open.holdsAnyOf(id.hi(), id.lo());
   }
 
   /** The memory that open keys take. */

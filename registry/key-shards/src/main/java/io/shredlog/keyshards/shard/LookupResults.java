@@ -79,6 +79,11 @@ public record LookupResults(byte[] bytes) {
     Arrays.fill(bytes, startOf(0), bytes.length, (byte) 0);
   }
 
+  /** Where all the answers' keys go. */
+  OpenKeys.Target keys() {
+    return new OpenKeys.Target(bytes, keyAt(0), bytes[0]);
+  }
+
   void set(int index, Verdict verdict) {
     bytes[startOf(index)] = (byte) verdict.ordinal();
   }

@@ -1,11 +1,14 @@
 package io.shredlog.keyshards.shard;
 
 import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keyshards.ledger.ErasedPeople;
+import io.shredlog.keyshards.table.IdHash;
 import io.shredlog.keyshards.table.ReadAhead;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.KeyIds;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandles;
@@ -13,52 +16,85 @@ import java.lang.invoke.VarHandle;
 import java.lang.ref.Cleaner;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /**
- * One table's keys, unwrapped once under one keyring and kept by slot, off the heap. One thread at
- * a time fills it; any thread reads, with no lock.
+ * One table's recorded keys, unwrapped once under one keyring and found by id. Each lies beside its
+ * id, off the heap, so a look-up waits for memory twice at most. One thread at a time fills it; any
+ * thread reads, with no lock.
  *
- * <p>Invariant: each word is either zero or that word of the slot's key. So a reader that meets no
- * zero has the whole key, whatever it raced with, and any other unwraps the key itself.
+ * <p>Invariant: a place is only ever one person's, and each word of its key is either zero or right.
+ * So a reader that meets the id and no zero has the whole key, whatever it raced with, and any other
+ * unwraps the key itself.
  */
 final class OpenKeys {
+  /** Where keys are wanted: an entry's starts at {@code first + entry * stride}. */
+  record Target(byte[] bytes, int first, int stride) {}
+
   private static final Cleaner CLEANER = Cleaner.create();
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  private static final VarHandle CELLS = MethodHandles.arrayElementVarHandle(int[].class);
+
+  // A place has the id's two words, and then the key's four.
+  private static final int PLACE_BYTES = KeyId.SIZE + KEY_SIZE;
+  private static final int PLACE_WORDS = PLACE_BYTES / Long.BYTES;
+  private static final int KEY_WORD = 2;
+  private static final int NO_PLACE = -1;
 
   /** A chunk of the largest size is one huge page. */
-  private static final int MOST_CHUNK_BITS = 16;
+  private static final int MOST_CHUNK_BYTES = 2 << 20;
 
-  private static final int LEAST_CHUNK_BITS = 7;
-  private static final int MOST_CHUNKS = 1 << 13;
+  private static final int LEAST_CHUNK_BYTES = 2 << 10;
+  private static final int MOST_CHUNKS = 1 << 12;
+
+  /** A place is its chunk's number above so many bits. */
+  private static final int CHUNK_SHIFT = 16;
 
   /** An erasure waits for no more unwrapping than this. */
   private static final int ROWS_PER_LOCK = 256;
 
   private static final int ROWS_PER_STEP = 16 * ROWS_PER_LOCK;
 
-  private record Chunk(long number, MemorySegment keys) {}
-
   private final ShardTable table;
   private final ShardKeyring keyring;
   private final ErasedPeople erased;
-  private final int chunkBits;
-  private final AtomicReferenceArray<Chunk> chunks;
+  private final LongPredicate isRecorded;
+  private final int chunkBytes;
+  private final int placesPerChunk;
+  private final MemorySegment[] chunks;
+  private final int placeMask;
   private final Arena arena = Arena.ofShared();
   private final Cleaner.Cleanable freeing = CLEANER.register(this, arena::close);
   private final long[] id = new long[2];
+
+  // Open addressing, and never full. A cell is a place plus one, under the bits of the id's hash
+  // that there is room for. It is set after its place.
+  private volatile int[] index = new int[2];
+  private volatile int places;
   private volatile int filledRows;
+  private volatile long lastSlot;
   private volatile boolean closed;
 
-  OpenKeys(ShardTable table, ShardKeyring keyring, ErasedPeople erased, long mostBytes) {
+  @SuppressWarnings("UnusedVariable") // Written only so that the compiler keeps some reads.
+  private long sink;
+
+  /** The test says of a slot whether its key may be handed out. */
+  OpenKeys(
+      ShardTable table,
+      ShardKeyring keyring,
+      ErasedPeople erased,
+      LongPredicate isRecorded,
+      long mostBytes) {
     this.erased = erased;
     this.table = table;
     this.keyring = keyring;
-    this.chunkBits = chunkBitsFor(table);
-    this.chunks = new AtomicReferenceArray<>(Math.clamp(mostBytes / chunkBytes(), 0, MOST_CHUNKS));
+    this.isRecorded = isRecorded;
+    this.chunkBytes = chunkBytesFor(table);
+    this.placesPerChunk = chunkBytes / PLACE_BYTES;
+    this.chunks = new MemorySegment[Math.clamp(mostBytes / chunkBytes, 0, MOST_CHUNKS)];
+    this.placeMask = -1 >>> Integer.numberOfLeadingZeros((chunks.length + 1) << CHUNK_SHIFT);
   }
 
   boolean isOf(ShardTable rows) {
@@ -67,100 +103,133 @@ final class OpenKeys {
 
   /** Whether the table has grown enough to deserve larger chunks. */
   boolean outgrown() {
-    return chunkBits != chunkBitsFor(table);
+    return chunkBytes != chunkBytesFor(table);
   }
 
   boolean isBehind() {
-    return !closed && filledRows < table.size();
+    int row = filledRows;
+    return !closed
+        && places < chunks.length * placesPerChunk
+        && row < table.size()
+        && isRecorded.test(table.slot(row));
   }
 
   long bytes() {
-    return IntStream.range(0, chunks.length()).filter(at -> chunks.get(at) != null).count()
-        * chunkBytes();
+    return closed || places == 0
+        ? 0
+        : (long) Math.ceilDiv(places, placesPerChunk) * chunkBytes
+            + (long) index.length * Integer.BYTES;
   }
 
-  /** Writes out a slot's key, if it is here. A negative slot never is. */
-  boolean copy(long slot, byte[] into, int offset) {
-    Chunk chunk = chunkOf(slot);
-    if (chunk == null) {
-      return false;
+  /**
+   * Writes out the keys that are here for some entries of the ids. It moves the other entries to
+   * the front of their array, in order, and returns how many they are.
+   */
+  int copy(KeyIds ids, int[] entries, Target into) {
+    // A drill needs no records, until it takes over.
+    if (!isRecorded.test(lastSlot)) {
+      return entries.length;
     }
-    boolean whole = true;
-    for (int at = 0; whole && at < KEY_SIZE; at += Long.BYTES) {
-      long word = wordOf(chunk, slot, at);
-      WORDS.set(into, offset + at, word);
-      whole = word != 0;
-    }
-    if (!whole) {
-      Arrays.fill(into, offset, offset + KEY_SIZE, (byte) 0);
-    }
-    return whole;
-  }
-
-  /** Whether any word of a slot's key is here. */
-  boolean holdsAnyOf(long slot) {
-    Chunk chunk = chunkOf(slot);
-    return chunk != null
-        && IntStream.range(0, KEY_SIZE / Long.BYTES)
-            .anyMatch(word -> wordOf(chunk, slot, word * Long.BYTES) != 0);
-  }
-
-  /** Brings some slots' keys into the processor's cache, with the waits overlapping. */
-  void readAhead(long[] slots, int from, int to, ReadAhead ahead) {
-    for (int i = from; i < to; i++) {
-      Chunk chunk = chunkOf(slots[i]);
-      if (chunk != null) {
-        ahead.want(chunk.keys, startOf(slots[i]));
+    int[] cells = index;
+    int[] group = new int[ReadAhead.GROUP];
+    int left = 0;
+    for (int from = 0; from < entries.length; from += group.length) {
+      int count = Math.min(group.length, entries.length - from);
+      guessPlaces(cells, ids, entries, from, count, group);
+      for (int n = 0; n < count; n++) {
+        int entry = entries[from + n];
+        long hi = ids.hi(entry);
+        long lo = ids.lo(entry);
+        int place = group[n] == NO_PLACE || holds(group[n], hi, lo) ? group[n] : find(hi, lo);
+        if (place == NO_PLACE || !copy(place, into.bytes, into.first + entry * into.stride)) {
+          entries[from + n] = entries[left];
+          entries[left++] = entry;
+        }
       }
     }
-    try {
-      ahead.read();
-    } catch (IllegalStateException freedMeanwhile) {
-      // The keys are then found to be missing.
-    }
+    return left;
   }
 
-  /** Unwraps the next rows, for about a millisecond. */
+  private boolean copy(int place, byte[] into, int offset) {
+    long first = word(place, KEY_WORD);
+    long second = word(place, KEY_WORD + 1);
+    long third = word(place, KEY_WORD + 2);
+    long fourth = word(place, KEY_WORD + 3);
+    if (first == 0 || second == 0 || third == 0 || fourth == 0) {
+      return false;
+    }
+    WORDS.set(into, offset, first);
+    WORDS.set(into, offset + Long.BYTES, second);
+    WORDS.set(into, offset + 2 * Long.BYTES, third);
+    WORDS.set(into, offset + 3 * Long.BYTES, fourth);
+    return true;
+  }
+
+  /** Those of the ids whose keys are not here, in order. */
+  KeyIds lacking(KeyIds ids) {
+    int[] entries = IntStream.range(0, ids.size()).toArray();
+    byte[] unwanted = new byte[KEY_SIZE];
+    int count = copy(ids, entries, new Target(unwanted, 0, 0));
+    Arrays.fill(unwanted, (byte) 0);
+    return ids.pick(Arrays.copyOf(entries, count));
+  }
+
+  /** Whether any word of a person's key is here. */
+  boolean holdsAnyOf(long hi, long lo) {
+    int place = find(hi, lo);
+    return place != NO_PLACE
+        && IntStream.range(KEY_WORD, PLACE_WORDS).anyMatch(nth -> word(place, nth) != 0);
+  }
+
+  /** Unwraps the next rows, for about a millisecond unless the index must grow. */
   void fillSome() {
     int end = (int) Math.min(table.size(), (long) filledRows + ROWS_PER_STEP);
-    while (filledRows < end && !closed) {
-      fill(filledRows, Math.min(end, filledRows + ROWS_PER_LOCK));
+    if (cellsFor((long) places + end - filledRows) > index.length) {
+      reindex(cellsFor((long) places + table.size() - filledRows));
+    }
+    while (filledRows < end && isBehind()) {
+      fill(Math.min(end, filledRows + ROWS_PER_LOCK));
     }
   }
 
   /** Zeroes a key. Puncture its slot first, so that it can't be filled in again. */
-  synchronized void forget(long slot) {
-    Chunk chunk = closed ? null : chunkOf(slot);
-    if (chunk != null) {
-      chunk.keys.asSlice(startOf(slot), KEY_SIZE).fill((byte) 0);
+  synchronized void forget(long hi, long lo) {
+    int place = closed ? NO_PLACE : find(hi, lo);
+    for (int nth = KEY_WORD; place != NO_PLACE && nth < PLACE_WORDS; nth++) {
+      set(place, nth, 0);
     }
   }
 
   /** Zeroes every key, and frees the memory at once. */
   synchronized void close() {
-    closed = true;
-    for (int place = 0; place < chunks.length(); place++) {
-      Chunk chunk = chunks.getAndSet(place, null);
-      if (chunk != null) {
-        chunk.keys.fill((byte) 0);
-      }
+    for (int chunk = 0; !closed && chunk < Math.ceilDiv(places, placesPerChunk); chunk++) {
+      chunks[chunk].fill((byte) 0);
     }
+    closed = true;
     freeing.clean();
   }
 
-  private synchronized void fill(int from, int to) {
+  private synchronized void fill(int end) {
     byte[] key = new byte[KEY_SIZE];
-    for (int row = from; row < to && !closed; row++) {
-      Chunk chunk = isLiving(row) ? chunkMadeFor(table.slot(row)) : null;
-      if (chunk != null && table.unwrap(row, keyring, key, 0)) {
-        long start = startOf(table.slot(row));
-        for (int at = 0; at < KEY_SIZE; at += Long.BYTES) {
-          chunk.keys.set(JAVA_LONG, start + at, (long) WORDS.get(key, at));
+    int room = closed ? 0 : chunks.length * placesPerChunk;
+    int used = places;
+    int row = filledRows;
+    long last = lastSlot;
+    for (; row < end && used < room && isRecorded.test(table.slot(row)); row++) {
+      last = Math.max(last, table.slot(row));
+      if (isLiving(row) && table.unwrap(row, keyring, key, 0)) {
+        if (find(id[0], id[1]) == NO_PLACE) {
+          add(nthPlace(used++), key);
+        } else {
+          // Only the table can say which of two rows counts.
+          forget(id[0], id[1]);
         }
       }
     }
     Arrays.fill(key, (byte) 0);
-    filledRows = to;
+    lastSlot = last;
+    places = used;
+    filledRows = row;
   }
 
   /** A row may arrive after its person's erasure entry, which then had no slot to puncture. */
@@ -169,44 +238,125 @@ final class OpenKeys {
     return table.erasedAt(row) == 0 && !erased.contains(id[0], id[1]);
   }
 
-  /** Null if another chunk has the place, as happens once the memory allowed is used up. */
-  private @Nullable Chunk chunkMadeFor(long slot) {
-    if (chunks.length() > 0 && chunks.get(placeOf(slot)) == null) {
-      chunks.set(
-          placeOf(slot), new Chunk(slot >>> chunkBits, arena.allocate(chunkBytes(), chunkBytes())));
+  private void add(int place, byte[] key) {
+    if (startOf(place) == 0) {
+      chunks[place >>> CHUNK_SHIFT] = arena.allocate(chunkBytes, chunkBytes);
     }
-    return chunkOf(slot);
+    set(place, 0, id[0]);
+    set(place, 1, id[1]);
+    for (int nth = KEY_WORD; nth < PLACE_WORDS; nth++) {
+      set(place, nth, (long) WORDS.get(key, (nth - KEY_WORD) * Long.BYTES));
+    }
+    list(place, index);
   }
 
-  private @Nullable Chunk chunkOf(long slot) {
-    Chunk chunk = slot < 0 || chunks.length() == 0 ? null : chunks.get(placeOf(slot));
-    return chunk != null && chunk.number == slot >>> chunkBits ? chunk : null;
+  /** It takes no lock, since only the thread that fills adds places. */
+  private void reindex(int cellCount) {
+    int[] cells = new int[cellCount];
+    for (int nth = 0; nth < places && !closed; nth++) {
+      list(nthPlace(nth), cells);
+    }
+    index = cells;
   }
 
-  // Each epoch's slots start at a multiple of 2^32, and its chunks well away from the last's.
-  private int placeOf(long slot) {
-    int within = (int) slot >>> chunkBits;
-    return (within + (int) (slot >>> Integer.SIZE) * (chunks.length() * 5 / 8)) % chunks.length();
+  private void list(int place, int[] cells) {
+    long hash = IdHash.of(word(place, 0), word(place, 1));
+    int at = homeOf(hash, cells);
+    while (cells[at] != 0) {
+      at = (at + 1) & (cells.length - 1);
+    }
+    CELLS.setRelease(cells, at, ((int) hash & ~placeMask) | (place + 1));
   }
 
-  private long wordOf(Chunk chunk, long slot, int at) {
+  /** Each wait for memory is in a loop so short that many overlap. */
+  private void guessPlaces(
+      int[] cells, KeyIds ids, int[] entries, int from, int count, int[] group) {
+    for (int n = 0; n < count; n++) {
+      group[n] = homeOf(hashOf(ids, entries[from + n]), cells);
+    }
+    long sum = 0;
+    for (int n = 0; n < count; n++) {
+      sum += cells[group[n]];
+    }
+    for (int n = 0; n < count; n++) {
+      group[n] = placeAt(cells, nextLike(hashOf(ids, entries[from + n]), cells, group[n]));
+    }
+    for (int n = 0; n < count; n++) {
+      sum += group[n] == NO_PLACE ? 0 : word(group[n], 0) + word(group[n], PLACE_WORDS - 1);
+    }
+    if (sum == Long.MIN_VALUE) {
+      sink = sum;
+    }
+  }
+
+  private int find(long hi, long lo) {
+    int[] cells = index;
+    long hash = IdHash.of(hi, lo);
+    for (int at = homeOf(hash, cells); ; at = (at + 1) & (cells.length - 1)) {
+      at = nextLike(hash, cells, at);
+      int place = placeAt(cells, at);
+      if (place == NO_PLACE || holds(place, hi, lo)) {
+        return place;
+      }
+    }
+  }
+
+  /** The first cell from there that is free, or has the hash's bits. */
+  private int nextLike(long hash, int[] cells, int start) {
+    int at = start;
+    while (cells[at] != 0 && ((cells[at] ^ (int) hash) & ~placeMask) != 0) {
+      at = (at + 1) & (cells.length - 1);
+    }
+    return at;
+  }
+
+  private int placeAt(int[] cells, int at) {
+    return ((int) CELLS.getAcquire(cells, at) & placeMask) - 1;
+  }
+
+  private boolean holds(int place, long hi, long lo) {
+    return word(place, 0) == hi && word(place, 1) == lo;
+  }
+
+  private long word(int place, int nth) {
     try {
-      return chunk.keys.get(JAVA_LONG, startOf(slot) + at);
+      return chunks[place >>> CHUNK_SHIFT].get(
+          JAVA_LONG_UNALIGNED, startOf(place) + (long) nth * Long.BYTES);
     } catch (IllegalStateException freedMeanwhile) {
       return 0;
     }
   }
 
-  private long startOf(long slot) {
-    return (slot & ((1L << chunkBits) - 1)) * KEY_SIZE;
+  private void set(int place, int nth, long word) {
+    chunks[place >>> CHUNK_SHIFT].set(
+        JAVA_LONG_UNALIGNED, startOf(place) + (long) nth * Long.BYTES, word);
   }
 
-  private long chunkBytes() {
-    return (long) KEY_SIZE << chunkBits;
+  private int nthPlace(int nth) {
+    return (nth / placesPerChunk) << CHUNK_SHIFT | (nth % placesPerChunk);
   }
 
-  private static int chunkBitsFor(ShardTable table) {
-    int bits = Integer.SIZE - Integer.numberOfLeadingZeros(table.size());
-    return Math.clamp(bits, LEAST_CHUNK_BITS, MOST_CHUNK_BITS);
+  /** So many keys leave a third of these free, at least. */
+  private int cellsFor(long keys) {
+    long most = Math.min(keys, (long) chunks.length * placesPerChunk);
+    return 2 * Integer.highestOneBit((int) (most + most / 2 + 1));
+  }
+
+  private static long startOf(int place) {
+    return (long) (place & ((1 << CHUNK_SHIFT) - 1)) * PLACE_BYTES;
+  }
+
+  private static long hashOf(KeyIds ids, int entry) {
+    return IdHash.of(ids.hi(entry), ids.lo(entry));
+  }
+
+  private static int homeOf(long hash, int[] cells) {
+    return (int) (hash >>> Integer.SIZE) & (cells.length - 1);
+  }
+
+  /** Each change of size means unwrapping every key again, so there are few sizes. */
+  private static int chunkBytesFor(ShardTable table) {
+    int rows = table.size();
+    return rows < 1 << 12 ? LEAST_CHUNK_BYTES : rows < 1 << 15 ? 64 << 10 : MOST_CHUNK_BYTES;
   }
 }

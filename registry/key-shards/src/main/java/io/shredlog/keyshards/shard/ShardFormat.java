@@ -103,13 +103,20 @@ public final class ShardFormat {
         }
       }
       case ERASE -> {
-        long[] packed = new long[in.remaining() / Long.BYTES];
-        in.asLongBuffer().get(packed);
-        return Optional.of(table.erase(new ErasureEntries(table.erasedThrough(), number, packed)));
+        return Optional.of(table.erase(erasureEntriesIn(command, table)));
       }
       default -> throw new IllegalStateException("unknown key shard command " + kind);
     }
     return Optional.of(NO_SLOTS);
+  }
+
+  /** Those of a command that erases. */
+  static ErasureEntries erasureEntriesIn(byte[] command, ShardTable table) {
+    var in = ByteBuffer.wrap(command).position(HEADER_BYTES - Long.BYTES);
+    long through = in.getLong();
+    long[] packed = new long[in.remaining() / Long.BYTES];
+    in.asLongBuffer().get(packed);
+    return new ErasureEntries(table.erasedThrough(), through, packed);
   }
 
   static StateMachine.Snapshot snapshot(ShardTable table, long lastCommand) {

@@ -1,5 +1,6 @@
 package io.shredlog.keyshards.shard;
 
+import java.util.stream.IntStream;
 import io.shredlog.env.Env;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
@@ -34,8 +35,9 @@ final class ShardLookup {
   private final LookupRequest question;
   private final @Nullable ReadAhead ahead;
 
-  // What the first look found. It stays true of a key, until that is zeroed.
+  // What the first look found: those asked about whose keys were not open, and their slots.
   private final ShardTable firstTable;
+  private final KeyIds unopened;
   private final long[] slots;
 
   ShardLookup(Env env, LedgerView view, ShardMachine shard, LookupRequest question) {
@@ -45,7 +47,9 @@ final class ShardLookup {
     this.question = question;
     this.ahead = question.size() < ReadAhead.FEWEST ? null : new ReadAhead();
     this.firstTable = shard.table();
-    this.slots = firstTable.slotsOf(question.ids());
+    OpenKeys open = shard.keyring().openKeysOf(firstTable);
+    this.unopened = open == null ? question.ids() : open.lacking(question.ids());
+    this.slots = firstTable.slotsOf(unopened);
   }
 
   CompletableFuture<LookupResults> answer(
@@ -78,11 +82,11 @@ final class ShardLookup {
 
   /** The ids asked about that have neither a row nor an erasure entry. */
   private KeyIds strangers() {
-    long[] ids = new long[2 * question.size()];
+    long[] ids = new long[2 * unopened.size()];
     int length = 0;
-    for (int i = 0; i < question.size(); i++) {
-      long hi = question.hi(i);
-      long lo = question.lo(i);
+    for (int i = 0; i < unopened.size(); i++) {
+      long hi = unopened.hi(i);
+      long lo = unopened.lo(i);
       if (slots[i] == ShardTable.NO_ROW && !view.erased().contains(hi, lo)) {
         ids[length++] = hi;
         ids[length++] = lo;
@@ -125,13 +129,19 @@ final class ShardLookup {
     OpenKeys open =
         question.kind() == LookupRequest.Kind.INSPECT ? null : shard.keyring().openKeysOf(table);
     var answers = LookupResults.blank(question);
+    int[] entries = IntStream.range(0, question.size()).toArray();
+    int closed = open == null ? entries.length : open.copy(question.ids(), entries, answers.keys());
+    // No key stays open past its erasure entry, so there is none to look for.
+    for (int n = closed; n < entries.length; n++) {
+      answers.set(entries[n], Verdict.KEY);
+    }
     boolean whole = true;
-    for (int i = 0; i < question.size() && whole; i++) {
-      readAhead(i, table, open);
+    for (int n = 0; n < closed && whole; n++) {
+      readAhead(entries, n, closed, table);
       if (question.kind() == LookupRequest.Kind.INSPECT) {
-        inspect(i, table, keyring, answers);
-      } else if (open == null || !copy(i, open, answers)) {
-        whole = lookUp(i, table, keyring, answers);
+        inspect(entries[n], table, keyring, answers);
+      } else {
+        whole = lookUp(entries[n], table, keyring, answers);
       }
     }
     // A wiped keyring makes every slot look punctured, so it must still be the one held.
@@ -141,17 +151,6 @@ final class ShardLookup {
     }
     answers.setMark(table.mark());
     return answers;
-  }
-
-  /** No key stays open past its erasure entry, so there is none to look for. */
-  private boolean copy(int i, OpenKeys open, LookupResults answers) {
-    boolean found =
-        shard.recordedSlots().include(slots[i])
-            && open.copy(slots[i], answers.bytes(), answers.keyAt(i));
-    if (found) {
-      answers.set(i, Verdict.KEY);
-    }
-    return found;
   }
 
   /**
@@ -181,18 +180,12 @@ final class ShardLookup {
     }
   }
 
-  private void readAhead(int next, ShardTable table, @Nullable OpenKeys open) {
+  private void readAhead(int[] entries, int next, int end, ShardTable table) {
     if (ahead != null && next % ReadAhead.GROUP == 0) {
-      int end = Math.min(question.size(), next + ReadAhead.GROUP);
-      for (int i = next; i < end; i++) {
-        if (open == null || slots[i] < 0) {
-          table.readAhead(question.hi(i), question.lo(i), ahead);
-        }
+      for (int n = next; n < Math.min(end, next + ReadAhead.GROUP); n++) {
+        table.readAhead(question.hi(entries[n]), question.lo(entries[n]), ahead);
       }
       ahead.run();
-      if (open != null) {
-        open.readAhead(slots, next, end, ahead);
-      }
     }
   }
 

@@ -74,7 +74,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     table.prepareOn(helper);
     table.name(number, entropy.nextLong());
     this.view = view;
-    this.keyring = new HeldKeyring(number, view, () -> table);
+    this.keyring = new HeldKeyring(number, view, () -> table, recordedSlots::include);
   }
 
   int number() {
@@ -120,24 +120,13 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
         && rows.unwrap(row, held, into, offset);
   }
 
-  /** Copies some entries' keys from those that are open, and says of each whether it was there. */
-  void copyOpenKeys(KeyIds ids, int[] entries, byte[] keys, IntConsumer copied, IntConsumer left) {
+  /** See {@link OpenKeys#copy}. */
+  int copyOpenKeys(KeyIds ids, int[] entries, byte[] keys) {
     ShardTable rows = table;
     OpenKeys open = keyring.openKeysOf(rows);
-    if (open == null || rows.registry() != view.registryTag()) {
-      Arrays.stream(entries).forEach(left);
-      return;
-    }
-    long[] slots = rows.slotsOf(ids.pick(entries));
-    var ahead = new ReadAhead();
-    for (int i = 0; i < slots.length; i++) {
-      if (i % ReadAhead.GROUP == 0) {
-        open.readAhead(slots, i, Math.min(slots.length, i + ReadAhead.GROUP), ahead);
-      }
-      boolean found =
-          recordedSlots.include(slots[i]) && open.copy(slots[i], keys, entries[i] * KEY_SIZE);
-      (found ? copied : left).accept(entries[i]);
-    }
+    return open == null || rows.registry() != view.registryTag()
+        ? entries.length
+        : open.copy(ids, entries, new OpenKeys.Target(keys, 0, KEY_SIZE));
   }
 
   /** Opens the table's keys while bulk work wants many, and then closes them. On one loop. */
@@ -298,7 +287,7 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
     int epoch = table.extent().epoch();
     Optional<long[]> slots = ShardFormat.apply(command.payload(), table);
     if (slots.isPresent() && slots.get().length > 0) {
-      keyring.puncture(slots.get());
+      keyring.puncture(ShardFormat.erasureEntriesIn(command.payload(), table));
     }
     if (ShardFormat.isLoad(command.payload())) {
       forgetSlotsDestroyedSince(epoch);
