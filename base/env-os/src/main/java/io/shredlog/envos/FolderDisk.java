@@ -1,5 +1,6 @@
 package io.shredlog.envos;
 
+import io.shredlog.env.Parcel;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FolderDisk implements Disk {
   /** The JDK copies a heap buffer through a native one of its size, which each thread keeps. */
-  static final int CHUNK_BYTES = 512 << 10;
+  static final int CHUNK_BYTES = Parcel.MOST_BYTES;
 
   /** A write that fails with less than this much room failed for want of it. */
   private static final long FULL_BYTES = 4 << 20;
@@ -317,8 +318,8 @@ public final class FolderDisk implements Disk {
 
     @Override
     public void write(long position, List<ByteBuffer> parts) {
-      ByteBuffer stage = Stages.take();
-      try {
+      try (var room = Parcel.take(CHUNK_BYTES)) {
+        ByteBuffer stage = room.bytes();
         long at = position;
         for (ByteBuffer part : parts) {
           for (int from = part.position(); from < part.limit(); ) {
@@ -333,8 +334,6 @@ public final class FolderDisk implements Disk {
           }
         }
         write(at, stage.flip());
-      } finally {
-        Stages.giveBack(stage);
       }
     }
 

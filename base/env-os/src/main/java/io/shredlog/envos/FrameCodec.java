@@ -1,5 +1,10 @@
 package io.shredlog.envos;
 
+import java.util.function.LongPredicate;
+import java.nio.ByteBuffer;
+import io.netty.channel.ChannelPromise;
+import io.netty.buffer.Unpooled;
+import io.shredlog.env.Parcel;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
@@ -21,10 +26,16 @@ final class FrameCodec extends ByteToMessageCodec<Frame> {
   private static final int LARGEST_GREETING = 1024;
   private static final Frame.Type[] TYPES = Frame.Type.values();
 
+  private final LongPredicate awaitsParcel;
   private int largestBody = LARGEST_GREETING;
   // The frame whose body is arriving. It is filled as bytes come, so nothing is copied twice.
   private @Nullable Frame arriving;
   private int arrived;
+
+  /** The test says, by its id, which reply is to be read into a parcel. */
+  FrameCodec(LongPredicate awaitsParcel) {
+    this.awaitsParcel = awaitsParcel;
+  }
 
   /** Until this is called, a stranger can make us hold only a few bytes. */
   void trust() {
@@ -32,16 +43,34 @@ final class FrameCodec extends ByteToMessageCodec<Frame> {
   }
 
   @Override
+  public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
+      throws Exception {
+    if (message instanceof Frame frame && frame.parcel() instanceof Parcel parcel) {
+      ByteBuf body = Unpooled.wrappedBuffer(parcel.bytes());
+      ByteBuf header = context.alloc().ioBuffer(HEADER_BYTES);
+      writeHeader(frame, body.readableBytes(), header);
+      context.write(header, context.voidPromise());
+      context.write(body, promise.unvoid()).addListener(_ -> parcel.close());
+    } else {
+      super.write(context, message, promise);
+    }
+  }
+
+  @Override
   protected void encode(ChannelHandlerContext context, Frame frame, ByteBuf out) {
     out.ensureWritable(HEADER_BYTES + Long.BYTES + frame.method().length() + frame.body().length);
+    writeHeader(frame, frame.body().length, out);
+    out.writeBytes(frame.body());
+  }
+
+  private static void writeHeader(Frame frame, int bodyLength, ByteBuf out) {
     Long due = frame.dueNanos();
     out.writeByte(frame.type().ordinal() | (due == null ? 0 : HAS_DUE_TIME)).writeLong(frame.id());
-    out.writeByte(frame.method().length()).writeInt(frame.body().length);
+    out.writeByte(frame.method().length()).writeInt(bodyLength);
     if (due != null) {
       out.writeLong(due);
     }
     out.writeCharSequence(frame.method(), US_ASCII);
-    out.writeBytes(frame.body());
   }
 
   @Override
@@ -50,11 +79,17 @@ final class FrameCodec extends ByteToMessageCodec<Frame> {
     if (frame == null) {
       return;
     }
-    int count = Math.min(in.readableBytes(), frame.body().length - arrived);
-    in.readBytes(frame.body(), arrived, count);
+    ByteBuffer parcel = frame.parcel() == null ? null : frame.parcel().bytes();
+    int length = parcel == null ? frame.body().length : parcel.limit();
+    int count = Math.min(in.readableBytes(), length - arrived);
+    if (parcel == null) {
+      in.readBytes(frame.body(), arrived, count);
+    } else {
+      in.readBytes(parcel.slice(arrived, count));
+    }
     arrived += count;
     arriving = frame;
-    if (arrived == frame.body().length) {
+    if (arrived == length) {
       arriving = null;
       arrived = 0;
       out.add(frame);
@@ -77,7 +112,9 @@ final class FrameCodec extends ByteToMessageCodec<Frame> {
       throw new CorruptedFrameException("not a frame, or too large a one");
     }
     Long due = dueBytes == 0 ? null : in.readLong();
-    return new Frame(
-        TYPES[type], id, in.readString(nameLength, US_ASCII), new byte[bodyLength], due);
+    String name = in.readString(nameLength, US_ASCII);
+    return TYPES[type] == Frame.Type.REPLY && bodyLength <= Parcel.MOST_BYTES && awaitsParcel.test(id)
+        ? Frame.reply(id, Parcel.take(bodyLength))
+        : new Frame(TYPES[type], id, name, new byte[bodyLength], due);
   }
 }

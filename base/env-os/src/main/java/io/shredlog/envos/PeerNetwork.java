@@ -193,7 +193,7 @@ public final class PeerNetwork implements AutoCloseable {
       handler.setHandshakeTimeout(OPENING_SECONDS, TimeUnit.SECONDS);
       channel.pipeline().addLast(handler);
     }
-    var codec = new FrameCodec();
+    var codec = new FrameCodec(endpoint::awaitsParcel);
     channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
     channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8192, 1 << 20));
     channel.pipeline().addLast(new TurnFlush(), codec);

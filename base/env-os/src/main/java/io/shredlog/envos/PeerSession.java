@@ -142,6 +142,8 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
   private static void answer(Channel channel, Frame frame) {
     if (channel.isWritable()) {
       channel.writeAndFlush(frame, channel.voidPromise());
+    } else {
+      frame.drop();
     }
   }
 

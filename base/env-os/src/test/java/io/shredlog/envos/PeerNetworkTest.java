@@ -1,5 +1,8 @@
 package io.shredlog.envos;
 
+import io.shredlog.env.Rpc;
+import java.util.stream.IntStream;
+import io.shredlog.env.Parcel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -159,6 +162,41 @@ class PeerNetworkTest {
         .cause()
         .isInstanceOfSatisfying(
             Refusal.class, r -> assertThat(r.leader()).isEqualTo(new NodeId(9)));
+  }
+
+  @Test
+  void parcelsCrossIntactWhileTheirMemoryIsReusedAndReadAsPlainBytesToo() {
+    var parcels = new Method<>("parcel", Method.Lane.FILES, Codec.BYTES, Parcel.CODEC);
+    Rpc server = networks.getFirst().rpc();
+    server.serve(
+        parcels,
+        (_, bytes) -> {
+          var parcel = Parcel.take(bytes.length);
+          parcel.bytes().put(bytes);
+          return CompletableFuture.completedFuture(parcel);
+        });
+    var random = new Random(1);
+    List<byte[]> sent =
+        IntStream.concat(IntStream.of(0, 1, Parcel.MOST_BYTES), random.ints(30, 0, Parcel.MOST_BYTES))
+            .mapToObj(byte[]::new)
+            .toList();
+    sent.forEach(random::nextBytes);
+    Duration limit = Duration.ofSeconds(60);
+    for (Rpc caller : List.of(network(2, "secret").rpc(), server)) {
+      var replies = sent.stream().map(bytes -> caller.call(SERVER, parcels, bytes, limit)).toList();
+      for (int n = 0; n < sent.size(); n++) {
+        try (Parcel reply = replies.get(n).join()) {
+          assertThat(reply.bytes()).isEqualTo(ByteBuffer.wrap(sent.get(n)));
+        }
+      }
+    }
+    // Release 0.3.0 has arrays at both ends.
+    Rpc client = networks.getLast().rpc();
+    var asBytes = new Method<>("parcel", Method.Lane.FILES, Codec.BYTES, Codec.BYTES);
+    var asParcel = new Method<>("echo", Method.Lane.FILES, Codec.BYTES, Parcel.CODEC);
+    assertThat(client.call(SERVER, asBytes, sent.getLast(), limit).join()).isEqualTo(sent.getLast());
+    assertThat(client.call(SERVER, asParcel, sent.getLast(), limit).join().bytes())
+        .isEqualTo(ByteBuffer.wrap(sent.getLast()));
   }
 
   @Test

@@ -39,8 +39,14 @@ public final class RpcEndpoint implements Rpc {
       Method<?, R> method,
       CompletableFuture<R> result,
       @Nullable RequestScope requestScope) {
-    void answer(byte[] body) {
-      RequestScope.runWithin(requestScope, () -> result.complete(method.reply().decode(body)));
+    void answer(Frame reply) {
+      RequestScope.runWithin(requestScope, () -> result.complete(decode(reply)));
+    }
+
+    @SuppressWarnings("unchecked") // Only a call that awaits a parcel is sent one.
+    private R decode(Frame reply) {
+      Parcel parcel = reply.parcel();
+      return parcel != null ? (R) parcel : method.reply().decode(reply.body());
     }
 
     void fail(Refusal refusal) {
@@ -158,6 +164,12 @@ public final class RpcEndpoint implements Rpc {
     return target != null && target.method().lane() == lane;
   }
 
+  /** Whether the reply of this id is best read into a {@link Parcel}. */
+  public boolean awaitsParcel(long id) {
+    Call<?> call = calls.get(id);
+    return call != null && Parcel.CODEC.equals(call.method().reply());
+  }
+
   /** A frame has arrived. Any answer to it goes to {@code back}. */
   public void received(NodeId from, Frame frame, Consumer<Frame> back) {
     switch (frame.type()) {
@@ -175,7 +187,9 @@ public final class RpcEndpoint implements Rpc {
       case REPLY -> {
         Call<?> call = calls.get(frame.id());
         if (call != null && call.to().equals(from)) {
-          call.answer(frame.body());
+          call.answer(frame);
+        } else {
+          frame.drop();
         }
       }
       case REFUSAL -> {
@@ -246,7 +260,7 @@ public final class RpcEndpoint implements Rpc {
   }
 
   private static <R> Frame reply(Served<?, R> target, Frame request, R reply) {
-    return new Frame(Frame.Type.REPLY, request.id(), "", target.method().reply().encode(reply));
+    return reply instanceof Parcel parcel ? Frame.reply(request.id(), parcel) : new Frame(Frame.Type.REPLY, request.id(), "", target.method().reply().encode(reply));
   }
 
   private static Frame refusal(Frame request, Refusal refusal) {

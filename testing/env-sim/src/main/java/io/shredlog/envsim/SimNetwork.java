@@ -198,7 +198,7 @@ public final class SimNetwork {
                     copy,
                     answer -> {
                       if (first) {
-                        deliver(receiver, sender, lane, answer, method, replyHearer);
+                        deliver(receiver, sender, lane, answer.unpacked(), method, replyHearer);
                       }
                     });
           });

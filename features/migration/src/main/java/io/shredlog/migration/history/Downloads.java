@@ -1,5 +1,6 @@
 package io.shredlog.migration.history;
 
+import io.shredlog.env.Parcel;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -10,7 +11,6 @@ import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.env.Workers;
 import io.shredlog.raft.GroupId;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
 final class Downloads {
   private record Part(GroupId group, RangeRef file, long position) {}
 
-  private static final Method<Part, byte[]> READ =
-      new Method<>("migration.read-file", Method.Lane.FILES, Codec.cbor(Part.class), Codec.BYTES);
+  private static final Method<Part, Parcel> READ =
+      new Method<>("migration.read-file", Method.Lane.FILES, Codec.cbor(Part.class), Parcel.CODEC);
 
   private static final int PART_BYTES = 448 << 10;
 
@@ -75,25 +75,27 @@ final class Downloads {
   private CompletableFuture<Void> fetchRest(
       History history, RangeRef file, NodeId source, TemporaryFile draft) {
 
-    var parts = new ArrayList<CompletableFuture<byte[]>>();
+    var parts = new ArrayList<CompletableFuture<Parcel>>();
     for (long at = draft.size();
         at < file.bytes() && parts.size() < PARTS_AT_ONCE;
         at += PART_BYTES) {
       parts.add(env.rpc().call(source, READ, new Part(history.group(), file, at), PART_TIMEOUT));
     }
     return Futures.all(parts)
-        .thenComposeAsync(
+        .thenAcceptAsync(
             fetched -> {
               history.requireCurrent(file);
-              fetched.forEach(bytes -> draft.append(ByteBuffer.wrap(bytes)));
-              return draft.size() < file.bytes()
-                  ? syncs.ifDue(draft).thenCompose(_ -> fetchRest(history, file, source, draft))
-                  : syncs.now(draft);
+              fetched.forEach(part -> draft.append(part.bytes()));
             },
-            env.threads().disk());
+            env.threads().disk())
+        .whenComplete((_, _) -> parts.forEach(part -> part.thenAccept(Parcel::close)))
+        .thenCompose(
+            _ -> draft.size() < file.bytes()
+                  ? syncs.ifDue(draft).thenCompose(_ -> fetchRest(history, file, source, draft))
+                  : syncs.now(draft));
   }
 
-  private byte[] read(Part part) {
+  private Parcel read(Part part) {
     return histories
         .require(part.group())
         .rangeFiles()

@@ -1,5 +1,6 @@
 package io.shredlog.migration.history;
 
+import io.shredlog.env.Parcel;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shredlog.env.Disk;
@@ -91,7 +92,7 @@ public final class RangeFile implements AutoCloseable {
     for (int block = first; block < end; block++) {
       ByteBuffer stored = content.slice(content.position(), length(block));
       content.position(content.position() + length(block));
-      check(block, stored);
+      check(block, checksum(stored));
       BatchHeader.split(stored)
           .forEach(batch -> batches.add(new StoredBatch(batch, Form.SEALED, hasher)));
     }
@@ -100,15 +101,18 @@ public final class RangeFile implements AutoCloseable {
 
   /** Reads every block back, and checks it. */
   public void checkAll() {
-    ByteBuffer buffer = ByteBuffer.allocate(0);
-    long position = HEADER_BYTES;
-    for (int block = 0; block < blocks(); block++) {
-      if (buffer.capacity() < length(block)) {
-        buffer = ByteBuffer.allocate(length(block) + length(block) / 4);
+    try (var room = Parcel.take(Parcel.MOST_BYTES)) {
+      long position = HEADER_BYTES;
+      for (int block = 0; block < blocks(); block++) {
+        var crc = new CRC32C();
+        for (long end = position + length(block); position < end; ) {
+          ByteBuffer part = room.bytes().limit((int) Math.min(Parcel.MOST_BYTES, end - position));
+          file.read(position, part);
+          position += part.limit();
+          crc.update(part.flip());
+        }
+        check(block, (int) crc.getValue());
       }
-      file.read(position, buffer.clear().limit(length(block)));
-      check(block, buffer.flip());
-      position += length(block);
     }
   }
 
@@ -144,8 +148,8 @@ public final class RangeFile implements AutoCloseable {
     return index.getInt(block * ENTRY_BYTES + Long.BYTES);
   }
 
-  private void check(int block, ByteBuffer content) {
-    require(checksum(content) == index.getInt(block * ENTRY_BYTES + Long.BYTES + Integer.BYTES));
+  private void check(int block, int checksum) {
+    require(checksum == index.getInt(block * ENTRY_BYTES + Long.BYTES + Integer.BYTES));
   }
 
   private ByteBuffer read(long position, int bytes) {

@@ -1,5 +1,6 @@
 package io.shredlog.migration.history;
 
+import io.shredlog.env.Parcel;
 import io.shredlog.env.Disk;
 import io.shredlog.env.DiskFile;
 import io.shredlog.env.DiskFullException;
@@ -9,7 +10,6 @@ import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.sealing.PersonHasher;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -168,12 +168,13 @@ public final class RangeFiles {
   }
 
   /** Raw bytes of a file, for a peer that will check them. */
-  byte[] bytes(RangeRef ref, long position, int maxBytes) {
+  Parcel bytes(RangeRef ref, long position, int maxBytes) {
+    var part = Parcel.take((int) Math.min(maxBytes, ref.bytes() - position));
     try (DiskFile file = disk.open(path(ref.fileName()))) {
-      byte[] bytes = new byte[(int) Math.min(maxBytes, ref.bytes() - position)];
-      file.read(position, ByteBuffer.wrap(bytes));
-      return bytes;
+      file.read(position, part.bytes());
+      return part;
     } catch (UncheckedIOException e) {
+      part.close();
       throw lacking();
     }
   }
