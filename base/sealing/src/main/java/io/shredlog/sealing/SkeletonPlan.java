@@ -79,10 +79,17 @@ final class SkeletonPlan {
     return programs[MOST_PROGRAMS - 1] == null && misses >= missesDue;
   }
 
-  /** Puts it in the caller's table of those last met, and returns whether it was still there. */
+  /**
+   * Puts it in the caller's table of those last met, and returns whether it was still there. Two
+   * share each pair of places, and one with a program needs none, so a few never shut each other out.
+   */
   boolean meet(int[] lately) {
-    int place = number & (lately.length - 1);
-    boolean wasThere = lately[place] == number;
+    int place = number & (lately.length - 2);
+    if (programs[0] != null || lately[place] == number) {
+      return true;
+    }
+    boolean wasThere = lately[place + 1] == number;
+    lately[place + 1] = lately[place];
     lately[place] = number;
     return wasThere;
   }
