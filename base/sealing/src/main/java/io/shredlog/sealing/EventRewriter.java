@@ -59,19 +59,29 @@ final class EventRewriter {
   }
 
   void begin(EventBatch events, int event, Form form, int firstHole) {
-    this.events = events;
-    this.event = event;
+    beginListing(events, event);
     this.headers = OwnHeaders.producerHeaders(events, event, form);
     this.firstHole = firstHole;
-    edits.truncate(0);
-    if (!moves.isEmpty()) {
-      moves.clear();
-    }
     erasedHeader = null;
     erased.clear();
     lost.clear();
     fills.clear();
     fills.put(NULL);
+  }
+
+  /** Starts on an event whose edits will only be asked about, and not written. */
+  @SuppressWarnings("ReferenceEquality")
+  void beginListing(EventBatch events, int event) {
+    // Storing a reference costs a memory fence under some collectors.
+    if (this.events != events) {
+      this.events = events;
+    }
+    this.event = event;
+    firstHole = 0;
+    edits.truncate(0);
+    if (!moves.isEmpty()) {
+      moves.clear();
+    }
   }
 
   /** Leaves the next hole as it is. */

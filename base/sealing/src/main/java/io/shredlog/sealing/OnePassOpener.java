@@ -23,7 +23,7 @@ final class OnePassOpener {
   private static final int NULL_BYTES = 4;
   private static final int MOST_OTHER_BYTES = 16;
 
-  // Each hole has a row of these.
+  // Each hole has a row of these. Its place is a header's number, or the distance from the last.
   private static final int KIND = 0;
   private static final int ENVELOPE = 1;
   private static final int PLACE = 2;
@@ -36,6 +36,7 @@ final class OnePassOpener {
   private final Bytes plaintext;
   private int[] holes = new int[16 * COLUMNS];
   private int holeCount;
+  private int firstEnvelope;
 
   // By envelope: where its next fill lies in the plaintext, and where it ends.
   private int[] next = new int[16];
@@ -57,6 +58,7 @@ final class OnePassOpener {
     }
     int end = events.bodyStart(event) + events.bodyLength(event);
     holeCount = 0;
+    firstEnvelope = first;
     if (count == 0) {
       return nonce == end && write(events, event, 0, body);
     }
@@ -69,27 +71,19 @@ final class OnePassOpener {
     }
   }
 
-  /** How many holes the event last opened has. */
-  int holeCount() {
-    return holeCount;
-  }
-
-  Kind kind(int hole) {
-    return Kind.ALL[holes[hole * COLUMNS + KIND]];
-  }
-
-  /** Which of the event's envelopes filled it. */
-  int envelope(int hole) {
-    return holes[hole * COLUMNS + ENVELOPE];
-  }
-
-  /** A header's number, or how far a JSON value is from the one before in the stored value. */
-  int place(int hole) {
-    return holes[hole * COLUMNS + PLACE];
-  }
-
-  int fillLength(int hole) {
-    return holes[hole * COLUMNS + FILL_LENGTH];
+  /** Gives the holes of the event last opened, whose value starts there, and what filled each. */
+  void list(int valueStart, PersonalSpans spans, EventRewriter edits) {
+    int place = valueStart;
+    for (int row = 0; row < holeCount * COLUMNS; row += COLUMNS) {
+      int envelope = firstEnvelope + holes[row + ENVELOPE];
+      if (holes[row + KIND] == JSON_VALUE) {
+        place += holes[row + PLACE];
+        spans.add(Kind.JSON_VALUE, place, NULL_BYTES, 0, envelope);
+      } else {
+        spans.add(Kind.ALL[holes[row + KIND]], 0, 0, holes[row + PLACE], envelope);
+      }
+      edits.fill(holes[row + FILL_START], holes[row + FILL_LENGTH]);
+    }
   }
 
   /** Whether all headers but the last are served as they are stored. */

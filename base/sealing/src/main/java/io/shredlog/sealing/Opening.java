@@ -68,7 +68,7 @@ public final class Opening {
 
   final EventRewriter editor = new EventRewriter(holes);
   private final EnvelopeCipher cipher = new EnvelopeCipher();
-  final OnePassOpener onePass = new OnePassOpener(this, cipher, editor.fills);
+  private final OnePassOpener onePass = new OnePassOpener(this, cipher, editor.fills);
   private final Map<String, String> typesSeen = new LinkedHashMap<>();
   private NameTable<String> typeTable = new NameTable<>(typesSeen);
   private EventBatch events = new EventBatch();
@@ -357,8 +357,8 @@ public final class Opening {
     if (!usesOnePass || starts.get(event, FORMAT) != ProgramWriter.FORMAT) {
       return false;
     }
-    int first = firstEnvelope(event);
-    int end = firstEnvelope(event + 1);
+    int first = starts.get(event, FIRST_ENVELOPE);
+    int end = starts.get(event + 1, FIRST_ENVELOPE);
     for (int envelope = first; envelope < end; envelope++) {
       if (envelopes.get(envelope, KEY_COUNT) != 1
           || keys.outcome(keyEntries.get(envelopes.get(envelope, FIRST_KEY), 0))
@@ -370,8 +370,11 @@ public final class Opening {
     return onePass.open(events, event, first, end - first, starts.get(event, NONCE_START), body);
   }
 
-  int firstEnvelope(int event) {
-    return starts.get(event, FIRST_ENVELOPE);
+  /** Leaves the holes of the event just opened in one pass, and their fills' lengths. */
+  void listHoles(int event) {
+    holes.clear();
+    editor.beginListing(events, event);
+    onePass.list(events.valueStart(event), holes, editor);
   }
 
   /** Readies the cipher for an envelope, and returns the size of its plaintext. */

@@ -209,11 +209,6 @@ final class ProgramWriter {
     return end;
   }
 
-  /** Whether JSON's null is there, in a sealed event's value. */
-  static boolean isNull(byte[] sealed, int at) {
-    return ((long) EnvelopeCipher.LONG.get(sealed, at) ^ NULL) >>> Integer.SIZE == 0;
-  }
-
   static int putField(byte[] from, int start, int length, byte[] out, int at) {
     return put(from, start, Math.max(0, length), out, Bytes.writeVarint(out, at, length));
   }

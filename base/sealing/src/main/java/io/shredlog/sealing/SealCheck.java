@@ -47,7 +47,6 @@ public final class SealCheck {
   private boolean isMasked;
   private SealedPage page = new SealedPage();
   private int event;
-  private boolean tookOnePass;
 
   /** The envelope that has been found to be under all of the event's keys, which may be many. */
   private int jointEnvelope;
@@ -73,12 +72,7 @@ public final class SealCheck {
     this.page = page;
     this.event = event;
     opened.clear();
-    tookOnePass = page.openInOnePass(event, opened);
-    if (tookOnePass || !page.unseal(event)) {
-      return tookOnePass;
-    }
-    page.opening.write(event, false, opened);
-    return true;
+    return page.open(event, opened);
   }
 
   /** The CRC-32C of the original's masked body. */
@@ -127,73 +121,20 @@ public final class SealCheck {
 
   /** What is wrong with the event that has opened, if anything. */
   public @Nullable Flaw flaw() {
-    boolean same = opensToExpected();
-    if (tookOnePass) {
-      if (same && hasJustTheHolesDue()) {
-        return null;
-      }
-      // Only the general path leaves what is needed to name a flaw, or to excuse one. The bytes
-      // that are judged stay those that readers get.
-      tookOnePass = false;
-      same &= page.unseal(event);
-    }
-    if (!same) {
-      return Flaw.CHANGED;
-    }
-    if (OwnHeaders.hasStray(page.events(), event)) {
-      return Flaw.IN_THE_CLEAR;
-    }
-    Flaw flaw = flawInHoles();
-    return flaw != null || isWithheldRightly() ? flaw : Flaw.WRONG_KEY;
-  }
-
-  private boolean opensToExpected() {
     EventBatch original = plan.events();
     EventBatch sealed = page.events();
     boolean same =
         isMasked
             ? opensTo(masked.array(), 0, masked.size())
             : opensTo(original.bytes(), original.bodyStart(old), original.bodyLength(old));
-    return same && original.timestamp(old) == sealed.timestamp(event);
-  }
-
-  /**
-   * The plainest case of {@link #flawInHoles}, for an event that opened in one pass: nobody is
-   * erased, and the holes pair off.
-   */
-  private boolean hasJustTheHolesDue() {
-    OnePassOpener found = page.opening.onePass;
-    PersonalSpans due = plan.holes;
-    if (isMasked
-        || plan.verdicts.underQuarantineKey.get(old)
-        || found.holeCount() != plan.editedTo - plan.editedFrom) {
-      return false;
+    if (!same || original.timestamp(old) != sealed.timestamp(event)) {
+      return Flaw.CHANGED;
     }
-    EventBatch sealed = page.events();
-    int place = sealed.valueStart(event);
-    int shift = place - plan.events().valueStart(old);
-    int firstEnvelope = page.opening.firstEnvelope(event);
-    boolean right = true;
-    for (int nth = 0, hole = plan.editedFrom; right && hole < plan.editedTo; nth++, hole++) {
-      Kind kind = found.kind(nth);
-      if (kind == Kind.JSON_VALUE) {
-        place += found.place(nth);
-        right =
-            place == due.start(hole) + shift
-                && found.fillLength(nth) == due.length(hole)
-                && ProgramWriter.isNull(sealed.bytes(), place);
-        shift += NULL.length - due.length(hole);
-      } else {
-        right = found.place(nth) == due.position(hole) && (kind != Kind.KEY || sealed.keyLength(event) < 0);
-      }
-      boolean likeLast =
-          nth > 0 && found.envelope(nth) == found.envelope(nth - 1) && due.owner(hole) == due.owner(hole - 1);
-      right &=
-          kind == due.kind(hole)
-              && (likeLast
-                  || plan.areKeysOf(old, due.owner(hole), page.opening, firstEnvelope + found.envelope(nth)));
+    if (OwnHeaders.hasStray(sealed, event)) {
+      return Flaw.IN_THE_CLEAR;
     }
-    return right;
+    Flaw flaw = flawInHoles();
+    return flaw != null || isWithheldRightly() ? flaw : Flaw.WRONG_KEY;
   }
 
   /**

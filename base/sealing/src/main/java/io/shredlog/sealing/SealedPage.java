@@ -38,9 +38,17 @@ public final class SealedPage {
     return opening.type(event);
   }
 
-  /** See {@link Opening#openInOnePass}. */
-  boolean openInOnePass(int event, Bytes body) {
-    return !unreadable.get(event) && opening.openInOnePass(event, body);
+  /** As {@link #unseal}, and appends the body that such a reader gets. */
+  boolean open(int event, Bytes body) {
+    if (!unreadable.get(event) && opening.openInOnePass(event, body)) {
+      opening.listHoles(event);
+      return true;
+    }
+    boolean opens = unseal(event);
+    if (opens) {
+      opening.write(event, false, body);
+    }
+    return opens;
   }
 
   /**
