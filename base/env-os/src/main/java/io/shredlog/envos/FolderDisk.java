@@ -1,6 +1,5 @@
 package io.shredlog.envos;
 
-import io.shredlog.env.Parcel;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -10,6 +9,7 @@ import io.shredlog.env.Disk;
 import io.shredlog.env.DiskFile;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
+import io.shredlog.env.Parcel;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;

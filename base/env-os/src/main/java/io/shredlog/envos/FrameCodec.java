@@ -1,19 +1,19 @@
 package io.shredlog.envos;
 
-import java.util.function.LongPredicate;
-import java.nio.ByteBuffer;
-import io.netty.channel.ChannelPromise;
-import io.netty.buffer.Unpooled;
-import io.shredlog.env.Parcel;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPromise;
 import io.netty.handler.codec.ByteToMessageCodec;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.shredlog.env.Frame;
+import io.shredlog.env.Parcel;
 import io.shredlog.env.Rpc;
+import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,7 +113,9 @@ final class FrameCodec extends ByteToMessageCodec<Frame> {
     }
     Long due = dueBytes == 0 ? null : in.readLong();
     String name = in.readString(nameLength, US_ASCII);
-    return TYPES[type] == Frame.Type.REPLY && bodyLength <= Parcel.MOST_BYTES && awaitsParcel.test(id)
+    return TYPES[type] == Frame.Type.REPLY
+            && bodyLength <= Parcel.MOST_BYTES
+            && awaitsParcel.test(id)
         ? Frame.reply(id, Parcel.take(bodyLength))
         : new Frame(TYPES[type], id, name, new byte[bodyLength], due);
   }

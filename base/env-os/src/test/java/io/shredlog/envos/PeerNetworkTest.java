@@ -1,8 +1,5 @@
 package io.shredlog.envos;
 
-import io.shredlog.env.Rpc;
-import java.util.stream.IntStream;
-import io.shredlog.env.Parcel;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -10,8 +7,10 @@ import io.shredlog.env.Codec;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.OlderPeers;
+import io.shredlog.env.Parcel;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.env.Rpc;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -27,6 +26,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -177,7 +177,8 @@ class PeerNetworkTest {
         });
     var random = new Random(1);
     List<byte[]> sent =
-        IntStream.concat(IntStream.of(0, 1, Parcel.MOST_BYTES), random.ints(30, 0, Parcel.MOST_BYTES))
+        IntStream.concat(
+                IntStream.of(0, 1, Parcel.MOST_BYTES), random.ints(30, 0, Parcel.MOST_BYTES))
             .mapToObj(byte[]::new)
             .toList();
     sent.forEach(random::nextBytes);
@@ -194,7 +195,8 @@ class PeerNetworkTest {
     Rpc client = networks.getLast().rpc();
     var asBytes = new Method<>("parcel", Method.Lane.FILES, Codec.BYTES, Codec.BYTES);
     var asParcel = new Method<>("echo", Method.Lane.FILES, Codec.BYTES, Parcel.CODEC);
-    assertThat(client.call(SERVER, asBytes, sent.getLast(), limit).join()).isEqualTo(sent.getLast());
+    assertThat(client.call(SERVER, asBytes, sent.getLast(), limit).join())
+        .isEqualTo(sent.getLast());
     assertThat(client.call(SERVER, asParcel, sent.getLast(), limit).join().bytes())
         .isEqualTo(ByteBuffer.wrap(sent.getLast()));
   }

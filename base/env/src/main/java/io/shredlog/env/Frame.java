@@ -9,7 +9,12 @@ import org.jspecify.annotations.Nullable;
  * @param parcel a reply's bytes, if they are not in the body. Whoever has the frame holds it.
  */
 public record Frame(
-    Type type, long id, String method, byte[] body, @Nullable Long dueNanos, @Nullable Parcel parcel) {
+    Type type,
+    long id,
+    String method,
+    byte[] body,
+    @Nullable Long dueNanos,
+    @Nullable Parcel parcel) {
   public Frame(Type type, long id, String method, byte[] body, @Nullable Long dueNanos) {
     this(type, id, method, body, dueNanos, null);
   }

@@ -260,7 +260,9 @@ public final class RpcEndpoint implements Rpc {
   }
 
   private static <R> Frame reply(Served<?, R> target, Frame request, R reply) {
-    return reply instanceof Parcel parcel ? Frame.reply(request.id(), parcel) : new Frame(Frame.Type.REPLY, request.id(), "", target.method().reply().encode(reply));
+    return reply instanceof Parcel parcel
+        ? Frame.reply(request.id(), parcel)
+        : new Frame(Frame.Type.REPLY, request.id(), "", target.method().reply().encode(reply));
   }
 
   private static Frame refusal(Frame request, Refusal refusal) {

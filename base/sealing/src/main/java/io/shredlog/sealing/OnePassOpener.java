@@ -1,14 +1,15 @@
 package io.shredlog.sealing;
 
-import io.shredlog.sealing.json.Utf8;
-import static io.shredlog.sealing.ProgramWriter.putField;
 import static io.shredlog.sealing.ProgramWriter.put;
+import static io.shredlog.sealing.ProgramWriter.putField;
+
 import io.shredlog.records.BadBatchException;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.Cursor;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.cipher.Gcm;
+import io.shredlog.sealing.json.Utf8;
 
 /**
  * Opens, in one pass, an event such as {@link ProgramWriter} writes whose every key is at hand. It
@@ -64,7 +65,8 @@ final class OnePassOpener {
     }
     try {
       int ciphertext = readHoles(events.bytes(), nonce, end, count);
-      return ciphertext >= 0 && decrypt(events, event, first, count, nonce, ciphertext)
+      return ciphertext >= 0
+          && decrypt(events, event, first, count, nonce, ciphertext)
           && write(events, event, findFills(), body);
     } catch (BadBatchException _) {
       return false;
@@ -132,7 +134,7 @@ final class OnePassOpener {
     var sealed = new Cursor(bytes, ciphertext, events.bodyStart(event) + events.bodyLength(event));
     if (next.length < count) {
       next = new int[count];
- ends = new int[count];
+      ends = new int[count];
     }
     cipher.useNonce(bytes, nonce);
     cipher.bind(bytes, keyEnd, ciphertext - keyEnd, count);
@@ -146,7 +148,7 @@ final class OnePassOpener {
       }
       next[envelope] = size;
       size += length;
- ends[envelope] = size;
+      ends[envelope] = size;
     }
     return true;
   }
@@ -156,7 +158,8 @@ final class OnePassOpener {
     int[] rows = holes;
     int growth = 0;
     for (int row = 0; row < holeCount * COLUMNS; row += COLUMNS) {
-      var fill = new Cursor(plaintext.array(), next[rows[row + ENVELOPE]], ends[rows[row + ENVELOPE]]);
+      var fill =
+          new Cursor(plaintext.array(), next[rows[row + ENVELOPE]], ends[rows[row + ENVELOPE]]);
       int length = fill.varint(0, Integer.MAX_VALUE);
       rows[row + FILL_START] = fill.skip(length);
       rows[row + FILL_LENGTH] = length;

@@ -295,7 +295,11 @@ public final class Opening {
   public static boolean isSealed(EventBatch served, int event) {
     int last = served.headerCount(event) - 1;
     return last >= 0
-        && Utf8Names.is(OwnHeaders.SEALED, served.bytes(), served.headerNameStart(event, last), served.headerNameLength(event, last))
+        && Utf8Names.is(
+            OwnHeaders.SEALED,
+            served.bytes(),
+            served.headerNameStart(event, last),
+            served.headerNameLength(event, last))
         && served.headerValueLength(event, last) > 0;
   }
 

@@ -81,7 +81,8 @@ final class SkeletonPlan {
 
   /**
    * Puts it in the caller's table of those last met, and returns whether it was still there. Two
-   * share each pair of places, and one with a program needs none, so a few never shut each other out.
+   * share each pair of places, and one with a program needs none, so a few never shut each other
+   * out.
    */
   boolean meet(int[] lately) {
     int place = number & (lately.length - 2);

@@ -107,7 +107,8 @@ final class StencilCutter {
     byte[] owners = owners(stencil, scalars, storedIds);
     int[] gaps = IntStream.range(0, kinds.length).filter(gap -> kinds[gap] != NULL).toArray();
     var route =
-        new Route(type, kinds, pieces.toArray(Piece[]::new), gaps, owners, storedIds, other, others);
+        new Route(
+            type, kinds, pieces.toArray(Piece[]::new), gaps, owners, storedIds, other, others);
     routes.put(stencil, route);
     return route;
   }

@@ -12,7 +12,6 @@ final class ValueCutter {
   private static final int MOST_PIECES = 4096;
   static final int MOST_SCALARS = 64 << 10;
 
-
   /** After that many pieces of one hash, it is quicker to define another. */
   private static final int MOST_TRIES = 16;
 
@@ -239,7 +238,8 @@ final class ValueCutter {
   }
 
   /** Times and counters start as the last one did, so only the rest is stored. */
-  private static void dealNumber(Piece piece, byte[] bytes, int start, int length, Section section) {
+  private static void dealNumber(
+      Piece piece, byte[] bytes, int start, int length, Section section) {
     int shared = piece.share(bytes, start, length);
     int rest = length - shared;
     Bytes sizes = section.sizes;

@@ -67,7 +67,10 @@ final class JsonLexer {
         return at + 1;
       }
       escaped |= bytes[at] >= 0;
-      at = bytes[at] < 0 ? Utf8.afterRun(bytes, at, end) : bytes[at] == '\\' ? escape(bytes, at, end) : INVALID;
+      at =
+          bytes[at] < 0
+              ? Utf8.afterRun(bytes, at, end)
+              : bytes[at] == '\\' ? escape(bytes, at, end) : INVALID;
     }
     return INVALID;
   }

@@ -37,8 +37,10 @@ public final class Utf8 {
     allow(AFTER_ED, 0x80, 0x9f, ONE_MORE);
     allow(AFTER_F0, 0x90, 0xbf, TWO_MORE);
     allow(AFTER_F4, 0x80, 0x8f, TWO_MORE);
- ROWS[' '] |= IN_A_RUN;
- for (int value = 0x80; value < ROWS.length; value++) { ROWS[value] |= IN_A_RUN; }
+    ROWS[' '] |= IN_A_RUN;
+    for (int value = 0x80; value < ROWS.length; value++) {
+      ROWS[value] |= IN_A_RUN;
+    }
   }
 
   private Utf8() {}

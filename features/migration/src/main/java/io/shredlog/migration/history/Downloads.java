@@ -1,11 +1,11 @@
 package io.shredlog.migration.history;
 
-import io.shredlog.env.Parcel;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Parcel;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.env.Workers;
@@ -90,9 +90,10 @@ final class Downloads {
             env.threads().disk())
         .whenComplete((_, _) -> parts.forEach(part -> part.thenAccept(Parcel::close)))
         .thenCompose(
-            _ -> draft.size() < file.bytes()
-                  ? syncs.ifDue(draft).thenCompose(_ -> fetchRest(history, file, source, draft))
-                  : syncs.now(draft));
+            _ ->
+                draft.size() < file.bytes()
+                    ? syncs.ifDue(draft).thenCompose(_ -> fetchRest(history, file, source, draft))
+                    : syncs.now(draft));
   }
 
   private Parcel read(Part part) {

@@ -1,10 +1,10 @@
 package io.shredlog.migration.history;
 
-import io.shredlog.env.Parcel;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.shredlog.env.Disk;
 import io.shredlog.env.DiskFile;
+import io.shredlog.env.Parcel;
 import io.shredlog.env.Sha256;
 import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.partitions.StoredBatch;

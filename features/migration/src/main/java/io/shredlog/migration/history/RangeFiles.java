@@ -1,10 +1,10 @@
 package io.shredlog.migration.history;
 
-import io.shredlog.env.Parcel;
 import io.shredlog.env.Disk;
 import io.shredlog.env.DiskFile;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
+import io.shredlog.env.Parcel;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.partitions.StoredPage;

@@ -293,7 +293,8 @@ public final class Resolver implements Keys {
     bulkWorkSeen = true;
     int[] closed = hosted.copyOpenKeys(ids, everyEntry(batch), batch.secretKeys(), batch::setLive);
     int[] misses =
-        fillFromCache(batch, closed.clone(), bulkCache.keys(), entry -> isWorthCaching(batch, entry));
+        fillFromCache(
+            batch, closed.clone(), bulkCache.keys(), entry -> isWorthCaching(batch, entry));
     int sampled = 0;
     int found = 0;
     for (int entry : closed) {

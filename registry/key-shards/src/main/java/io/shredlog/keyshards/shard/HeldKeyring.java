@@ -1,10 +1,9 @@
 package io.shredlog.keyshards.shard;
 
-import io.shredlog.keeper.ErasureEntries;
-import java.util.function.LongPredicate;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
+import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardKeyring;
@@ -14,6 +13,7 @@ import io.shredlog.keyshards.table.RowTable;
 import io.shredlog.sealing.KeyId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +45,7 @@ final class HeldKeyring {
   private boolean closed;
 
   HeldKeyring(int shard, LedgerView view, Supplier<ShardTable> table, LongPredicate isRecorded) {
- this.isRecorded = isRecorded;
+    this.isRecorded = isRecorded;
     this.shard = shard;
     this.view = view;
     this.table = table;
@@ -182,8 +182,8 @@ final class HeldKeyring {
   }
 
   private void puncture(ShardTable rows, long hi, long lo) {
- int row = rows.find(hi, lo);
- long slot = row == RowTable.ABSENT ? Ledger.NO_SLOT : rows.slot(row);
+    int row = rows.find(hi, lo);
+    long slot = row == RowTable.ABSENT ? Ledger.NO_SLOT : rows.slot(row);
     ShardKeyring held = keyring;
     if (held != null && slot != Ledger.NO_SLOT) {
       held.puncture(slot);

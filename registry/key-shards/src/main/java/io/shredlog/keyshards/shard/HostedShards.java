@@ -15,7 +15,6 @@ import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keyshards.TableMark;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.keyshards.table.ReadAhead;
-import io.shredlog.keyshards.table.RowTable;
 import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.Replica;
 import io.shredlog.sealing.KeyId;
@@ -32,7 +31,6 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The key shard replicas on this node. Thread-safe. */

@@ -24,9 +24,9 @@ import java.util.stream.IntStream;
  * id, off the heap, so a look-up waits for memory twice at most. One thread at a time fills it; any
  * thread reads, with no lock.
  *
- * <p>Invariant: a place is only ever one person's, and each word of its key is either zero or right.
- * So a reader that meets the id and no zero has the whole key, whatever it raced with, and any other
- * unwraps the key itself.
+ * <p>Invariant: a place is only ever one person's, and each word of its key is either zero or
+ * right. So a reader that meets the id and no zero has the whole key, whatever it raced with, and
+ * any other unwraps the key itself.
  */
 final class OpenKeys {
   /** Where keys are wanted: an entry's starts at {@code first + entry * stride}. */

@@ -1,6 +1,5 @@
 package io.shredlog.keyshards.shard;
 
-import java.util.stream.IntStream;
 import io.shredlog.env.Env;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
@@ -16,6 +15,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

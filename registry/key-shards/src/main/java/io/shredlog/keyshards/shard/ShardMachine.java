@@ -16,7 +16,6 @@ import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.ledger.LedgerView;
-import io.shredlog.keyshards.table.ReadAhead;
 import io.shredlog.keyshards.table.RowTable;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.Replica;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**

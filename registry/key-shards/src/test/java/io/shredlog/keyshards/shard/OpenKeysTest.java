@@ -1,15 +1,15 @@
 package io.shredlog.keyshards.shard;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.shredlog.sealing.KeyIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keyshards.ledger.ErasedPeople;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.KeyIds;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +35,8 @@ class OpenKeysTest {
     OpenKeys open = filled(2 << 20);
 
     assertThat(open.bytes()).isEqualTo((2 << 20) + Integer.BYTES * (1 << 17));
-    assertThat(IntStream.range(0, table.size()).filter(row -> copies(open, row))).hasSize((2 << 20) / 48);
+    assertThat(IntStream.range(0, table.size()).filter(row -> copies(open, row)))
+        .hasSize((2 << 20) / 48);
     assertThat(filled(0).bytes()).isZero();
   }
 
@@ -43,7 +44,8 @@ class OpenKeysTest {
   void aReaderThatRacesWithFillingZeroingAndFreeingGetsTheKeyOrNothing() {
     create(0, 64);
     for (int round = 0; round < 300; round++) {
-      var open = new OpenKeys(table, keyring, new ErasedPeople(), slot -> slot < recorded.get(), 1 << 20);
+      var open =
+          new OpenKeys(table, keyring, new ErasedPeople(), slot -> slot < recorded.get(), 1 << 20);
       var writer =
           CompletableFuture.runAsync(
               () -> {
@@ -102,8 +104,8 @@ class OpenKeysTest {
     byte[] key = new byte[32];
     byte[] expected = new byte[32];
     long[] id = new long[2];
- table.copyId(row, id, 0);
- boolean found = open.copy(new KeyIds(id), new int[1], new OpenKeys.Target(key, 0, 32)) == 0;
+    table.copyId(row, id, 0);
+    boolean found = open.copy(new KeyIds(id), new int[1], new OpenKeys.Target(key, 0, 32)) == 0;
     if (found) {
       table.unwrap(row, keyring, expected, 0);
     }
@@ -112,7 +114,8 @@ class OpenKeysTest {
   }
 
   private OpenKeys filled(long mostBytes) {
-    var open = new OpenKeys(table, keyring, new ErasedPeople(), slot -> slot < recorded.get(), mostBytes);
+    var open =
+        new OpenKeys(table, keyring, new ErasedPeople(), slot -> slot < recorded.get(), mostBytes);
     while (open.isBehind()) {
       open.fillSome();
     }
