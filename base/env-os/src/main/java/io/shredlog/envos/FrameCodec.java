@@ -45,12 +45,12 @@ final class FrameCodec extends ByteToMessageCodec<Frame> {
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise)
       throws Exception {
-    if (message instanceof Frame frame && frame.parcel() instanceof Parcel parcel) {
-      ByteBuf body = Unpooled.wrappedBuffer(parcel.bytes());
+    if (message instanceof Frame frame && frame.parcel() != null) {
+      ByteBuf body = Unpooled.wrappedBuffer(frame.parcel().bytes());
       ByteBuf header = context.alloc().ioBuffer(HEADER_BYTES);
       writeHeader(frame, body.readableBytes(), header);
       context.write(header, context.voidPromise());
-      context.write(body, promise.unvoid()).addListener(_ -> parcel.close());
+      context.write(body, promise.unvoid()).addListener(_ -> frame.drop());
     } else {
       super.write(context, message, promise);
     }
