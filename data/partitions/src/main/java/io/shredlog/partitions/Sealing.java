@@ -1,5 +1,7 @@
 package io.shredlog.partitions;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -39,7 +41,9 @@ public final class Sealing {
   private final KeyBatch people = new KeyBatch();
   private final Map<KeyId, String> streamsByQuarantineKey = new LinkedHashMap<>();
   private final Set<String> streamsWithGuessedKeys = new LinkedHashSet<>();
-  private boolean hasKeys;
+  
+  /** Null until the keys have been found for all that was scanned. */
+  private @Nullable ErasureGuard ticket;
 
   public Sealing(Env env, Keys keys, Quarantines quarantines) {
     this.env = env;
@@ -69,7 +73,7 @@ public final class Sealing {
   }
 
   private void scanned(String streamId, StreamRules rules, SealPlan plan) {
-    hasKeys = false;
+    ticket = null;
     KeyId key = rules.quarantineKey();
     if (plan.usesQuarantineKey() && keys.erasedAt(key.hi(), key.lo()) == 0) {
       streamsByQuarantineKey.put(key, streamId);
@@ -99,11 +103,11 @@ public final class Sealing {
             : declareCopies()
                 .thenComposeAsync(_ -> keys.resolve(people, Keys.Need.CREATE, urgency), workers);
     return found.thenAccept(
-        ticket -> {
-          if (ticket.check() == ErasureGuard.State.NO_LEASE) {
+        guard -> {
+ if (guard.check() == ErasureGuard.State.NO_LEASE) {
             throw Refusal.unavailable(NO_LEASE);
           }
-          hasKeys = true;
+          ticket = guard;
         });
   }
 
@@ -119,10 +123,15 @@ public final class Sealing {
 
   /** Appends a scanned plan's sealed events. Returns how many lost an erased person's values. */
   public int seal(SealPlan plan, EventBatch out) {
-    if (!hasKeys) {
+    if (ticket == null) {
       throw new IllegalStateException("The keys have not been found since the last scan");
     }
     return plan.seal(env.entropy(), out);
+  }
+
+  /** Says whether anyone has been erased since the keys were found. */
+  public ErasureGuard ticket() {
+    return Objects.requireNonNull(ticket);
   }
 
   /** Forgets what was scanned, and zeroes the keys. */
@@ -130,6 +139,6 @@ public final class Sealing {
     people.clear();
     streamsByQuarantineKey.clear();
     streamsWithGuessedKeys.clear();
-    hasKeys = false;
+    ticket = null;
   }
 }

@@ -48,7 +48,7 @@ public final class AppendPath {
     this.replicas = replicas;
     var drafts = new Pool<>(256, 256 << 10, Preparer.Draft::new);
     preparers =
-        new Pool<>(32, 2 << 20, () -> new Preparer(env, node.time(), keys, quarantines, drafts));
+        new Pool<>(32, 2 << 20, () -> new Preparer(env, node.time(), keys, quarantines, drafts, replicas.justSealed));
   }
 
   public Appender appender() {

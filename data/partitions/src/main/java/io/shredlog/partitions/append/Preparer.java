@@ -1,5 +1,6 @@
 package io.shredlog.partitions.append;
 
+import io.shredlog.partitions.replica.JustSealed;
 import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
@@ -101,6 +102,7 @@ final class Preparer {
   private final Keys keys;
   private final Sealing sealing;
   private final Pool<Draft> drafts;
+  private final JustSealed justSealed;
   private final EventBatch sealed = new EventBatch();
   private final BatchWriter forSealed = new BatchWriter(Compression.SPLIT);
   private final BatchWriter forPlaintext = new BatchWriter(Compression.ZSTD_TEXT);
@@ -112,7 +114,8 @@ final class Preparer {
   private long weightBytes;
   private int roomBytes;
 
-  Preparer(Env env, AgreedTime time, Keys keys, Quarantines quarantines, Pool<Draft> drafts) {
+  Preparer(Env env, AgreedTime time, Keys keys, Quarantines quarantines, Pool<Draft> drafts, JustSealed justSealed) {
+    this.justSealed = justSealed;
     this.time = time;
     this.sealing = new Sealing(env, keys, quarantines);
     this.env = env;
@@ -491,6 +494,9 @@ final class Preparer {
             Form.SEALED,
             batch.offer().origin(),
             tally);
+    if (!batch.isLoad() && batch.partition.reads().isFollowedOpen()) {
+      justSealed.keep(entry, checked.draft().events, plan, sealing.ticket(), sealed);
+    }
     batch.ready(new Offer.Ready(entry, checked.policy()));
   }
 

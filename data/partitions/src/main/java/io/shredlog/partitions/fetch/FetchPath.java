@@ -182,6 +182,7 @@ public final class FetchPath {
   }
 
   private void sweep() {
+    replicas.justSealed.sweep();
     naps.sweep();
     places.sweep();
     if (views.size() > MOST_VIEWS) {

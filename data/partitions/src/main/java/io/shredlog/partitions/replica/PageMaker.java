@@ -111,11 +111,13 @@ final class PageMaker {
   /**
    * As {@link #make}, for a consumer, and not for sealing again.
    *
+   * @param known what the stored page opens to, if that is known
    * @param table whether a row that lacks part of its key could pass for another. It then gets no
    *     key, or is left out if nobody's values are left in it.
    */
-  CompletableFuture<ViewPage> serve(Order order, StoredPage stored, boolean table) {
-    return fill(order, stored, own, true, table)
+  CompletableFuture<ViewPage> serve(
+      Order order, StoredPage stored, JustSealed.@Nullable Opened known, boolean table) {
+    return (known == null ? fill(order, stored, own, true, table) : fillWith(order, known))
         .thenApply(
             _ -> {
               boolean marked = form == Form.SEALED ? order.view().open() : order.mask() != null;
@@ -176,6 +178,18 @@ final class PageMaker {
     }
     opening.collect(page.events(), people.clear());
     return withKeys(order, Keys.Need.FIND, ticket -> open(order, ticket));
+  }
+
+  private CompletableFuture<Void> fillWith(Order order, JustSealed.Opened known) {
+    page = own;
+    storedTypes.use(order.typing());
+    decode(order, known.page());
+    form = Form.SEALED;
+    IntFunction<String> types = known.types()::get;
+    if (storedTypes.mendBranches(page.events(), types, page.spare())) {
+      page.swap();
+    }
+    return finish(event -> storedTypes.of(types.apply(event), page.events(), event), known.ticket());
   }
 
   private String storedType(int event) {

@@ -26,12 +26,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads a replica's committed events, from its log or its history, as stored or in a view. */
 public final class PartitionReader implements PartitionEvents {
+  private static final long FOLLOWED_NANOS = 1_000_000_000;
+
   private final Replicas host;
   private final Env env;
   private final LocalPartition partition;
   private final LogReader reader;
   private final PartitionMachine machine;
   private final @Nullable LogCut cut;
+  private volatile long followedUntilNanos = Long.MIN_VALUE;
 
   PartitionReader(
       Replicas host,
@@ -134,7 +137,27 @@ public final class PartitionReader implements PartitionEvents {
         endOffset,
         maxBytes,
         priority,
-        (maker, order, stored) -> maker.serve(order, stored, partition.isCompacted()));
+        (maker, order, stored) -> {
+          boolean table = partition.isCompacted();
+          return maker.serve(order, stored, table ? null : justSealed(order, stored), table);
+        });
+  }
+
+  private JustSealed.@Nullable Opened justSealed(PageMaker.Order order, StoredPage stored) {
+    if (order.priority() != Priority.LIVE
+        || !order.view().open()
+        || order.newer() != null
+        || stored.batches().isEmpty()
+        || stored.batches().getFirst().baseOffset() < order.offset()) {
+      return null;
+    }
+    followedUntilNanos = env.clock().nanos() + FOLLOWED_NANOS;
+    return host.justSealed.take(stored);
+  }
+
+  /** Whether a consumer is likely to come for a batch that is {@link JustSealed}. */
+  public boolean isFollowedOpen() {
+    return env.clock().nanos() < followedUntilNanos;
   }
 
   private CompletableFuture<ViewPage> page(

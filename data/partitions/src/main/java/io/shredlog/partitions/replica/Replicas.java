@@ -55,6 +55,7 @@ public final class Replicas {
   final PartitionLayout layout;
   final Keys keys;
   final JournaledLogs logs;
+  public final JustSealed justSealed;
   final PolicyCache policyCache;
   final Pool<PageMaker> pageMakers;
   final LargeEvents largeEvents;
@@ -78,6 +79,7 @@ public final class Replicas {
     logs = node.groups().logs() instanceof JournaledLogs shared ? shared : new JournaledLogs();
     logs.recover(node.env());
     policyCache = new PolicyCache(node, keys);
+    justSealed = new JustSealed(node.env().clock(), keys, node.memoryBytes() / 64);
     largeEvents = new LargeEvents(node.env().threads().live(), node.memoryBytes());
     passMemory = new PassMemory(node.memoryBytes());
     pageMakers =
