@@ -1,5 +1,6 @@
 package io.shredlog.partitions.fetch;
 
+import io.shredlog.partitions.replica.Priority;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.env.Refusal;
 import io.shredlog.keyshards.ErasureGuard;
@@ -25,10 +26,10 @@ import org.slf4j.LoggerFactory;
 final class PartitionPages {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionPages.class);
 
-  /** Stored bytes in a page. Opened, it stays below the size that the collector handles apart. */
-  private static final int PAGE_STORED_BYTES = 128 << 10;
+  private static final int LEAST_STORED_BYTES = 128 << 10;
 
-  static final long USUAL_PAGE_BYTES = 3L * PAGE_STORED_BYTES;
+  /** Two fit in what a client takes of a partition by default. */
+  static final int USUAL_PAGE_BYTES = 384 << 10;
 
   /**
    * A run of pages. Those with the same form hold the same bytes, whichever view they were made
@@ -63,6 +64,7 @@ final class PartitionPages {
   // What the last page suggests of the next.
   private long offsetBytes = 600;
   private long pageBytes = USUAL_PAGE_BYTES;
+  private int storedBytes = LEAST_STORED_BYTES;
 
   private final HindmostFirst latePages;
 
@@ -229,6 +231,7 @@ final class PartitionPages {
         page -> {
           loading.remove(key);
           keep(key.series(), page, budget);
+ if (distance == Distance.TAIL) { resize(page, limit); }
           made.complete(page);
         },
         error -> {
@@ -245,12 +248,13 @@ final class PartitionPages {
     Long next = run == null ? null : run.higherKey(key.offset());
     long end = next == null ? limit : Math.min(next, limit);
     View read = view.only(key.series().only());
+    int most = budget.priority == Priority.LIVE ? storedBytes : LEAST_STORED_BYTES;
     return budget.make(
         expectedBytes(end - key.offset()),
         () ->
             partition
                 .reads()
-                .read(read, key.offset(), end, PAGE_STORED_BYTES, budget.priority)
+                .read(read, key.offset(), end, most, budget.priority)
                 .thenApply(opened -> new OpenedPage(opened, view.generation(), demands)));
   }
 
@@ -285,6 +289,15 @@ final class PartitionPages {
       pageBytes = Math.max(USUAL_PAGE_BYTES, page.bytes());
     }
     budget.add(page, () -> isSpent(page), () -> forget(series, page));
+  }
+
+  /** Sealed events hardly grow as they are read, so more of them are needed to fill a page. */
+  private void resize(OpenedPage last, long limit) {
+    if (last.bytes() > USUAL_PAGE_BYTES * 4 / 3) {
+      storedBytes = Math.max(storedBytes / 2, LEAST_STORED_BYTES);
+    } else if (last.bytes() < USUAL_PAGE_BYTES && last.endOffset < limit) {
+      storedBytes = Math.min(storedBytes * 9 / 8, USUAL_PAGE_BYTES);
+    }
   }
 
   private void report(Throwable cause) {
