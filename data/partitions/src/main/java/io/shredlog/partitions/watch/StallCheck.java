@@ -1,5 +1,6 @@
 package io.shredlog.partitions.watch;
 
+import java.util.stream.Stream;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
@@ -26,6 +27,9 @@ final class StallCheck {
   // Looking behind stalled consumers reads this much in a round at most.
   private static final int LOOKS_PER_ROUND = 8;
   private static final int PAGES_PER_LOOK = 16;
+
+  /** The consumer has its alarm by then, and at full pace the search costs a tenth of a backfill. */
+  private static final int LOOKS_FOR_MORE_TYPES = 1;
 
   /** Once some type is known to wait, others are looked for only this many offsets ahead. */
   private static final long FURTHEST_LOOK = 1_000_000;
@@ -126,9 +130,10 @@ final class StallCheck {
     if (looks.isDone()) {
       looks =
           Futures.all(
-              dueUpTo.entrySet().stream()
-                  .sorted(Comparator.comparingLong(due -> due.getKey().lookedInRound))
+              Stream.concat(due(false), due(true).limit(LOOKS_FOR_MORE_TYPES))
                   .limit(LOOKS_PER_ROUND)
+                  .toList()
+                  .stream()
                   .map(due -> look(due.getKey(), due.getValue()))
                   .toList());
     }
@@ -137,6 +142,13 @@ final class StallCheck {
     since = new HashMap<>();
     earlierSearches = searches;
     searches = new HashMap<>();
+  }
+
+  /** The searches that have found something, or the others; the longest waiting first. */
+  private Stream<Map.Entry<Search, Long>> due(boolean found) {
+    return dueUpTo.entrySet().stream()
+        .filter(due -> due.getKey().backlog.byType().isEmpty() != found)
+        .sorted(Comparator.comparingLong(due -> due.getKey().lookedInRound));
   }
 
   private Search searchAt(Backlog.Place place) {
