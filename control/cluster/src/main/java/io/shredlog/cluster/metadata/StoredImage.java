@@ -41,9 +41,27 @@ final class StoredImage implements Image {
 
   record WholeRow(String key, long version, byte[] value) {}
 
-  private record Contents(long version, TreePMap<String, Row> rows, Map<Object, List<?>> found) {
+  /**
+   * One table.
+   *
+   * @param read rows that have been asked for. Each level of the tree costs a wait for memory.
+   */
+  private record Contents(long version, TreePMap<String, Row> rows, Map<String, Row> read, Map<Object, List<?>> found) {
+    private static final int MOST_READ = 4096;
+
     Contents(long version, TreePMap<String, Row> rows) {
-      this(version, rows, new ConcurrentHashMap<>());
+      this(version, rows, new ConcurrentHashMap<>(), new ConcurrentHashMap<>());
+    }
+
+    @Nullable Row get(String key) {
+      Row row = read.get(key);
+      if (row == null) {
+        row = rows.get(key);
+        if (row != null && read.size() < MOST_READ) {
+          read.put(key, row);
+        }
+      }
+      return row;
     }
   }
 
@@ -207,7 +225,7 @@ final class StoredImage implements Image {
 
   @Override
   public <V> @Nullable V get(Table<V> table, String key) {
-    Row row = contents(table.name()).rows().get(key);
+    Row row = contents(table.name()).get(key);
     return row == null ? null : row.value(table);
   }
 

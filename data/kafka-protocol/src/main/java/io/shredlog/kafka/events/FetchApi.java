@@ -156,13 +156,8 @@ public final class FetchApi {
       batches = List.of(FilteredBatches.placeholder(part.unwantedFrom(), part.highWatermark()));
     } else if (recut.contains(part.partition().stream())) {
       batches = batches.stream().flatMap(batch -> AppendTime.split(batch).stream()).toList();
-    }
-    return new Fetch.Part(
-        part.partition(),
-        part.outcome(),
-        part.logStartOffset(),
-        part.highWatermark(),
-        part.highWatermark(),
+ } else { return part; }
+ return new Fetch.Part( part.partition(), part.outcome(), part.logStartOffset(), part.highWatermark(), part.highWatermark(),
         batches);
   }
 
@@ -190,14 +185,14 @@ public final class FetchApi {
       long partitionRoom = fetch.wants().get(fitted.size()).maxBytes();
       int kept = 0;
       for (ByteBuffer batch : part.batches()) {
-        if (batch.remaining()
-                > (kept == 0 || BatchHeader.isControl(batch) ? room : Math.min(room, partitionRoom))
-            && !(first && (batch.remaining() <= spare || replies.hasSpare(consumer)))) {
+        // A batch's header is read only if need be, since it is seldom in the processor's cache.
+        boolean over = batch.remaining() > room || (kept > 0 && batch.remaining() > partitionRoom && !BatchHeader.isControl(batch));
+        if (over && !(first && (batch.remaining() <= spare || replies.hasSpare(consumer)))) {
           break;
         }
         room -= batch.remaining();
         partitionRoom -= batch.remaining();
-        first &= BatchHeader.count(batch) == 0 || BatchHeader.isControl(batch);
+        first = first && (BatchHeader.count(batch) == 0 || BatchHeader.isControl(batch));
         kept++;
       }
       fitted.add(

@@ -92,7 +92,7 @@ public final class FetchPath {
     var answer = new CompletableFuture<Fetch.Answer>();
     long arrivedNanos = nanos();
     long mark = pauseDetector.mark();
-    naps.start(fetch, () -> new PendingFetch(this, fetch, mark, answer).start(arrivedNanos));
+    naps.start(fetch, () -> new PendingFetch(this, fetch, arrivedNanos, mark, answer).start());
     return answer;
   }
 
@@ -124,10 +124,9 @@ public final class FetchPath {
     return route instanceof Consumers.View view ? views.computeIfAbsent(view, _ -> view) : route;
   }
 
-  /** Begins another {@link #look}, if this one is a millisecond old. */
-  void lookAgain() {
-    long now = nanos();
-    if (Math.abs(now - lookedNanos) >= LOOK_NANOS) {
+  /** Begins another {@link #look}, if this one is a millisecond old, or older than a fetch. */
+  void lookAgain(long arrivedNanos) {
+ long now = nanos(); if (lookedNanos - arrivedNanos <= 0 ||Math.abs(now - lookedNanos) >= LOOK_NANOS) {
       lookedNanos = now;
       look++;
     }

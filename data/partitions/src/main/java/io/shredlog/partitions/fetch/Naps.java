@@ -19,6 +19,8 @@ final class Naps {
   private static final Duration STARTS_APART = Duration.ofMillis(10);
   private static final Duration SHORTEST_STARTED_LATE = STARTS_APART.multipliedBy(10);
 
+  private static final long AFTER_BEAT_NANOS = 12_000_000;
+
   private final Loop loop;
   private final Set<String> expected = ConcurrentHashMap.newKeySet();
   private final Queue<Runnable> unstarted = new ConcurrentLinkedQueue<>();
@@ -29,12 +31,14 @@ final class Naps {
   }
 
   /**
-   * When a nap ends: at the last multiple of half its wait that is within the wait. A consumer that
-   * asks again promptly is then answered once a wait, together with others.
+   * When a nap ends: just after the last multiple of half its wait that allows it. A consumer that
+   * asks again promptly is then answered once a wait, together with others. By then the pages of
+   * a beat at that multiple have been made, so the crowd needn't look twice.
    */
   static long endNanos(long arrivedNanos, Duration wait) {
     long step = Math.max(1, wait.toNanos() / 2);
-    return Math.floorDiv(arrivedNanos + wait.toNanos(), step) * step;
+    long after = Math.min(step / 8, AFTER_BEAT_NANOS);
+    return Math.floorDiv(arrivedNanos + wait.toNanos() - after, step) * step + after;
   }
 
   /** Notes that the consumer's next fetch will most likely nap. */

@@ -139,7 +139,7 @@ final class PartitionGatherer {
     starved = false;
     // The consumer may have been limited to the stored form without this node's knowing.
     boolean mayShowTooMuch = policies > 0 && !route.stored() && !informed;
-    boolean serving = feed.partition.serves() && !mayShowTooMuch;
+    boolean serving = feed.serves() && !mayShowTooMuch;
     PartitionState state = feed.partition.state();
     if (!feed.partition.leads()) {
       outcome = Outcome.NOT_LEADER;

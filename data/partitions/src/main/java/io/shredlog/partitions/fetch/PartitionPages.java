@@ -67,6 +67,7 @@ final class PartitionPages {
   private int storedBytes = LEAST_STORED_BYTES;
 
   private final HindmostFirst latePages;
+  private long servedAtLook = -1;
 
   // Where the hindmost recent reader stands, and the hindmost in the tail; -1 if there is none.
   private long hindmost = -1;
@@ -174,6 +175,14 @@ final class PartitionPages {
       return null;
     }
     return floor.getValue();
+  }
+
+  /** For gathering, which asks once in a look while all is well, as it does of a page. */
+  boolean serves() {
+    if (servedAtLook != path.look() && partition.serves()) {
+      servedAtLook = path.look();
+    }
+    return servedAtLook == path.look();
   }
 
   ErasureGuard.State check(OpenedPage page) {

@@ -39,6 +39,7 @@ final class PendingFetch {
   private final FetchPath path;
   private final CompletableFuture<Fetch.Answer> answer;
   private final Fetch fetch;
+  private final long arrivedNanos;
   private final long arrivalMark;
 
   /** One for each want; null where this node has no replica. */
@@ -64,7 +65,8 @@ final class PendingFetch {
   private boolean retryDue;
 
   PendingFetch(
-      FetchPath path, Fetch fetch, long arrivalMark, CompletableFuture<Fetch.Answer> answer) {
+      FetchPath path, Fetch fetch, long arrivedNanos, long arrivalMark, CompletableFuture<Fetch.Answer> answer) {
+ this.arrivedNanos = arrivedNanos;
     this.arrivalMark = arrivalMark;
     this.answer = answer;
     this.path = path;
@@ -72,20 +74,20 @@ final class PendingFetch {
     cursors = new ArrayList<>(fetch.wants().size());
   }
 
-  void start(long arrivedNanos) {
+  void start() {
     Map<String, Consumers.Route> routes = path.routes(fetch);
     for (Consumers.Route route : routes.values()) {
       if (route instanceof Consumers.Unnoted(CompletableFuture<Void> noted)) {
         path.loop
             .within(NOTE_WAIT, noted, "The consumer is not noted yet.")
-            .whenCompleteAsync((_, _) -> start(arrivedNanos, path.routes(fetch)), path.loop);
+            .whenCompleteAsync((_, _) -> start( path.routes(fetch)), path.loop);
         return;
       }
     }
-    start(arrivedNanos, routes);
+    start( routes);
   }
 
-  private void start(long arrivedNanos, Map<String, Consumers.Route> routes) {
+  private void start(Map<String, Consumers.Route> routes) {
     long now = path.nanos();
     @Nullable ConsumerProgress[] places = path.places.of(fetch);
     String name = fetch.reader().name();
@@ -240,7 +242,7 @@ final class PendingFetch {
     if (path.node.streams().restoreGuard().hidesStreams()) {
       return 0;
     }
-    path.lookAgain();
+    path.lookAgain(arrivedNanos);
     boolean informed = path.node.metadata().isInformed();
     long bytes = 0;
     for (PartitionGatherer cursor : cursors) {
