@@ -1,7 +1,5 @@
 package io.shredlog.partitions;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -19,9 +17,11 @@ import io.shredlog.sealing.StreamRules;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes plaintext events to their sealed form, for appends, backfill and backups alike. Scan any
@@ -41,7 +41,7 @@ public final class Sealing {
   private final KeyBatch people = new KeyBatch();
   private final Map<KeyId, String> streamsByQuarantineKey = new LinkedHashMap<>();
   private final Set<String> streamsWithGuessedKeys = new LinkedHashSet<>();
-  
+
   /** Null until the keys have been found for all that was scanned. */
   private @Nullable ErasureGuard ticket;
 
@@ -104,7 +104,7 @@ public final class Sealing {
                 .thenComposeAsync(_ -> keys.resolve(people, Keys.Need.CREATE, urgency), workers);
     return found.thenAccept(
         guard -> {
- if (guard.check() == ErasureGuard.State.NO_LEASE) {
+          if (guard.check() == ErasureGuard.State.NO_LEASE) {
             throw Refusal.unavailable(NO_LEASE);
           }
           ticket = guard;

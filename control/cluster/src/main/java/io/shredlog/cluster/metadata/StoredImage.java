@@ -46,7 +46,8 @@ final class StoredImage implements Image {
    *
    * @param read rows that have been asked for. Each level of the tree costs a wait for memory.
    */
-  private record Contents(long version, TreePMap<String, Row> rows, Map<String, Row> read, Map<Object, List<?>> found) {
+  private record Contents(
+      long version, TreePMap<String, Row> rows, Map<String, Row> read, Map<Object, List<?>> found) {
     private static final int MOST_READ = 4096;
 
     Contents(long version, TreePMap<String, Row> rows) {

@@ -156,8 +156,15 @@ public final class FetchApi {
       batches = List.of(FilteredBatches.placeholder(part.unwantedFrom(), part.highWatermark()));
     } else if (recut.contains(part.partition().stream())) {
       batches = batches.stream().flatMap(batch -> AppendTime.split(batch).stream()).toList();
- } else { return part; }
- return new Fetch.Part( part.partition(), part.outcome(), part.logStartOffset(), part.highWatermark(), part.highWatermark(),
+    } else {
+      return part;
+    }
+    return new Fetch.Part(
+        part.partition(),
+        part.outcome(),
+        part.logStartOffset(),
+        part.highWatermark(),
+        part.highWatermark(),
         batches);
   }
 
@@ -186,7 +193,9 @@ public final class FetchApi {
       int kept = 0;
       for (ByteBuffer batch : part.batches()) {
         // A batch's header is read only if need be, since it is seldom in the processor's cache.
-        boolean over = batch.remaining() > room || (kept > 0 && batch.remaining() > partitionRoom && !BatchHeader.isControl(batch));
+        boolean over =
+            batch.remaining() > room
+                || (kept > 0 && batch.remaining() > partitionRoom && !BatchHeader.isControl(batch));
         if (over && !(first && (batch.remaining() <= spare || replies.hasSpare(consumer)))) {
           break;
         }

@@ -48,7 +48,10 @@ public final class AppendPath {
     this.replicas = replicas;
     var drafts = new Pool<>(256, 256 << 10, Preparer.Draft::new);
     preparers =
-        new Pool<>(32, 2 << 20, () -> new Preparer(env, node.time(), keys, quarantines, drafts, replicas.justSealed));
+        new Pool<>(
+            32,
+            2 << 20,
+            () -> new Preparer(env, node.time(), keys, quarantines, drafts, replicas.justSealed));
   }
 
   public Appender appender() {

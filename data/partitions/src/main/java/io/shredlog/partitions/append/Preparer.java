@@ -1,6 +1,5 @@
 package io.shredlog.partitions.append;
 
-import io.shredlog.partitions.replica.JustSealed;
 import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
@@ -17,6 +16,7 @@ import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Sealing;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.partitions.replica.EventsEntry;
+import io.shredlog.partitions.replica.JustSealed;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.partitions.replica.Offer;
 import io.shredlog.partitions.replica.Origin;
@@ -114,7 +114,13 @@ final class Preparer {
   private long weightBytes;
   private int roomBytes;
 
-  Preparer(Env env, AgreedTime time, Keys keys, Quarantines quarantines, Pool<Draft> drafts, JustSealed justSealed) {
+  Preparer(
+      Env env,
+      AgreedTime time,
+      Keys keys,
+      Quarantines quarantines,
+      Pool<Draft> drafts,
+      JustSealed justSealed) {
     this.justSealed = justSealed;
     this.time = time;
     this.sealing = new Sealing(env, keys, quarantines);

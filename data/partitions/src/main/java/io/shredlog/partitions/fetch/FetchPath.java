@@ -74,7 +74,7 @@ public final class FetchPath {
     Env env = node.env();
     long memory = node.memoryBytes();
     // Late readers may have half of the workers.
-    long lateMaking = Math.ceilDiv(env.threads().cores(), 2) * PartitionPages.USUAL_PAGE_BYTES;
+    long lateMaking = Math.ceilDiv(env.threads().cores(), 2L) * PartitionPages.USUAL_PAGE_BYTES;
     pages.put(Distance.TAIL, new PageBudget(env, Priority.LIVE, memory / 12));
     pages.put(Distance.LATE, new PageBudget(env, Priority.LIVE, memory / 32, lateMaking));
     pages.put(Distance.HISTORY, new PageBudget(env, Priority.BULK, memory / 32));
@@ -126,7 +126,8 @@ public final class FetchPath {
 
   /** Begins another {@link #look}, if this one is a millisecond old, or older than a fetch. */
   void lookAgain(long arrivedNanos) {
- long now = nanos(); if (lookedNanos - arrivedNanos <= 0 ||Math.abs(now - lookedNanos) >= LOOK_NANOS) {
+    long now = nanos();
+    if (lookedNanos - arrivedNanos <= 0 || Math.abs(now - lookedNanos) >= LOOK_NANOS) {
       lookedNanos = now;
       look++;
     }

@@ -1,6 +1,5 @@
 package io.shredlog.partitions.fetch;
 
-import io.shredlog.partitions.replica.Priority;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.env.Refusal;
 import io.shredlog.keyshards.ErasureGuard;
@@ -8,6 +7,7 @@ import io.shredlog.partitions.FetchCodec;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.replica.LocalPartition;
+import io.shredlog.partitions.replica.Priority;
 import io.shredlog.sealing.UnopenableException;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -240,7 +240,9 @@ final class PartitionPages {
         page -> {
           loading.remove(key);
           keep(key.series(), page, budget);
- if (distance == Distance.TAIL) { resize(page, limit); }
+          if (distance == Distance.TAIL) {
+            resize(page, limit);
+          }
           made.complete(page);
         },
         error -> {

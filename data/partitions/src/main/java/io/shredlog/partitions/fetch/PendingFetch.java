@@ -65,8 +65,12 @@ final class PendingFetch {
   private boolean retryDue;
 
   PendingFetch(
-      FetchPath path, Fetch fetch, long arrivedNanos, long arrivalMark, CompletableFuture<Fetch.Answer> answer) {
- this.arrivedNanos = arrivedNanos;
+      FetchPath path,
+      Fetch fetch,
+      long arrivedNanos,
+      long arrivalMark,
+      CompletableFuture<Fetch.Answer> answer) {
+    this.arrivedNanos = arrivedNanos;
     this.arrivalMark = arrivalMark;
     this.answer = answer;
     this.path = path;
@@ -80,11 +84,11 @@ final class PendingFetch {
       if (route instanceof Consumers.Unnoted(CompletableFuture<Void> noted)) {
         path.loop
             .within(NOTE_WAIT, noted, "The consumer is not noted yet.")
-            .whenCompleteAsync((_, _) -> start( path.routes(fetch)), path.loop);
+            .whenCompleteAsync((_, _) -> start(path.routes(fetch)), path.loop);
         return;
       }
     }
-    start( routes);
+    start(routes);
   }
 
   private void start(Map<String, Consumers.Route> routes) {

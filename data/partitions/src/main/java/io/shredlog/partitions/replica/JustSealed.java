@@ -72,7 +72,9 @@ public final class JustSealed {
    */
   public void keep(
       EventsEntry entry, EventBatch events, SealPlan plan, ErasureGuard ticket, EventBatch spare) {
-    if (!plan.findings().isEmpty() || events.heldBytes() + plan.growthBytes() > LARGEST_BYTES || !hasRoom()) {
+    if (!plan.findings().isEmpty()
+        || events.heldBytes() + plan.growthBytes() > LARGEST_BYTES
+        || !hasRoom()) {
       return;
     }
     EventBatch open = events;

@@ -189,7 +189,8 @@ final class PageMaker {
     if (storedTypes.mendBranches(page.events(), types, page.spare())) {
       page.swap();
     }
-    return finish(event -> storedTypes.of(types.apply(event), page.events(), event), known.ticket());
+    return finish(
+        event -> storedTypes.of(types.apply(event), page.events(), event), known.ticket());
   }
 
   private String storedType(int event) {

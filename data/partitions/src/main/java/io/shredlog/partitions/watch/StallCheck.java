@@ -1,6 +1,5 @@
 package io.shredlog.partitions.watch;
 
-import java.util.stream.Stream;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,7 +28,9 @@ final class StallCheck {
   private static final int LOOKS_PER_ROUND = 8;
   private static final int PAGES_PER_LOOK = 16;
 
-  /** The consumer has its alarm by then, and at full pace the search costs a tenth of a backfill. */
+  /**
+   * The consumer has its alarm by then, and at full pace the search costs a tenth of a backfill.
+   */
   private static final int LOOKS_FOR_MORE_TYPES = 1;
 
   /** Once some type is known to wait, others are looked for only this many offsets ahead. */
