@@ -2,10 +2,10 @@ package io.shredlog.sealing;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonValue;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 
 /**
  * Some people's key ids, in order, with no object for each. Nobody changes the array.
@@ -21,7 +21,9 @@ public record KeyIds(@JsonValue long[] packed) {
   }
 
   public static KeyIds of(List<KeyId> ids) {
-    return new KeyIds(ids.stream().flatMapToLong(id -> LongStream.of(id.hi(), id.lo())).toArray());
+    var packed = LongBuffer.allocate(2 * ids.size());
+    ids.forEach(id -> packed.put(id.hi()).put(id.lo()));
+    return new KeyIds(packed.array());
   }
 
   public int size() {

@@ -4,11 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.sealing.json.JsonText;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -62,20 +62,23 @@ public record PersonId(String text) {
    */
   public List<PersonId> inQuotes() {
     int kindEnd = text.lastIndexOf(':') + 1;
-    return IntStream.of(0, kindEnd)
-        .distinct()
-        .mapToObj(
-            start -> {
-              var quoted = new StringBuilder(text.substring(0, start));
-              JsonText.quote(text.substring(start), quoted);
-              return new PersonId(quoted.toString());
-            })
-        .filter(quoted -> quoted.unquoted().equals(this))
-        .toList();
+    var ids = new ArrayList<PersonId>(2);
+    for (int start : kindEnd == 0 ? new int[] {0} : new int[] {0, kindEnd}) {
+      var quoted = new StringBuilder(text.substring(0, start));
+      JsonText.quote(text.substring(start), quoted);
+      var id = new PersonId(quoted.toString());
+      if (id.unquoted().equals(this)) {
+        ids.add(id);
+      }
+    }
+    return ids;
   }
 
   /** The person whom a record key of this text names: if it is a JSON string, what that holds. */
   private PersonId unquoted() {
+    if (!text.endsWith("\"")) {
+      return this;
+    }
     Matcher parts = KIND_AND_QUOTED.matcher(text);
     byte[] string = parts.matches() ? JsonText.bytesOf(parts.group(2)) : new byte[0];
     return string.length > 2 && JsonText.isString(string, 0, string.length)

@@ -66,9 +66,9 @@ record FormChoice(ErasureRoutes.Erase request, Previews previews, Workers worker
             });
   }
 
-  private CompletableFuture<Previews.Forms> search(List<String> ids) {
+  private CompletableFuture<FormSearch.Forms> search(List<String> ids) {
     People.requireCount(ids);
     return CompletableFuture.runAsync(() -> ids.forEach(People::parse), workers)
-        .thenCompose(_ -> previews.otherForms(ids));
+        .thenCompose(_ -> previews.search().otherForms(ids));
   }
 }

@@ -101,11 +101,15 @@ final class OtherForms {
   }
 
   private static String kindOf(String id) {
-    return URN_AT_END.matcher(id.substring(0, id.lastIndexOf(':') + 1)).replaceFirst("");
+    String kind = id.substring(0, id.lastIndexOf(':') + 1);
+    return kind.isEmpty() ? kind : URN_AT_END.matcher(kind).replaceFirst("");
   }
 
   /** Every mix of cases that there is room for: by letter, by word, or else of the whole. */
   private static List<String> cases(String own, int most) {
+    if (INTEGER.matcher(own).matches()) {
+      return List.of(own);
+    }
     for (Pattern unit : List.of(LETTER, WORD)) {
       List<MatchResult> parts = unit.matcher(own).results().toList();
       if (Math.pow(unit == LETTER ? 2 : 3, parts.size()) <= most) {
@@ -158,7 +162,8 @@ final class OtherForms {
   /** The names that policies can give to a binary id. */
   private static Stream<String> readings(byte[] bytes, boolean rareToo) {
     return switch (bytes.length) {
-      case Integer.BYTES, Long.BYTES -> Stream.of(asKey(bytes), new BigInteger(bytes).toString());
+      case Integer.BYTES, Long.BYTES ->
+          Stream.of(asKey(bytes), Long.toString(new BigInteger(bytes).longValue()));
       case 2 * Long.BYTES -> uuidForms(bytes, rareToo);
       default -> Stream.of(asKey(bytes));
     };

@@ -228,24 +228,30 @@ public final class People {
    */
   private CompletableFuture<List<String>> asHeld(
       PersonHasher hasher, List<String> ids, LongPredicate quotedCounts) {
-    record Quoted(int person, PersonId id) {}
+    record Quoted(int person, int form, KeyId key) {}
     var quoted = new ArrayList<Quoted>();
     for (int person = 0; person < ids.size(); person++) {
-      for (PersonId id : parse(ids.get(person)).inQuotes()) {
-        quoted.add(new Quoted(person, id));
+      List<PersonId> forms = parse(ids.get(person)).inQuotes();
+      for (int form = 0; form < forms.size(); form++) {
+        quoted.add(new Quoted(person, form, hasher.hash(forms.get(form))));
       }
     }
     if (quoted.isEmpty()) {
       return CompletableFuture.completedFuture(ids);
     }
-    KeyIds keys = KeyIds.of(quoted.stream().map(each -> hasher.hash(each.id)).toList());
+    KeyIds keys = KeyIds.of(quoted.stream().map(Quoted::key).toList());
     return find(keys, 0, new long[keys.size()], 0)
         .thenApply(
             found -> {
               var spelt = new ArrayList<>(ids);
               IntStream.range(0, quoted.size())
                   .filter(n -> quotedCounts.test(found.positions()[n]))
-                  .forEach(n -> spelt.set(quoted.get(n).person, quoted.get(n).id.text()));
+                  .mapToObj(quoted::get)
+                  .forEach(
+                      one ->
+                          spelt.set(
+                              one.person,
+                              parse(ids.get(one.person)).inQuotes().get(one.form).text()));
               return spelt;
             });
   }

@@ -208,6 +208,14 @@ class ErasureTest {
     assertThat(otherForms("00112233-4455-6677-8899-aabbccddeef0")).isEmpty();
   }
 
+  @Test
+  void otherFormsAreFoundAllAlongALongListAndInItsOrder() {
+    List<String> known = List.of("P0", "P1023", "P1024", "P5000", "P5999");
+    registry.enrol(known, 1);
+
+    assertThat(otherForms(SimRegistry.names(0, 6000).toArray(String[]::new))).isEqualTo(known);
+  }
+
   private List<String> otherForms(String... ids) {
     var preview = registry.call(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(List.of(ids)));
     return preview.otherCase().stream().map(ErasureRoutes.OtherCase::knownAs).toList();
