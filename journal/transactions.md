@@ -40,6 +40,18 @@ That was [atoms-5](bug-atoms-5-kafkajs-skips-a-partition.md).
 | Number the commits, and cut at a number | Partitions would have to remember where every committed transaction lies. |
 | Hold commits for a moment, and leave out what is open | Chosen. It stores nothing, waits for no producer, and gets the offsets of the same moment. The next backup copies afresh from the first open event. |
 
+## Speed
+
+The aim is twice the rate of Kafka that syncs, and that has not been shown. `bench transactions` has had one warmed pair of runs, with 16 producers and the servers on three cores that other work kept busy.
+
+| | transactions a second | a commit's p50 | p99 | servers' CPU each |
+|---|---|---|---|---|
+| Shredlog | 76 | 206 ms | 326 ms | 27 ms |
+| Kafka that syncs | 49 | 332 ms | 692 ms | 52 ms |
+
+Both were starved, so these say little. A cold pair of 5 s gave 20 and 18. In a profile of one node, half the CPU was on the `raft` thread, and 8% went on decoding CBOR.
+Each partition commits three entries for a transaction: its opening, its batch and its end. One call for all of a node's participants, and binary forms of those entries, have not been tried.
+
 ## Cost to other streams
 
 They store no more bytes and make no more calls. An append tests an empty map twice and an empty list once, and a read compares two numbers for each entry. This was not timed.
