@@ -10,6 +10,7 @@ import java.util.stream.Stream;
  */
 public final class KeyMap {
   private static final int SLOT_BYTES = 2 * Long.BYTES;
+  private static final int LINE_LONGS = 64 / Long.BYTES;
   private static final double MOST_LOAD = 0.85;
   private static final long OFFSET_BITS = 0xffff_ffffL;
 
@@ -22,6 +23,9 @@ public final class KeyMap {
   private final int slots;
   private long from;
   private int room;
+
+  /** Keeps the compiler from dropping the reads. */
+  private long prefetched;
 
   /** A map that takes that much memory. {@link #clear} it before use. */
   public KeyMap(long bytes) {
@@ -39,6 +43,21 @@ public final class KeyMap {
     from = start;
     room = (int) (slots * MOST_LOAD);
     Stream.of(pieces).forEach(piece -> Arrays.fill(piece, 0));
+  }
+
+  /**
+   * Brings a window's slots into the processor's cache. Nothing branches on what is read, so the
+   * waits for memory overlap, as those of {@link #find} can't.
+   */
+  void prefetch(KeyedEvents rows) {
+    long seen = prefetched;
+    for (int event = 0; event < rows.events.count(); event++) {
+      int slot = firstSlot(rows.lo(event));
+      long[] piece = pieces[slot >>> PIECE_SHIFT];
+      int at = 2 * (slot & (PIECE_SLOTS - 1));
+      seen += piece[at] + piece[Math.min(at + LINE_LONGS, piece.length - 1)];
+    }
+    prefetched = seen;
   }
 
   /** Notes a key's later offset. Gives false if there is no room for the key, or for the offset. */
@@ -61,9 +80,13 @@ public final class KeyMap {
     return stored == 0 ? -1 : from + (stored & OFFSET_BITS) - 1;
   }
 
+  private int firstSlot(long lo) {
+    return (int) (((lo & OFFSET_BITS) * slots) >>> Integer.SIZE);
+  }
+
   /** The key's slot, or the free one that it would take. */
   private int find(long hi, long lo) {
-    int slot = (int) (((lo & OFFSET_BITS) * slots) >>> Integer.SIZE);
+    int slot = firstSlot(lo);
     while (true) {
       long[] piece = pieces[slot >>> PIECE_SHIFT];
       int at = 2 * (slot & (PIECE_SLOTS - 1));

@@ -91,6 +91,7 @@ public final class Sieve {
       lastOffsets.clear(events.offset(0));
       mapIsStale = false;
     }
+    lastOffsets.prefetch(rows);
     for (int event = 0; event < events.count() && events.offset(event) < mappedTo; event++) {
       if (rows.row(event).supersedes()
           && !lastOffsets.put(rows.hi(event), rows.lo(event), events.offset(event))) {
@@ -123,6 +124,7 @@ public final class Sieve {
 
   private void siftWindow(Round round) {
     EventBatch events = rows.events;
+    lastOffsets.prefetch(rows);
     for (int event = 0; event < events.count(); event++) {
       long offset = events.offset(event);
       if (!stays(event, offset, round) || offset < round.written) {
