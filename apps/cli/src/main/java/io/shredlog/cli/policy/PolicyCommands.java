@@ -1,5 +1,7 @@
 package io.shredlog.cli.policy;
 
+import io.shredlog.policytools.check.TableCheck;
+import io.shredlog.cluster.streams.StreamRoutes.StreamView;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
@@ -61,7 +63,26 @@ public final class PolicyCommands {
         description = "Read about this many, spread over history. By default, all.")
     long events = Long.MAX_VALUE;
 
+    @Option(names = "--compact", description = "Keep the rule for keys, as for a compacted stream, though this is a sample or is not compacted yet.")
+    boolean compact;
+
     @Mixin OtherStreams otherStreams = new OtherStreams();
+
+    private @Nullable List<StreamView> streams;
+
+    final boolean isTable(@Nullable String name) {
+      return compact || viewOf(name).filter(StreamView::compacted).isPresent();
+    }
+
+    final synchronized Optional<StreamView> viewOf(@Nullable String name) {
+      if (sample != null || name == null) {
+        return Optional.empty();
+      }
+      if (streams == null) {
+        streams = List.of(client().callPatiently(StreamRoutes.LIST, Nothing.NOTHING));
+      }
+      return streams.stream().filter(view -> view.name().equals(name)).findAny();
+    }
 
     final List<StreamPeople> others() {
       return sample != null || stream == null
@@ -141,7 +162,7 @@ public final class PolicyCommands {
           survey(name, events, null, typePaths),
           typePaths,
           tried -> survey(name, events, tried, List.of()),
-          others);
+          others, isTable(name));
     }
 
     private void suggestOne() {
@@ -177,7 +198,7 @@ public final class PolicyCommands {
     @Override
     protected void run() throws IOException {
       String text = Documents.text(file);
-      String present = presentPolicy();
+      String present = viewOf(stream).map(StreamView::policy).orElse(null);
       Policy policy = Policy.given(text, present);
       CheckReport report =
           PolicyChecker.check(policy, survey(stream, events, policy, List.of()), others())
@@ -187,8 +208,10 @@ public final class PolicyCommands {
         throw Refusal.invalid(
             "The stream's policy is version 1, and the file has no version. `policy apply` would read it as version 1 and `migrate run` as version 2, which treat these events differently. Add `version: 1` or `version: 2`.");
       }
-      print(report, () -> CheckText.of(report));
-      Optional<String> failure = report.failure(strict);
+      Optional<String> breach = isTable(stream) ? TableCheck.breach(policy) : Optional.empty();
+      String rows = isTable(stream) && breach.isEmpty() ? "\n" + TableCheck.effect(policy) : "";
+      print(report, () -> CheckText.of(report) + rows);
+      Optional<String> failure = breach.or(() -> report.failure(strict));
       if (failure.isPresent()) {
         throw Refusal.conflict(failure.get());
       }
@@ -196,17 +219,6 @@ public final class PolicyCommands {
 
     private CheckReport check(Policy policy) {
       return PolicyChecker.check(policy, survey(stream, events, policy, List.of()));
-    }
-
-    private @Nullable String presentPolicy() {
-      if (sample != null || stream == null) {
-        return null;
-      }
-      return Stream.of(client().callPatiently(StreamRoutes.LIST, Nothing.NOTHING))
-          .filter(view -> view.name().equals(stream))
-          .findAny()
-          .map(StreamRoutes.StreamView::policy)
-          .orElse(null);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.shredlog.policytools.suggest;
 
+import java.util.Optional;
+import io.shredlog.policytools.check.TableCheck;
 import static io.shredlog.sealing.Policy.ANY_TYPE;
 
 import io.shredlog.env.Refusal;
@@ -28,8 +30,10 @@ public final class Drafter {
   private final List<String> typePaths;
   private final List<String> unknownSchemas;
   private final TreeMap<String, Sample> samples;
+  private final boolean compacted;
 
-  private Drafter(Survey survey, List<FieldPath> typePaths) {
+  private Drafter(Survey survey, List<FieldPath> typePaths, boolean compacted) {
+    this.compacted = compacted;
     this.typePaths = typePaths.stream().map(FieldPath::toString).toList();
     this.unknownSchemas = List.copyOf(survey.unknownSchemas());
     this.samples = new TreeMap<>(survey.types());
@@ -42,16 +46,20 @@ public final class Drafter {
    */
   public static String draft(
       Survey survey, List<FieldPath> typePaths, Function<Policy, Survey> dryRun) {
-    return draft(survey, typePaths, dryRun, List.of());
+    return draft(survey, typePaths, dryRun, List.of(), false);
   }
 
-  /** The same, with a guess wherever these other streams name its people otherwise. */
+  /**
+   * The same, with a guess wherever these other streams name its people otherwise.
+   *
+   * @param compacted whether it must keep the rule for keys, or else list why it doesn't
+   */
   public static String draft(
       Survey survey,
       List<FieldPath> typePaths,
       Function<Policy, Survey> dryRun,
-      List<StreamPeople> others) {
-    return new Drafter(survey, typePaths).draft(dryRun, others);
+      List<StreamPeople> others, boolean compacted) {
+    return new Drafter(survey, typePaths, compacted).draft(dryRun, others);
   }
 
   private String draft(Function<Policy, Survey> dryRun, List<StreamPeople> others) {
@@ -81,12 +89,12 @@ public final class Drafter {
             .map(
                 type ->
                     new EntityDraft(
-                        type, type.type().equals(Policy.NO_VALUE) ? inTombstones : knownIds))
+                        type, type.type().equals(Policy.NO_VALUE) ? inTombstones : knownIds, compacted))
             .toList();
     IdSpaces.compare(drafts);
     Policy first =
         Policy.parse(DraftText.of(typePaths, drafts, untyped, unknownSchemas, DryRun.NOT_YET));
-    DryRun tried = DryRun.of(PolicyChecker.check(first, dryRun.apply(first), others));
+    DryRun tried = DryRun.of(PolicyChecker.check(first, dryRun.apply(first), others), compacted ? TableCheck.breach(first) : Optional.empty());
     return DraftText.of(typePaths, drafts, untyped, unknownSchemas, tried);
   }
 
@@ -121,7 +129,7 @@ public final class Drafter {
   private void expectTombstones(List<Events> types) {
     Sample tombstones = Sample.empty();
     types.stream()
-        .filter(type -> type.envelope().isChange())
+        .filter(type -> compacted ? !type.type().equals(Policy.NO_VALUE) : type.envelope().isChange())
         .forEach(type -> tombstones.expectKeysOf(type.sample()));
     Sample seen = samples.get(Policy.NO_VALUE);
     if (tombstones.events() > 0) {

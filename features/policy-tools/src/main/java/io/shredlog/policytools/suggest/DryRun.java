@@ -1,5 +1,6 @@
 package io.shredlog.policytools.suggest;
 
+import java.util.Optional;
 import io.shredlog.policytools.check.CheckReport;
 import io.shredlog.policytools.check.IdWarning;
 import io.shredlog.policytools.survey.Survey.FindingCount;
@@ -16,8 +17,9 @@ record DryRun(boolean quarantines, List<String> guesses) {
   /** The draft to try quarantines, so that its check shows what that would keep. */
   static final DryRun NOT_YET = new DryRun(true, List.of());
 
-  static DryRun of(CheckReport report) {
+  static DryRun of(CheckReport report, Optional<String> breach) {
     var guesses = new ArrayList<>(report.idWarnings().stream().map(IdWarning::message).toList());
+    breach.ifPresent(guesses::add);
     List<FindingCount> kept =
         report.findings().stream()
             .filter(found -> found.quarantined() && found.reason() != Reason.UNKNOWN_SCHEMA)

@@ -26,9 +26,9 @@ final class EntityDraft {
 
   private final Map<Field, Verdict> verdicts = new LinkedHashMap<>();
 
-  EntityDraft(Events events, List<FieldSummary> knownIds) {
+  EntityDraft(Events events, List<FieldSummary> knownIds, boolean compacted) {
     this.events = events;
-    this.people = PersonFinder.find(events, knownIds, doubts);
+    this.people = compacted ? PersonFinder.inTable(events, knownIds, doubts) : PersonFinder.find(events, knownIds, doubts);
     var owners = new OwnerFinder(events, people);
     for (Field part : events.parts()) {
       if (part.step() == Step.VALUE && !events.isJson()) {
@@ -37,8 +37,16 @@ final class EntityDraft {
         part.withDescendants()
             .filter(Field::isLeaf)
             .forEach(f -> verdicts.put(f, owners.decide(f)));
-        write(part, null);
+        if (compacted && part.step() == Step.KEY && isWhollyClear(part)) {
+          // Field by field, a new field would be sealed, which the rule for keys forbids.
+          clear.add(part.toString());
+        } else {
+          write(part, null);
+        }
       }
+    }
+    if (compacted && events.parts().stream().anyMatch(part -> part.isInKey() && !isWhollyClear(part))) {
+      nameTheOwnerByTheKey();
     }
     if (events.isJson() && events.sample().value().count(Trait.BINARY) > 0) {
       doubts.add(Doubt.UNREADABLE, "the values that are not JSON");
@@ -46,6 +54,20 @@ final class EntityDraft {
     people.forEach(this::lookForCrowds);
     if (people.stream().anyMatch(Person::hasDoubtfulKeys)) {
       doubts.add(Doubt.FRAMED_KEY, "key");
+    }
+  }
+
+  private boolean isWhollyClear(Field field) {
+    return field.withDescendants().map(verdicts::get).filter(Objects::nonNull).allMatch(Verdict::clear);
+  }
+
+  /** A table with sealed keys has one person in a row, and finds them where a tombstone does. */
+  private void nameTheOwnerByTheKey() {
+    people.removeIf(person -> person.owns.isEmpty() && person.ids.stream().allMatch(this::isWhollyClear));
+    if (people.size() == 1 && people.getFirst().ids.stream().anyMatch(Field::isInKey)) {
+      Person owner = people.getFirst();
+      owner.ids.stream().filter(id -> !id.isInKey() && !isWhollyClear(id)).forEach(id -> owner.owns.add(id.toString()));
+      owner.ids.removeIf(id -> !id.isInKey());
     }
   }
 

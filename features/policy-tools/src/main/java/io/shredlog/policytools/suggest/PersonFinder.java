@@ -39,14 +39,24 @@ final class PersonFinder {
 
   /** Takes the fields that hold people's ids anywhere in the stream, as far as they are known. */
   static List<Person> find(Events events, List<FieldSummary> knownIds, Doubts doubts) {
-    var finder = new PersonFinder(events, knownIds, doubts);
-    finder.byPrimaryKey();
-    finder.byName();
-    finder.byOwnId();
-    finder.byKnownNumbers();
-    finder.byWhatIsLeft();
-    finder.addCopies();
-    return finder.people;
+    return new PersonFinder(events, knownIds, doubts).all(events.envelope().isChange());
+  }
+
+  /** The same for a compacted stream. */
+  static List<Person> inTable(Events events, List<FieldSummary> knownIds, Doubts doubts) {
+    return new PersonFinder(events, knownIds, doubts).all(true);
+  }
+
+  private List<Person> all(boolean hasTombstones) {
+    if (hasTombstones) {
+      byPrimaryKey();
+    }
+    byName();
+    byOwnId();
+    byKnownNumbers();
+    byWhatIsLeft();
+    addCopies();
+    return people;
   }
 
   /** The fields whose names, or whose type's, say that they hold people's ids. */
@@ -57,16 +67,14 @@ final class PersonFinder {
     return finder.people.stream().flatMap(person -> person.ids.stream()).toList();
   }
 
-  /** The tombstone of a change has only the key, so an address there has to be the id. */
+  /** A tombstone has only the key, so an address there has to be the id. */
   private void byPrimaryKey() {
-    if (events.envelope().isChange()) {
       fields.stream().filter(field -> field.isInKey() && isEmail(field)).forEach(this::addByEmail);
       fields.stream()
           .filter(key -> key.isInKey() && key.shape().mostly(Trait.WRAPPED_ID))
           .flatMap(key -> plainAddressIn(key).stream())
           .findFirst()
           .ifPresent(this::addByEmail);
-    }
   }
 
   /** The row's address, where the key has it inside other text. */
