@@ -15,7 +15,7 @@ class LongCommandTest {
   @Test
   void theLeaderCommitsAndIsConfirmedMeanwhileButWritesNoSnapshot() {
     group.journal(leader).backlog = backlog;
-    group.world.await(group.propose(leader, "slow"));
+    assertThat(group.world.await(group.propose(leader, "slow"))).isEqualTo(1);
 
     var snapshot = group.replica(leader).snapshotNow();
     group.world.await(group.replica(leader).confirmLeadership());
@@ -25,6 +25,7 @@ class LongCommandTest {
     assertThat(snapshot).isNotDone();
     backlog.complete(null);
     group.world.await(snapshot);
+    group.awaitLines(leader, "slow", "urgent");
   }
 
   @Test

@@ -116,6 +116,25 @@ class CompactedBackupTest {
     assertThat(namesIn(heir)).containsExactly("C");
   }
 
+  @Test
+  void aTombstonesTimeBeginsAgainAfterATakeover() {
+    Site owner = table(7, Site.POLICY);
+    owner.call(StreamRoutes.ALTER, new Streams.Alteration(STREAM, null, null, null, Map.of("delete.retention.ms", "120000"), null));
+    put(owner, "ada", "A");
+    put(owner, "ada", null);
+    put(owner, "ben", "B");
+    compact(owner);
+    owner.sleep(Duration.ofSeconds(80));
+    owner.backUp(store);
+
+    Site heir = takeOver(owner);
+    compact(heir);
+    compact(heir);
+    assertThat(eventsIn(heir)).map(Event::offset).containsExactly(1L, 2L);
+    heir.sleep(Duration.ofSeconds(110));
+    assertThat(namesIn(heir)).containsExactly("B");
+  }
+
   static LongStream seeds() {
     return LongStream.rangeClosed(1, Long.getLong("walk.count", 2));
   }

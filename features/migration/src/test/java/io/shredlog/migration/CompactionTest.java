@@ -331,6 +331,33 @@ class CompactionTest {
   }
 
   @Test
+  void aPassWaitsWhileTheDisksHaveNoRoomForItsCopy() {
+    var table = new Customers(20, CLEAR_KEYS, ON_DEMAND).churn(10, 10).compact().churn(3000, 2000);
+    table.sleep(5);
+    var disks = LOG_NODES.stream().map(node -> table.site.machine(node).disk()).toList();
+    disks.forEach(disk -> disk.setCapacity(disk.usedBytes() + disk.usedBytes() / 30));
+    table.sleep(1);
+    table.beginPass();
+    table.sleep(20);
+    assertThat(table.progress().waitsFor()).contains("no room");
+    table.assertTableIsRight();
+
+    disks.forEach(disk -> disk.setCapacity(1L << 40));
+    assertThat(table.awaitPass().read()).isEqualTo(table.last());
+  }
+
+  @Test
+  void aSealedReaderGetsSurvivorsByteForByte() {
+    var table = new Customers(21, BY_KEY, OFF).churn(300, 40);
+    table.site.declare("archive", Reads.SEALED);
+    List<Event> before = table.site.read("archive", 0, 0);
+    table.alter(null, ON);
+    table.compact();
+    assertThat(table.site.read("archive", 0, 0))
+        .isEqualTo(table.last().stream().map(row -> before.get((int) row.offset())).toList());
+  }
+
+  @Test
   void aPassWaitsForTheKeepers() {
     var table = new Customers(18, BY_KEY);
     table.write(row(1, 0), row(1, 1));

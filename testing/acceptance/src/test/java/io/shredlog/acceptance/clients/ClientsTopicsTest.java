@@ -111,6 +111,16 @@ class ClientsTopicsTest {
   }
 
   @Test
+  void aTablesPolicyIsCheckedByTheRuleForKeys() throws Exception {
+    run("stream create members --compact --policy " + Tables.file(cluster, Tables.BY_KEY));
+    var lacking = Tables.file(cluster, "entities: {row: {people: [{id: key, owns: [key, value]}]}}");
+    assertThatThrownBy(() -> run("policy check members --policy " + lacking))
+        .hasMessageContaining("nobody owns a tombstone's key");
+    var sound = cluster.shredlog().attempt("policy", "check", "members", "--policy", Tables.file(cluster, Tables.BY_KEY));
+    assertThat(sound.text()).contains("Record keys are sealed");
+  }
+
+  @Test
   void theManageGrantReachesOnlyItsOwnStreamsThatARuleAllows() throws Exception {
     for (String name : List.of("job-unruled", "job-secret-1", "other")) {
       assertThatThrownBy(() -> create(name, Map.of()))
