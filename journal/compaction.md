@@ -63,5 +63,28 @@ Seven Shredlog processes, or one Kafka 4.4.0 broker, had four cores of a virtual
 So three replicas together take less CPU than three of Kafka's would, in every run. The leader alone beat Kafka's cleaner in one run of three, and the noise is larger than the difference. It needs a quiet machine.
 With `memory_mb` at 4,096, the largest node was resident in 923 MB just after the pass over 45 million keys, and in 755 MB after a tenth of that. The larger table does not fit in one map, so part of it is copied twice.
 
-The pass has not been profiled. Its work is two decompressions, two hashes, two cache misses and at most one compression for each record, which should be a few hundred nanoseconds.
-It waits for each piece's commit before it makes the next, so a slow disk stretches it. A bitmap of superseded offsets, made while mapping, would spare the second opening of sealed keys.
+### Profiled
+
+Those runs were unequal. On four cores `local start` keeps the optimising compiler from most code, the pass's too, while Kafka had it. `CompactionSpeed` now starts the nodes as servers are started.
+
+The floor is two decompressions, two hashes, two cache misses and at most one compression for each record, which should be a few hundred nanoseconds on an idle machine. These are shares of the leader's samples, from one run each:
+
+| | at first | with a window's slots fetched ahead |
+|---|---|---|
+| zstd | 24% | 26% |
+| The map's misses | 19% | 11% |
+| Compiling | 11% | 15% |
+| Raft, disks, heartbeats and the command's polling | 27% | 29% |
+
+Fetching ahead is the only change. Its 8 points are within the noise of a whole run: the two profiled ones took 2,597 and 2,654 ns a record. Unprofiled, with 4.5 million keys and as many updates, in turn, on the same very busy cores:
+
+| | leader, ns a record | each follower | seconds | Kafka, ns | seconds |
+|---|---|---|---|---|---|
+| Before | 2,565 | 890, 758 | 49 | 3,093 | 28 |
+| After | 2,447 | 711, 696 | 48 | 2,745 | 25 |
+| After | 2,443 | 755, 727 | 46 | 2,813 | 23 |
+| After, beside a build and a simulation | 3,375 | 1,386, 1,353 | 127 | 3,056 | 58 |
+
+A pass gives way to all other work, so it took twice Kafka's time there, and the longer it takes, the more of a node's idling is counted.
+
+Not built: making a piece while the last is committed, and a bitmap of superseded offsets, which would spare the second opening of sealed keys.

@@ -119,7 +119,10 @@ class CompactedBackupTest {
   @Test
   void aTombstonesTimeBeginsAgainAfterATakeover() {
     Site owner = table(7, Site.POLICY);
-    owner.call(StreamRoutes.ALTER, new Streams.Alteration(STREAM, null, null, null, Map.of("delete.retention.ms", "120000"), null));
+    owner.call(
+        StreamRoutes.ALTER,
+        new Streams.Alteration(
+            STREAM, null, null, null, Map.of("delete.retention.ms", "120000"), null));
     put(owner, "ada", "A");
     put(owner, "ada", null);
     put(owner, "ben", "B");

@@ -1,11 +1,10 @@
 package io.shredlog.cli.policy;
 
-import io.shredlog.policytools.check.TableCheck;
-import io.shredlog.cluster.streams.StreamRoutes.StreamView;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.cluster.streams.StreamRoutes.StreamView;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.node.Documents;
@@ -14,6 +13,7 @@ import io.shredlog.policytools.PolicyRoutes.Destruction;
 import io.shredlog.policytools.check.CheckReport;
 import io.shredlog.policytools.check.PolicyChecker;
 import io.shredlog.policytools.check.StreamPeople;
+import io.shredlog.policytools.check.TableCheck;
 import io.shredlog.policytools.suggest.Drafter;
 import io.shredlog.policytools.suggest.TypeFinder;
 import io.shredlog.policytools.survey.Survey;
@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -63,7 +62,10 @@ public final class PolicyCommands {
         description = "Read about this many, spread over history. By default, all.")
     long events = Long.MAX_VALUE;
 
-    @Option(names = "--compact", description = "Keep the rule for keys, as for a compacted stream, though this is a sample or is not compacted yet.")
+    @Option(
+        names = "--compact",
+        description =
+            "Keep the rule for keys, as for a compacted stream, though this is a sample or is not compacted yet.")
     boolean compact;
 
     @Mixin OtherStreams otherStreams = new OtherStreams();
@@ -162,7 +164,8 @@ public final class PolicyCommands {
           survey(name, events, null, typePaths),
           typePaths,
           tried -> survey(name, events, tried, List.of()),
-          others, isTable(name));
+          others,
+          isTable(name));
     }
 
     private void suggestOne() {

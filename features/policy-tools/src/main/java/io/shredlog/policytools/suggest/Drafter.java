@@ -1,12 +1,11 @@
 package io.shredlog.policytools.suggest;
 
-import java.util.Optional;
-import io.shredlog.policytools.check.TableCheck;
 import static io.shredlog.sealing.Policy.ANY_TYPE;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.policytools.check.PolicyChecker;
 import io.shredlog.policytools.check.StreamPeople;
+import io.shredlog.policytools.check.TableCheck;
 import io.shredlog.policytools.evidence.Field;
 import io.shredlog.policytools.evidence.Signs;
 import io.shredlog.policytools.survey.FieldSummary;
@@ -18,6 +17,7 @@ import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.policy.FieldPath;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -58,7 +58,8 @@ public final class Drafter {
       Survey survey,
       List<FieldPath> typePaths,
       Function<Policy, Survey> dryRun,
-      List<StreamPeople> others, boolean compacted) {
+      List<StreamPeople> others,
+      boolean compacted) {
     return new Drafter(survey, typePaths, compacted).draft(dryRun, others);
   }
 
@@ -89,12 +90,17 @@ public final class Drafter {
             .map(
                 type ->
                     new EntityDraft(
-                        type, type.type().equals(Policy.NO_VALUE) ? inTombstones : knownIds, compacted))
+                        type,
+                        type.type().equals(Policy.NO_VALUE) ? inTombstones : knownIds,
+                        compacted))
             .toList();
     IdSpaces.compare(drafts);
     Policy first =
         Policy.parse(DraftText.of(typePaths, drafts, untyped, unknownSchemas, DryRun.NOT_YET));
-    DryRun tried = DryRun.of(PolicyChecker.check(first, dryRun.apply(first), others), compacted ? TableCheck.breach(first) : Optional.empty());
+    DryRun tried =
+        DryRun.of(
+            PolicyChecker.check(first, dryRun.apply(first), others),
+            compacted ? TableCheck.breach(first) : Optional.empty());
     return DraftText.of(typePaths, drafts, untyped, unknownSchemas, tried);
   }
 
@@ -129,7 +135,8 @@ public final class Drafter {
   private void expectTombstones(List<Events> types) {
     Sample tombstones = Sample.empty();
     types.stream()
-        .filter(type -> compacted ? !type.type().equals(Policy.NO_VALUE) : type.envelope().isChange())
+        .filter(
+            type -> compacted ? !type.type().equals(Policy.NO_VALUE) : type.envelope().isChange())
         .forEach(type -> tombstones.expectKeysOf(type.sample()));
     Sample seen = samples.get(Policy.NO_VALUE);
     if (tombstones.events() > 0) {

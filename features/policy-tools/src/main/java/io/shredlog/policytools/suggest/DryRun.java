@@ -1,12 +1,12 @@
 package io.shredlog.policytools.suggest;
 
-import java.util.Optional;
 import io.shredlog.policytools.check.CheckReport;
 import io.shredlog.policytools.check.IdWarning;
 import io.shredlog.policytools.survey.Survey.FindingCount;
 import io.shredlog.sealing.Finding.Reason;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What trying a draft's rules on history adds to the draft.

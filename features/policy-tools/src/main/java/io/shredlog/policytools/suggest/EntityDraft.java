@@ -28,7 +28,10 @@ final class EntityDraft {
 
   EntityDraft(Events events, List<FieldSummary> knownIds, boolean compacted) {
     this.events = events;
-    this.people = compacted ? PersonFinder.inTable(events, knownIds, doubts) : PersonFinder.find(events, knownIds, doubts);
+    this.people =
+        compacted
+            ? PersonFinder.inTable(events, knownIds, doubts)
+            : PersonFinder.find(events, knownIds, doubts);
     var owners = new OwnerFinder(events, people);
     for (Field part : events.parts()) {
       if (part.step() == Step.VALUE && !events.isJson()) {
@@ -45,7 +48,8 @@ final class EntityDraft {
         }
       }
     }
-    if (compacted && events.parts().stream().anyMatch(part -> part.isInKey() && !isWhollyClear(part))) {
+    if (compacted
+        && events.parts().stream().anyMatch(part -> part.isInKey() && !isWhollyClear(part))) {
       nameTheOwnerByTheKey();
     }
     if (events.isJson() && events.sample().value().count(Trait.BINARY) > 0) {
@@ -58,15 +62,22 @@ final class EntityDraft {
   }
 
   private boolean isWhollyClear(Field field) {
-    return field.withDescendants().map(verdicts::get).filter(Objects::nonNull).allMatch(Verdict::clear);
+    return field
+        .withDescendants()
+        .map(verdicts::get)
+        .filter(Objects::nonNull)
+        .allMatch(Verdict::clear);
   }
 
   /** A table with sealed keys has one person in a row, and finds them where a tombstone does. */
   private void nameTheOwnerByTheKey() {
-    people.removeIf(person -> person.owns.isEmpty() && person.ids.stream().allMatch(this::isWhollyClear));
+    people.removeIf(
+        person -> person.owns.isEmpty() && person.ids.stream().allMatch(this::isWhollyClear));
     if (people.size() == 1 && people.getFirst().ids.stream().anyMatch(Field::isInKey)) {
       Person owner = people.getFirst();
-      owner.ids.stream().filter(id -> !id.isInKey() && !isWhollyClear(id)).forEach(id -> owner.owns.add(id.toString()));
+      owner.ids.stream()
+          .filter(id -> !id.isInKey() && !isWhollyClear(id))
+          .forEach(id -> owner.owns.add(id.toString()));
       owner.ids.removeIf(id -> !id.isInKey());
     }
   }

@@ -69,12 +69,12 @@ final class PersonFinder {
 
   /** A tombstone has only the key, so an address there has to be the id. */
   private void byPrimaryKey() {
-      fields.stream().filter(field -> field.isInKey() && isEmail(field)).forEach(this::addByEmail);
-      fields.stream()
-          .filter(key -> key.isInKey() && key.shape().mostly(Trait.WRAPPED_ID))
-          .flatMap(key -> plainAddressIn(key).stream())
-          .findFirst()
-          .ifPresent(this::addByEmail);
+    fields.stream().filter(field -> field.isInKey() && isEmail(field)).forEach(this::addByEmail);
+    fields.stream()
+        .filter(key -> key.isInKey() && key.shape().mostly(Trait.WRAPPED_ID))
+        .flatMap(key -> plainAddressIn(key).stream())
+        .findFirst()
+        .ifPresent(this::addByEmail);
   }
 
   /** The row's address, where the key has it inside other text. */

@@ -113,10 +113,14 @@ class ClientsTopicsTest {
   @Test
   void aTablesPolicyIsCheckedByTheRuleForKeys() throws Exception {
     run("stream create members --compact --policy " + Tables.file(cluster, Tables.BY_KEY));
-    var lacking = Tables.file(cluster, "entities: {row: {people: [{id: key, owns: [key, value]}]}}");
+    var lacking =
+        Tables.file(cluster, "entities: {row: {people: [{id: key, owns: [key, value]}]}}");
     assertThatThrownBy(() -> run("policy check members --policy " + lacking))
         .hasMessageContaining("nobody owns a tombstone's key");
-    var sound = cluster.shredlog().attempt("policy", "check", "members", "--policy", Tables.file(cluster, Tables.BY_KEY));
+    var sound =
+        cluster
+            .shredlog()
+            .attempt("policy", "check", "members", "--policy", Tables.file(cluster, Tables.BY_KEY));
     assertThat(sound.text()).contains("Record keys are sealed");
   }
 
