@@ -2,10 +2,12 @@
 import os
 import signal
 import sys
+import time
+from typing import Any
 
 from confluent_kafka import Consumer, KafkaException, Producer
 
-settings = {"bootstrap.servers": os.environ["BOOTSTRAP"], "client.id": os.environ["NAME"]}
+settings: dict[str, Any] = {"bootstrap.servers": os.environ["BOOTSTRAP"], "client.id": os.environ["NAME"]}
 if "PASSWORD" in os.environ:
     settings |= {
         "security.protocol": "SASL_SSL",
@@ -14,6 +16,8 @@ if "PASSWORD" in os.environ:
         "sasl.username": os.environ["NAME"],
         "sasl.password": os.environ["PASSWORD"],
     }
+if "TOKEN" in os.environ:
+    settings |= {"sasl.mechanism": "OAUTHBEARER", "oauth_cb": lambda _: (os.environ["TOKEN"], time.time() + 600)}
 
 
 def produce(codec, topic):

@@ -4,7 +4,7 @@ const { setTimeout: sleep } = require('node:timers/promises')
 const net = require('node:net')
 const { Kafka, CompressionTypes, PartitionAssigners, Partitioners, logLevel } = require('kafkajs')
 
-const { BOOTSTRAP, NAME, PASSWORD, AUTHORITY } = process.env
+const { BOOTSTRAP, NAME, PASSWORD, TOKEN, AUTHORITY } = process.env
 const settings = {
   brokers: BOOTSTRAP.split(','),
   clientId: NAME,
@@ -14,6 +14,7 @@ const settings = {
     ssl: { ca: [fs.readFileSync(AUTHORITY, 'utf8')] },
     sasl: { mechanism: 'scram-sha-256', username: NAME, password: PASSWORD },
   }),
+  ...(TOKEN && { sasl: { mechanism: 'oauthbearer', oauthBearerProvider: async () => ({ value: TOKEN }) } }),
 }
 const kafka = new Kafka(settings)
 

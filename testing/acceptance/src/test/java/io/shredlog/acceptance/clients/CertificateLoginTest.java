@@ -66,10 +66,7 @@ class CertificateLoginTest extends LoginCluster {
     Path stolen = issue("ours", "/CN=ada", YEAR);
     var open = producer(stolen);
     send(open);
-    shell(
-        "cd ours; openssl ca -config conf -revoke %s; openssl ca -config conf -gencrl -crldays 1 -out crl.pem"
-            .formatted(stolen));
-
+    listRevoking("ours", stolen);
     var forged =
         cluster
             .shredlog()
@@ -121,6 +118,55 @@ class CertificateLoginTest extends LoginCluster {
 
     assertThat(refused.err()).contains(narrow.get("name").asString(), "already trusts");
     assertThat(shredlog.json("auth", "list")).isEqualTo(before);
+  }
+
+  @Test
+  void oneFromAnIntermediateHoldsUntilItOrTheIntermediateIsRevoked() throws Exception {
+    found("root");
+    found("middle");
+    shell(
+        """
+        cd root; printf '[middle]\\nbasicConstraints = critical,CA:true\\n' >>conf
+        openssl req -new -key ../middle/ca.key -out request -subj /CN=Middle
+        openssl ca -batch -notext -config conf -extensions middle -in request -days 365 >../middle/ca.pem
+        cat ca.pem ../middle/ca.pem >both.pem
+        """);
+    cluster.shredlog().run("auth", "add", "mtls", "--ca", file("root/ca.pem"));
+    Path stolen = issue("middle", "/CN=ada", YEAR);
+    Path kept = issue("middle", "/CN=ada", YEAR);
+    shell("tee -a %s %s <middle/ca.pem".formatted(stolen, kept));
+    var thief = producer(stolen);
+    var owner = producer(kept);
+    send(thief);
+
+    revoke("middle", stolen);
+    assertDenied(thief);
+    send(owner);
+    revoke("root", file("middle/ca.pem"));
+
+    assertDenied(owner);
+    assertShutOut(producer(kept));
+    assertShutOut(producer(issue("middle", "/CN=ada", YEAR)));
+  }
+
+  private static void revoke(String authority, Path certificate) {
+    cluster
+        .shredlog()
+        .run(
+            "auth",
+            "add",
+            "mtls",
+            "--ca",
+            file("root/both.pem"),
+            "--crl",
+            listRevoking(authority, certificate));
+  }
+
+  private static Path listRevoking(String authority, Path certificate) {
+    shell(
+        "cd %s; openssl ca -config conf -revoke %s; openssl ca -config conf -gencrl -crldays 1 -out crl.pem"
+            .formatted(authority, certificate));
+    return file(authority + "/crl.pem");
   }
 
   private static Path file(String name) {

@@ -128,7 +128,7 @@ enum StockClient {
     return command;
   }
 
-  private List<String> script(String... arguments) {
+  List<String> script(String... arguments) {
     String file = "with_" + id() + (this == KAFKAJS ? ".js" : ".py");
     var command = new ArrayList<String>();
     command.add(this == KAFKAJS ? "node" : "/usr/bin/python3");

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jwt.PlainJWT;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -12,6 +13,7 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.login.AppConfigurationEntry;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -22,6 +24,7 @@ import org.apache.kafka.common.security.oauthbearer.internals.secured.BasicOAuth
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import tools.jackson.databind.json.JsonMapper;
 
 /** OAUTHBEARER, with a real issuer and with one that signs anything. */
 class TokenLoginTest extends LoginCluster {
@@ -74,6 +77,45 @@ class TokenLoginTest extends LoginCluster {
                       + SECURITY
                       + "oauthbearer.OAuthBearerLoginCallbackHandler",
                   MODULE + "clientId=\"billing\" clientSecret=\"secret\";"));
+    }
+  }
+
+  @Test
+  void librdkafkaAndKafkajsLogInByAnIssuerWithAPrivateCertificate() {
+    shell(
+        """
+        for name in issuer other; do
+          openssl req -x509 -newkey rsa:2048 -nodes -keyout $name.key -out $name.crt \\
+            -subj /CN=issuer -addext subjectAltName=IP:127.0.0.1
+        done
+        cat issuer.key issuer.crt >issuer.pem
+        """);
+    Path scratch = cluster.scratch();
+    var command = List.of("node", Program.CLIENTS + "/issuer.js", scratch + "/issuer.pem");
+    try (var issuer = new Program(scratch, command, Map.of(), List.of())) {
+      String url = issuer.awaitLines(1).getFirst();
+      assertThatThrownBy(() -> trust(url)).hasMessageContaining("can't get the keys");
+      assertThatThrownBy(() -> trust(url, "--ca", scratch + "/other.crt"))
+          .hasMessageContaining("can't get the keys");
+      trust(url, "--ca", scratch + "/issuer.crt");
+      String answer =
+          shell(
+              "curl -sf --noproxy '*' --cacert issuer.crt -u billing:secret -d grant_type=client_credentials "
+                  + url
+                  + "/token; echo");
+      var settings = account("billing", "unused").environment();
+      settings.put("TOKEN", JsonMapper.shared().readTree(answer).get("access_token").asString());
+
+      for (var client : List.of(StockClient.CONFLUENT_KAFKA, StockClient.KAFKAJS)) {
+        try (var writer =
+            new Program(
+                scratch,
+                client.script("produce", "none", "notes"),
+                settings,
+                List.of("k\thello"))) {
+          assertThat(writer.awaitExit()).as(writer::errors).isZero();
+        }
+      }
     }
   }
 
@@ -168,10 +210,11 @@ class TokenLoginTest extends LoginCluster {
     assertThatThrownBy(() -> trust(url)).hasMessageContaining("can't get the keys");
   }
 
-  private static String trust(String url) {
+  private static String trust(String url, String... more) {
+    var command = Stream.of("auth", "add", "oidc", "--issuer", url, "--audience", "kafka");
     return cluster
         .shredlog()
-        .json("auth", "add", "oidc", "--issuer", url, "--audience", "kafka")
+        .json(Stream.concat(command, Stream.of(more)).toArray())
         .get("name")
         .asString();
   }
