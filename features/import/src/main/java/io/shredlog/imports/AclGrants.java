@@ -1,5 +1,14 @@
 package io.shredlog.imports;
 
+import static org.apache.kafka.common.acl.AclOperation.ALTER;
+import static org.apache.kafka.common.acl.AclOperation.ALTER_CONFIGS;
+import static org.apache.kafka.common.acl.AclOperation.CREATE;
+import static org.apache.kafka.common.acl.AclOperation.DELETE;
+import static org.apache.kafka.common.acl.AclOperation.DESCRIBE;
+import static org.apache.kafka.common.acl.AclOperation.DESCRIBE_CONFIGS;
+import static org.apache.kafka.common.acl.AclOperation.READ;
+import static org.apache.kafka.common.acl.AclOperation.WRITE;
+
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Objections;
 import io.shredlog.cluster.access.Right;
@@ -9,8 +18,10 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
@@ -24,6 +35,20 @@ import org.apache.kafka.common.resource.ResourceType;
 final class AclGrants {
   private static final String USER = "User:";
 
+  private static final String NO_SUCH_GRANT = "No grant allows just that. See `shredlog grant`.";
+
+  /** Grants on a stream, for whoever may do all of these to its topic. */
+  private record Meaning(List<AclOperation> operations, List<Grant> grants) {}
+
+  private static final List<Meaning> MEANINGS =
+      List.of(
+          // Whoever read the topic got its personal values.
+          new Meaning(List.of(READ), List.of(Grant.READ, Grant.OPEN)),
+          new Meaning(List.of(WRITE), List.of(Grant.WRITE)),
+          new Meaning(List.of(DESCRIBE, DESCRIBE_CONFIGS), List.of(Grant.DESCRIBE)),
+          new Meaning(List.of(CREATE, DELETE, ALTER, ALTER_CONFIGS), List.of(Grant.MANAGE)));
+
+  private final Map<String, List<AclBinding>> allowances;
   private final List<AclBinding> denials;
   private final Collection<String> topics;
   private final Predicate<String> isUser;
@@ -32,6 +57,10 @@ final class AclGrants {
 
   private AclGrants(
       Collection<AclBinding> acls, Collection<String> topics, Predicate<String> isUser) {
+    this.allowances =
+        acls.stream()
+            .filter(AclGrants::allows)
+            .collect(Collectors.groupingBy(acl -> acl.entry().principal()));
     this.denials = acls.stream().filter(acl -> !allows(acl)).toList();
     this.topics = topics;
     this.isUser = isUser;
@@ -57,46 +86,82 @@ final class AclGrants {
     }
     String principal = acl.entry().principal();
     String user = principal.startsWith(USER) ? principal.substring(USER.length()) : "";
-    AclOperation operation = acl.entry().operation();
-    if (!isUser.test(user)) {
+    if (user.contains("CN=")) {
+      left.add(
+          describe(acl),
+          "It is for a certificate's whole subject, and a user here goes by its CN alone. See `shredlog grant`.");
+    } else if (!isUser.test(user)) {
       left.add(
           describe(acl),
           "No user here has that name. See `shredlog user add`, and then run this again.");
     } else if (!acl.entry().host().equals("*")) {
       left.add(describe(acl), "It is for one host, and a grant is for all.");
-    } else if (acl.pattern().name().contains("*") && !patternOf(acl).equals(Right.EVERYTHING)) {
+    } else if (hasStarInName(acl)) {
       left.add(describe(acl), "Its * is part of a name, and a grant would take it for a pattern.");
-    } else if (type == ResourceType.GROUP && includes(acl, AclOperation.READ)) {
-      grant(acl, AclOperation.READ, patternOf(acl), new Change(user, null, null, patternOf(acl)));
-    } else if (type == ResourceType.TOPIC
-        && (includes(acl, AclOperation.READ) || includes(acl, AclOperation.WRITE))) {
-      for (String topic : covered) {
-        // Whoever read the topic got its personal values.
-        grant(
-            acl,
-            AclOperation.READ,
-            topic,
-            new Change(user, List.of(Grant.READ, Grant.OPEN), topic, null));
-        grant(acl, AclOperation.WRITE, topic, new Change(user, List.of(Grant.WRITE), topic, null));
-      }
-      if (operation == AclOperation.ALL) {
-        left.add(describe(acl), "Only reading and writing are carried over.");
-      }
+    } else if (type == ResourceType.TOPIC) {
+      covered.forEach(topic -> grantOnTopic(acl, user, topic));
+    } else if (type == ResourceType.GROUP && includes(acl, READ)) {
+      grant(acl, List.of(READ), patternOf(acl), new Change(user, null, null, patternOf(acl)));
+    } else if (type == ResourceType.GROUP && includes(acl, DESCRIBE)) {
+      grant(
+          acl,
+          List.of(DESCRIBE),
+          patternOf(acl),
+          new Change(user, List.of(Grant.DESCRIBE), null, patternOf(acl)));
+    } else if (type == ResourceType.TRANSACTIONAL_ID && includes(acl, WRITE)) {
+      grant(
+          acl, List.of(WRITE), patternOf(acl), new Change(user, null, null, null, patternOf(acl)));
     } else {
-      left.add(describe(acl), "No grant allows just that. See `shredlog grant`.");
+      left.add(describe(acl), NO_SUCH_GRANT);
     }
   }
 
-  private void grant(AclBinding acl, AclOperation operation, String resource, Change change) {
-    if (!includes(acl, operation)) {
-      return;
+  private void grantOnTopic(AclBinding acl, String user, String topic) {
+    List<Meaning> allowed =
+        MEANINGS.stream()
+            .filter(
+                meaning ->
+                    meaning.operations.stream()
+                        .allMatch(operation -> isAllowed(acl, operation, topic)))
+            .toList();
+    List<Meaning> own =
+        allowed.stream()
+            .filter(
+                meaning ->
+                    meaning.operations.stream().anyMatch(operation -> includes(acl, operation)))
+            .toList();
+    own.forEach(
+        meaning ->
+            grant(acl, meaning.operations, topic, new Change(user, meaning.grants, topic, null)));
+    // Each of those grants lets its user describe the stream.
+    boolean implied =
+        !allowed.isEmpty() && (includes(acl, DESCRIBE) || includes(acl, DESCRIBE_CONFIGS));
+    if (own.isEmpty() && !implied) {
+      left.add(describe(acl), NO_SUCH_GRANT);
     }
+  }
+
+  /** Whether some ACL allows that one's principal an operation on a topic, from every host. */
+  private boolean isAllowed(AclBinding acl, AclOperation operation, String topic) {
+    return allowances.getOrDefault(acl.entry().principal(), List.of()).stream()
+        .filter(
+            other ->
+                other.pattern().resourceType() == ResourceType.TOPIC && includes(other, operation))
+        .filter(other -> other.entry().host().equals("*") && !hasStarInName(other))
+        .anyMatch(other -> Right.matches(patternOf(other), topic));
+  }
+
+  private static boolean hasStarInName(AclBinding acl) {
+    return acl.pattern().name().contains("*") && !patternOf(acl).equals(Right.EVERYTHING);
+  }
+
+  private void grant(
+      AclBinding acl, List<AclOperation> operations, String resource, Change change) {
     boolean denied =
         denials.stream()
             .filter(
-                denial ->
-                    includes(denial, operation)
-                        && denial.pattern().resourceType() == acl.pattern().resourceType())
+                denial -> operations.stream().anyMatch(operation -> includes(denial, operation)))
+            .filter(denial -> denial.pattern().resourceType() == acl.pattern().resourceType())
             .filter(
                 denial ->
                     List.of(acl.entry().principal(), USER + "*")

@@ -73,9 +73,36 @@ class AclGrantsTest {
             "allow User:app * read group literal *",
             "deny User:app * read group literal audit");
 
-    assertThat(mapped.grants()).containsExactly(reading("logs"));
+    assertThat(mapped.grants())
+        .containsExactly(reading("logs"), on("logs", Grant.DESCRIBE), on("logs", Grant.MANAGE));
     assertThat(mapped.notCarried())
         .anyMatch(line -> line.contains("read on group *") && line.contains("denies"));
+  }
+
+  private static Change on(String topic, Grant grant) {
+    return new Change("app", List.of(grant), topic, null);
+  }
+
+  @Test
+  void aGrantOfSeveralOperationsNeedsThemAll() {
+    var mapped =
+        map(
+            "allow User:app * describe topic literal *",
+            "allow User:app * describe_configs topic literal shop.a",
+            "allow User:app 192.0.2.1 describe_configs topic literal shop.b",
+            "allow User:app * all topic literal logs",
+            "deny User:app * delete topic literal logs",
+            "allow User:app * describe group prefixed app-",
+            "allow User:app * write transactional_id prefixed app-");
+
+    assertThat(mapped.grants())
+        .containsExactlyInAnyOrder(
+            on("shop.a", Grant.DESCRIBE),
+            reading("logs"),
+            on("logs", Grant.WRITE),
+            on("logs", Grant.DESCRIBE),
+            new Change("app", List.of(Grant.DESCRIBE), null, "app-*"),
+            new Change("app", null, null, null, "app-*"));
   }
 
   @ParameterizedTest

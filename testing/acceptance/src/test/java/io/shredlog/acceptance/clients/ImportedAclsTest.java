@@ -1,6 +1,7 @@
 package io.shredlog.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.acceptance.Clusters;
 import java.nio.file.Files;
@@ -10,6 +11,7 @@ import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
 import org.apache.kafka.common.resource.PatternType;
 import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
@@ -29,27 +31,62 @@ class ImportedAclsTest extends Importing {
     source.createAcls(acls).all().get();
     create("orders", 1);
     write(kafka.account("w"), "orders", 0, 20);
-    String password = shredlog.json("user", "add", "app").get("password").asString();
-    var app =
-        Account.on(cluster, "app")
-            .withPassword(password, cluster.folder().resolve("config/authority.pem"));
+    var app = addUser("app");
     Path policies = Files.createTempDirectory(cluster.scratch(), "policies");
     Files.copy(policy, policies.resolve("orders.yaml"));
 
-    importWithAcls();
+    importWithAcls("orders");
     awaitCaughtUp("orders");
-    shredlog.run("migrate", "run", "--match", "*", "--policies", policies, "--yes");
+    shredlog.run("migrate", "run", "--match", "orders", "--policies", policies, "--yes");
 
     assertThat(read(app, "orders", 1, 20)).isEqualTo(read(kafka.account("r"), "orders", 1, 20));
     shredlog.run("consumer", "set", "app", "--stream", "orders", "--reads", "sealed");
     var declared = shredlog.json("consumer", "list", "--stream", "orders");
-    importWithAcls();
+    importWithAcls("orders");
     assertThat(shredlog.json("consumer", "list", "--stream", "orders")).isEqualTo(declared);
   }
 
-  private static void importWithAcls() {
+  @Test
+  void aTransactionalProducerKeepsItsIdAndNoOther() throws Exception {
+    var entry =
+        new AccessControlEntry("User:payer", "*", AclOperation.ALL, AclPermissionType.ALLOW);
+    var own =
+        new AccessControlEntry("User:ANONYMOUS", "*", AclOperation.ALL, AclPermissionType.ALLOW);
+    var topic = new ResourcePattern(ResourceType.TOPIC, "payments", PatternType.LITERAL);
+    var ids = new ResourcePattern(ResourceType.TRANSACTIONAL_ID, "pay-", PatternType.PREFIXED);
+    source
+        .createAcls(
+            List.of(
+                new AclBinding(topic, own),
+                new AclBinding(topic, entry),
+                new AclBinding(ids, entry)))
+        .all()
+        .get();
+    create("payments", 1);
+    var payer = addUser("payer");
+
+    importWithAcls("payments");
+    shredlog.run("stream", "promote", "payments", "--yes");
+
+    try (var allowed = payer.producer("transactional.id=pay-1");
+        var other = payer.producer("transactional.id=audit-1")) {
+      allowed.initTransactions();
+      transact(allowed, "payments", 3, true);
+      assertThatThrownBy(other::initTransactions)
+          .isInstanceOf(TransactionalIdAuthorizationException.class);
+    }
+    assertThat(read(payer, "payments", 1, 3)).hasSize(3);
+  }
+
+  private static Account addUser(String name) {
+    String password = shredlog.json("user", "add", name).get("password").asString();
+    return Account.on(cluster, name)
+        .withPassword(password, cluster.folder().resolve("config/authority.pem"));
+  }
+
+  private static void importWithAcls(String topic) {
     String from = kafka.account("").bootstrap();
-    shredlog.run("stream", "import", "--from", from, "--match", "*", "--acls");
+    shredlog.run("stream", "import", "--from", from, "--match", topic, "--acls");
   }
 
   private static AclBinding allow(String user, AclOperation operation) {
