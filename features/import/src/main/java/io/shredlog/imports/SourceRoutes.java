@@ -84,6 +84,14 @@ public final class SourceRoutes {
   /** The topics, and what would stop them all. */
   public record Topics(List<Topic> topics, List<String> obstacles) {}
 
+  /**
+   * What a topic's sample holds for each offset, since compaction and transactions leave gaps.
+   *
+   * @param storedBytes compressed, as a plaintext stream would keep them
+   */
+  public record Density(double events, double storedBytes) {}
+
   /** By topic, what was read or why it wasn't. */
-  public record Samples(Map<String, Survey> surveys, Map<String, String> problems) {}
+  public record Samples(
+      Map<String, Survey> surveys, Map<String, Density> densities, Map<String, String> problems) {}
 }

@@ -5,6 +5,8 @@ import io.shredlog.env.Refusal;
 import io.shredlog.imports.SourceReader.Run;
 import io.shredlog.policytools.survey.Survey;
 import io.shredlog.policytools.survey.Surveyor;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.PersonHasher;
@@ -36,10 +38,23 @@ final class SourceSurvey {
   /** Nothing comes from behind an open transaction. */
   private static final long SILENCE_NANOS = Duration.ofSeconds(5).toNanos();
 
+  private record Tally(long offsets, long events, long storedBytes) {
+    Tally plus(Tally more) {
+      return new Tally(
+          offsets + more.offsets, events + more.events, storedBytes + more.storedBytes);
+    }
+
+    SourceRoutes.Density density() {
+      return new SourceRoutes.Density((double) events / offsets, (double) storedBytes / offsets);
+    }
+  }
+
   private final Source source;
   private final SourceRoutes.Look look;
   private final SortedMap<String, TopicDescription> topics;
   private final Map<String, Surveyor> surveyors = new TreeMap<>();
+  private final Map<String, Tally> tallies = new HashMap<>();
+  private final BatchWriter writer = new BatchWriter(Compression.ZSTD_TEXT);
   private final Map<String, String> problems = new TreeMap<>();
 
   SourceSurvey(Source source, SourceRoutes.Look look, PersonHasher hasher, Schemas schemas) {
@@ -89,7 +104,9 @@ final class SourceSurvey {
     read(newest);
     Map<String, Survey> surveys = new TreeMap<>();
     surveyors.forEach((topic, surveyor) -> surveys.put(topic, surveyor.survey()));
-    return new SourceRoutes.Samples(surveys, problems);
+    Map<String, SourceRoutes.Density> densities = new TreeMap<>();
+    tallies.forEach((topic, tally) -> densities.put(topic, tally.density()));
+    return new SourceRoutes.Samples(surveys, densities, problems);
   }
 
   private void read(Map<TopicPartition, Stretch> left) {
@@ -143,6 +160,9 @@ final class SourceSurvey {
         n++) {
       batch.add(run.events(), n);
     }
+    long through = batch.count() == 0 ? run.to() : batch.offset(batch.count() - 1) + 1;
+    int stored = writer.clear().addAll(batch).buffer().remaining();
+    tallies.merge(run.topic(), new Tally(through - run.from(), batch.count(), stored), Tally::plus);
     Objects.requireNonNull(surveyors.get(run.topic())).read(batch, Form.PRODUCED, run.partition());
     return run.to() < stretch.to && batch.count() < stretch.events
         ? new Stretch(run.to(), stretch.to, stretch.events - batch.count())

@@ -32,9 +32,9 @@ record Candidate(
   private static final int REPLICAS = 3;
 
   /**
-   * What sealing adds for each person in an event: a key's id, a nonce, a tag and their framing.
+   * What sealing adds for each person in an event: a key's id, a tag, and framing that compresses.
    */
-  private static final int ENVELOPE_BYTES = 48;
+  private static final int ENVELOPE_BYTES = 35;
 
   // Events a second for each core, beside live traffic. docs/benchmarks.md has the measurements.
   private static final double IMPORT_RATE = 30_000;
@@ -65,7 +65,12 @@ record Candidate(
   }
 
   /** Gives its line of the plan. {@code unread} says why the sample is not what was asked for. */
-  Plan.Item assess(Survey sample, @Nullable String unread, List<StreamPeople> others, int cores) {
+  Plan.Item assess(
+      Survey sample,
+      SourceRoutes.@Nullable Density density,
+      @Nullable String unread,
+      List<StreamPeople> others,
+      int cores) {
     CheckReport report = policy == null ? null : PolicyChecker.check(policy, sample, others);
     var obstacles = new LinkedHashSet<String>(topic == null ? List.of() : topic.obstacles());
     Stream.of(refusal, unread).filter(Objects::nonNull).forEach(obstacles::add);
@@ -80,16 +85,18 @@ record Candidate(
             at -> Objects.requireNonNullElse(at.bytes(), Math.round(offsets * eventBytes)),
             Tried::bytes);
     long toCopy = Math.max(0, offsets - (stream == null ? 0 : stream.offsets()));
-    double work = toCopy / IMPORT_RATE + (report == null ? 0 : offsets / MIGRATION_RATE);
+    var each =
+        Objects.requireNonNullElse(
+            density, new SourceRoutes.Density(1, (double) bytes / Math.max(1, offsets)));
+    double work =
+        each.events() * (toCopy / IMPORT_RATE + (report == null ? 0 : offsets / MIGRATION_RATE));
+    double sealed = report == null ? 0 : offsets * sealedBytes(report, each, eventBytes);
     return new Plan.Item(
         name,
         partitions,
         offsets,
         bytes,
-        Math.round(
-            REPLICAS
-                * (toCopy * eventBytes
-                    + (report == null ? 0 : sealedBytes(report, offsets, bytes, eventBytes)))),
+        Math.round(REPLICAS * (toCopy * each.storedBytes() + sealed)),
         (work * Math.max(1, eventBytes / USUAL_EVENT_BYTES)
                 + partitions * CORE_SECONDS_PER_PARTITION)
             / cores,
@@ -107,9 +114,12 @@ record Candidate(
     return topic == null ? here.apply(Objects.requireNonNull(stream)) : atSource.apply(topic);
   }
 
-  /** What is sealed no longer compresses, and the rest does so about as well as before. */
+  /**
+   * For each offset. What is sealed no longer compresses, and the rest does so about as well as
+   * before.
+   */
   private static double sealedBytes(
-      CheckReport report, long offsets, long bytes, double eventBytes) {
+      CheckReport report, SourceRoutes.Density each, double eventBytes) {
     double sealed = 0;
     double envelopes = 0;
     for (CheckReport.EntityReport entity : report.entities()) {
@@ -128,9 +138,9 @@ record Candidate(
               .mapToDouble(values -> values)
               .sum();
     }
-    double scale = (double) offsets / Math.max(1, report.events());
+    double scale = each.events() / Math.max(1, report.events());
     double clearShare = Math.max(0, 1 - sealed / Math.max(1, report.events() * eventBytes));
-    return bytes * clearShare + scale * (sealed + ENVELOPE_BYTES * envelopes);
+    return each.storedBytes() * clearShare + scale * (sealed + ENVELOPE_BYTES * envelopes);
   }
 
   private static List<String> warnings(CheckReport report) {

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
  */
 record Plan(
     List<Item> topics, long neededBytes, long freeBytes, long seconds, List<String> obstacles) {
+  /** What the steps wait for leases and scrubs, however little there is to move. */
+  private static final int WAITING_SECONDS = 15;
+
   /**
    * One topic, or a stream that is here already.
    *
@@ -55,7 +58,7 @@ record Plan(
         topics,
         needed,
         freeBytes,
-        (long) Math.ceil(topics.stream().mapToDouble(Item::seconds).sum()),
+        WAITING_SECONDS + (long) Math.ceil(topics.stream().mapToDouble(Item::seconds).sum()),
         obstacles);
   }
 

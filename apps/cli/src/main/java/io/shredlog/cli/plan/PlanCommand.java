@@ -69,6 +69,7 @@ public final class PlanCommand extends ClusterCommand {
   long events = 2000;
 
   private final Map<String, Survey> samples = new HashMap<>();
+  private final Map<String, SourceRoutes.Density> densities = new HashMap<>();
   private final Map<String, String> unread = new HashMap<>();
 
   @Override
@@ -142,6 +143,7 @@ public final class PlanCommand extends ClusterCommand {
         .forEach(
             read -> {
               read.surveys().forEach(this::keep);
+              densities.putAll(read.densities());
               unread.putAll(read.problems());
             });
     return candidates;
@@ -194,7 +196,9 @@ public final class PlanCommand extends ClusterCommand {
               .takeWhile(other -> !other.getKey().equals(one.name()))
               .map(Map.Entry::getValue)
               .toList();
-      items.add(one.assess(sample.apply(one), unread.get(one.name()), others, cores));
+      items.add(
+          one.assess(
+              sample.apply(one), densities.get(one.name()), unread.get(one.name()), others, cores));
       progress("Checked %d of %d topics.".formatted(items.size(), candidates.size()));
     }
     return items;

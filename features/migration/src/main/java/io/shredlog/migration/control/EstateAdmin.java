@@ -118,7 +118,12 @@ final class EstateAdmin {
         .latest()
         .thenCompose(
             image -> {
-              int cores = node.env().threads().cores() * NodeInfo.withRole(image, Role.LOG).size();
+              long hosts =
+                  NodeInfo.withRole(image, Role.LOG).stream()
+                      .map(NodeInfo::host)
+                      .distinct()
+                      .count();
+              int cores = node.env().threads().cores() * (int) hosts;
               return Futures.all(
                       image.all(StreamInfo.TABLE).stream()
                           .filter(stream -> !stream.isOwn() && patterns.matches(stream.name()))
