@@ -4,11 +4,13 @@ import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Durations;
+import io.shredlog.cli.StreamChoice;
 import io.shredlog.cli.Text;
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.Alteration;
 import io.shredlog.cluster.Streams.NewStream;
+import io.shredlog.cluster.access.NamePatterns;
 import io.shredlog.cluster.streams.StreamLimits;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.cluster.streams.StreamRoutes.Classification;
@@ -83,11 +85,8 @@ public final class StreamCommands {
         !compact ? Cleanup.DELETE : millis > 0 || bytes > 0 ? Cleanup.BOTH : Cleanup.COMPACT);
   }
 
-  /** A command that names a stream, and says what it holds. */
+  /** A command that says what a stream holds. */
   abstract static class Classifying extends ClusterCommand {
-    @Parameters(paramLabel = "NAME", description = "The stream.")
-    String name = "";
-
     @Option(names = "--plaintext", description = "It holds personal data in the clear.")
     boolean plaintext;
 
@@ -104,6 +103,9 @@ public final class StreamCommands {
 
   @Command(name = "create", description = "Make a stream.")
   static final class Create extends Classifying {
+    @Parameters(paramLabel = "NAME", description = "The stream.")
+    String name = "";
+
     @Option(names = "--partitions", paramLabel = "N", description = "How many; by default 1.")
     int partitions = 1;
 
@@ -304,17 +306,34 @@ public final class StreamCommands {
       name = "classify",
       description = "Say whether a stream with no policy holds personal data.")
   static final class Classify extends Classifying {
+    @Mixin StreamChoice choice = new StreamChoice();
     @Mixin Confirmation confirmation = new Confirmation();
 
     @Override
     protected void run() {
       Contents contents = contents(false, "--plaintext and --no-personal-data");
+      List<String> names = choice.name().map(List::of).orElseGet(this::matching);
       if (!plaintext) {
         confirmation.require(
-            "Erasures will be reported done without regard to stream '" + name + "'.");
+            "Erasures will be reported done without regard to stream '"
+                + String.join("', '", names)
+                + "'.");
       }
-      StreamView stream = client().call(StreamRoutes.CLASSIFY, new Classification(name, contents));
-      print(stream, () -> describe(stream));
+      StreamView[] streams =
+          names.stream()
+              .map(name -> client().call(StreamRoutes.CLASSIFY, new Classification(name, contents)))
+              .toArray(StreamView[]::new);
+      print(choice.name().isPresent() ? streams[0] : streams, () -> describe(streams));
+    }
+
+    private List<String> matching() {
+      List<String> names =
+          Stream.of(client().callPatiently(StreamRoutes.LIST, Nothing.NOTHING))
+              .filter(stream -> stream.policy() == null)
+              .map(StreamView::name)
+              .toList();
+      return new NamePatterns(choice.patterns())
+          .select(names, name -> name, "stream without a policy");
     }
   }
 
