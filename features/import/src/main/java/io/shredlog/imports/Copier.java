@@ -112,7 +112,7 @@ final class Copier implements ImportTask {
     }
   }
 
-  private void copyFrom(SourceReader from, Setbacks setbacks) {
+  private void copyFrom(SourceReader from, Setbacks setbacks) throws InterruptedException {
     List<Run> runs = from.poll(setbacks);
     pace.count(from.gatheredBytes());
     tombstones.check(runs, shares, setbacks);
@@ -121,6 +121,7 @@ final class Copier implements ImportTask {
       setbacks.attempt(row, () -> copy(row, run, setbacks));
     }
     catchingUp = from.lag(runs) > FAR_BEHIND;
+    from.restAfter(runs, shares.lanes());
   }
 
   private Map<Import, Map<Integer, Long>> begin(List<Share> begun, Setbacks setbacks) {
@@ -135,20 +136,34 @@ final class Copier implements ImportTask {
     try (var history = new HistoryCheck(source)) {
       history.require(compared, setbacks);
     }
+    var purged = Repartitions.purgedTo(source, compared.keySet());
     Map<Import, Map<Integer, Long>> points = new HashMap<>();
     begun.forEach(
         share ->
             setbacks.attempt(
-                share.row(), () -> points.put(share.row(), resumePoints(share, setbacks))));
+                share.row(),
+                () ->
+                    points.put(
+                        share.row(),
+                        resumePoints(
+                            share,
+                            purged.apply(share.row()).orElse(share.row().startOffsets()),
+                            setbacks))));
     return points;
   }
 
-  private ImportStopped judge(SourceReader.Loss loss) {
+  private RuntimeException judge(SourceReader.Loss loss) {
     Share share = shares.of(loss.topic());
     SourceTopic topic = source.topic(loss.topic());
     share.row().requireOf(topic.describe());
     share.requireStillNeeded(source, loss.partition(), loss.offset());
     if (!loss.truncated()) {
+      if (Repartitions.purgedTo(source, List.of(share.row()))
+          .apply(share.row())
+          .filter(starts -> loss.offset() < starts.get(loss.partition()))
+          .isPresent()) {
+        return new Setbacks.StartAgain();
+      }
       topic.requireLacking(loss.partition(), loss.offset());
     }
     return new ImportStopped(
@@ -156,21 +171,22 @@ final class Copier implements ImportTask {
             .formatted(loss.partition(), loss.offset()));
   }
 
-  private Map<Integer, Long> resumePoints(Share share, Setbacks setbacks) {
+  private Map<Integer, Long> resumePoints(Share share, List<Long> firstNeeded, Setbacks setbacks) {
     Map<Integer, Long> points = new HashMap<>();
     share
         .partitions()
         .forEach(
             (index, partition) -> {
               long end = partition.state().appendedEnd();
-              long start = share.row().startOffsets().get(index);
-              points.put(index, Math.max(end, start));
+              long from = Math.max(end, share.row().startOffsets().get(index));
+              long next = Math.max(from, firstNeeded.get(index));
+              points.put(index, next);
               if (end == 0) {
                 emptyLogs.put(partition.id(), false);
               }
-              // Sets the log's start, though the source may never have another event.
-              if (end < start) {
-                load(share.row(), index, start, List.of(), start, setbacks);
+              // Moves the log on, though the source may never have another event.
+              if (end < next) {
+                load(share.row(), index, from, List.of(), next, setbacks);
               }
             });
     return points;

@@ -79,8 +79,12 @@ final class HistoryCheck implements AutoCloseable {
       close();
       require(checks, setbacks);
     } catch (KafkaException e) {
-      rows.forEach(row -> setbacks.add(row, e));
       close();
+      if (rows.size() > 1 && Source.mayBeOneTopics(e)) {
+        rows.forEach(row -> require(Map.of(row, checks.getOrDefault(row, List.of())), setbacks));
+      } else {
+        rows.forEach(row -> setbacks.add(row, e));
+      }
     }
   }
 

@@ -23,6 +23,10 @@ final class Setbacks {
     this.report = report;
   }
 
+  boolean isEmpty() {
+    return streams.isEmpty();
+  }
+
   boolean has(Import row) {
     return streams.contains(row.stream());
   }

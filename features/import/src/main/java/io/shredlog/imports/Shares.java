@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class Shares {
   private static final long REST_NANOS = Duration.ofSeconds(1).toNanos();
 
+  /** Finding which partitions this node leads takes a look at each, so not every step does it. */
+  private static final long FRESH_NANOS = Duration.ofMillis(250).toNanos();
+
   /** Some of an import's partitions, by number. */
   record Share(Import row, Map<Integer, Partition> partitions) {
     Partition partition(int index) {
@@ -46,6 +49,8 @@ final class Shares {
   private final Map<String, Long> restingSinceNanos = new HashMap<>();
   private Map<String, Share> byTopic = Map.of();
   private @Nullable Setbacks last;
+  private @Nullable List<Import> sharedOut;
+  private long sharedOutAtNanos;
 
   Shares(LedPartitions led, int lane, int lanes) {
     this.led = led;
@@ -76,10 +81,20 @@ final class Shares {
   /** Begins a step, which will have these setbacks. */
   Changes update(Setbacks setbacks) {
     long now = System.nanoTime();
+    List<Import> rows = led.imports().get();
+    if (rows.equals(sharedOut)
+        && now - sharedOutAtNanos < FRESH_NANOS
+        && last != null
+        && last.isEmpty()) {
+      last = setbacks;
+      return new Changes(List.of(), List.of());
+    }
+    sharedOut = rows;
+    sharedOutAtNanos = now;
     restingSinceNanos.values().removeIf(since -> now - since > REST_NANOS);
     Map<String, Share> before = byTopic;
     Map<String, Share> after = new HashMap<>();
-    for (Import row : led.imports().get()) {
+    for (Import row : rows) {
       if (last != null && last.has(row)) {
         restingSinceNanos.put(row.stream(), now);
       }
@@ -95,6 +110,7 @@ final class Shares {
 
   /** Has every share begin afresh at the next step. */
   void forget() {
+    sharedOut = null;
     byTopic = Map.of();
   }
 

@@ -30,8 +30,10 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.TopicPartitionInfo;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.AuthenticationException;
 import org.apache.kafka.common.errors.AuthorizationException;
+import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
@@ -259,6 +261,11 @@ final class Source implements AutoCloseable {
   private KafkaConsumer<ByteBuffer, ByteBuffer> consumer(Map<String, ?> more) {
     return new KafkaConsumer<>(
         settings(more), new ByteBufferDeserializer(), new ByteBufferDeserializer());
+  }
+
+  /** Whether a consumer's failure may come from one topic's bytes, though it names none. */
+  static boolean mayBeOneTopics(KafkaException failure) {
+    return !(failure instanceof ApiException || failure instanceof InterruptException);
   }
 
   /** A failure of the Kafka client, in words that are safe to show. */

@@ -38,6 +38,9 @@ final class SourceChecker implements ImportTask {
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(10).toNanos();
   private static final long SAVE_PERIOD_NANOS = Duration.ofMillis(250).toNanos();
 
+  /** Every node handles each save, and no promotion can succeed while events still come. */
+  private static final long BUSY_SAVE_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
+
   /** In less time than this, a source can't be stopped, put back to an image and started. */
   private static final long SILENCE_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -116,7 +119,9 @@ final class SourceChecker implements ImportTask {
       setbacks.attempt(
           checking.share.row(), () -> checkOnceCopied(checking, run, open, deadlineNanos));
     }
-    if (saving.isDone() && System.nanoTime() - savedAtNanos > SAVE_PERIOD_NANOS) {
+    if (saving.isDone()
+        && System.nanoTime() - savedAtNanos
+            > (runs.isEmpty() ? SAVE_PERIOD_NANOS : BUSY_SAVE_PERIOD_NANOS)) {
       save();
       savedAtNanos = System.nanoTime();
     }
@@ -124,6 +129,7 @@ final class SourceChecker implements ImportTask {
         Math.min(
             (long) REST_PER_WORK * shares.lanes() * (System.nanoTime() - beganNanos),
             LONGEST_REST_NANOS));
+    open.restAfter(runs, shares.lanes());
   }
 
   private Checking checkingOf(Run run) {

@@ -53,7 +53,9 @@ record SourceGroups(Source source, Admin admin) {
         .describedGroups()
         .forEach(
             (group, answer) -> {
-              if (!source.failsWith(answer, ApiException.class)) {
+              // The first is the client's word for a group of another protocol, such as Connect's.
+              if (!source.failsWith(answer, IllegalArgumentException.class)
+                  && !source.failsWith(answer, ApiException.class)) {
                 source.await(answer).members().stream()
                     .flatMap(member -> member.assignment().topicPartitions().stream())
                     .forEach(

@@ -1,5 +1,6 @@
 package io.shredlog.imports;
 
+import io.shredlog.env.Refusal;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.records.HeaderNames;
@@ -20,6 +21,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.header.Header;
@@ -59,8 +61,13 @@ final class SourceReader implements AutoCloseable {
   // Each gathering costs a round trip to the source, to see that its topic is still the same.
   private static final int GATHER_BYTES = 6 << 20;
 
+  // A fetch costs both ends work for every partition in it, however few events it brings.
+  private static final Duration REST_PER_PARTITION = Duration.ofNanos(500_000);
+  private static final int MOST_PARTITIONS_RESTED_FOR = 500;
+
   private final Source source;
   private final KafkaConsumer<ByteBuffer, ByteBuffer> consumer;
+  private final UnreadableTopics unreadable;
   private final Function<Loss, RuntimeException> judge;
   private final Map<String, Import> rowsByTopic = new HashMap<>();
   private final Map<TopicPartition, Long> positions = new HashMap<>();
@@ -71,6 +78,7 @@ final class SourceReader implements AutoCloseable {
     this.source = source;
     this.judge = judge;
     this.consumer = source.consumer();
+    this.unreadable = new UnreadableTopics(consumer);
   }
 
   /** Reads these imports too, each partition from its offset. */
@@ -129,6 +137,17 @@ final class SourceReader implements AutoCloseable {
               });
     } catch (TopicAuthorizationException e) {
       rowsOf(e.unauthorizedTopics().stream()).forEach(row -> setbacks.add(row, e));
+    } catch (KafkaException e) {
+      if (!Source.mayBeOneTopics(e)) {
+        throw e;
+      }
+      Import row =
+          Objects.requireNonNull(rowsByTopic.get(unreadable.find(positions).orElseThrow(() -> e)));
+      setbacks.add(
+          row,
+          Refusal.conflict(
+              "Kafka's client can't read the next events of %s. Look for a damaged batch there, with kafka-dump-log."
+                  .formatted(row.source())));
     }
     // The client reads on in a recreated topic. An id never returns, so if the topic still has
     // ours after the events came, they came from ours.
@@ -147,6 +166,19 @@ final class SourceReader implements AutoCloseable {
         .filter(info -> info.partition() == run.partition && info.leader() != null)
         .map(info -> info.leader().id())
         .findAny();
+  }
+
+  /**
+   * Lets events pile up at the source, unless they have already.
+   *
+   * @param readers how many like this one share the node's partitions
+   */
+  void restAfter(List<Run> runs, int readers) throws InterruptedException {
+    if (gathered.sizeBytes() < GATHER_BYTES / 32 && lag(runs) <= positions.size()) {
+      Thread.sleep(
+          REST_PER_PARTITION.multipliedBy(
+              Math.min(MOST_PARTITIONS_RESTED_FOR, readers * positions.size())));
+    }
   }
 
   /** The size of what the last poll gave. */

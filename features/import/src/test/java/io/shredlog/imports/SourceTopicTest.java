@@ -8,6 +8,8 @@ import io.shredlog.env.Refusal;
 import io.shredlog.records.HeaderNames;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -17,9 +19,11 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.header.internals.RecordHeader;
+import org.apache.kafka.common.message.DescribeGroupsResponseData;
 import org.apache.kafka.common.message.FetchResponseData;
 import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
 import org.apache.kafka.common.message.FetchResponseData.PartitionData;
+import org.apache.kafka.common.message.FindCoordinatorResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.ListGroupsResponseData.ListedGroup;
 import org.apache.kafka.common.message.ListOffsetsResponseData;
@@ -31,6 +35,7 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.ListGroupsRequest;
 import org.apache.kafka.common.requests.ListOffsetsRequest;
 import org.apache.kafka.common.requests.ListOffsetsResponse;
@@ -112,6 +117,39 @@ class SourceTopicTest {
   }
 
   @Test
+  void aGroupOfConnectWorkersReadsNoTopic() {
+    var listed =
+        new ListedGroup()
+            .setGroupId("workers")
+            .setGroupType("classic")
+            .setProtocolType("connect")
+            .setGroupState("Stable");
+    var found =
+        new FindCoordinatorResponseData.Coordinator()
+            .setKey("workers")
+            .setHost("127.0.0.1")
+            .setPort(brokers.getFirst().port());
+    var described =
+        new DescribeGroupsResponseData.DescribedGroup()
+            .setGroupId("workers")
+            .setProtocolType("connect");
+    for (MockBroker broker : brokers) {
+      broker.answers.put(
+          ApiKeys.LIST_GROUPS, _ -> new ListGroupsResponseData().setGroups(List.of(listed)));
+      broker.answers.put(
+          ApiKeys.FIND_COORDINATOR,
+          _ -> new FindCoordinatorResponseData().setCoordinators(List.of(found)));
+      broker.answers.put(
+          ApiKeys.DESCRIBE_GROUPS,
+          _ -> new DescribeGroupsResponseData().setGroups(List.of(described)));
+    }
+
+    try (var afresh = new Source(row.source().servers(), Map.of())) {
+      assertThat(afresh.groups().assignedByTopic(afresh.groups().list())).isEmpty();
+    }
+  }
+
+  @Test
   void theListOfGroupsIsDoubtedWithoutEveryCoordinatorOrTheRightToSeeAll() {
     assertThat(source.groups().doubt()).isEmpty();
     offsetsLeader = -1;
@@ -148,6 +186,63 @@ class SourceTopicTest {
 
     assertThat(List.of(run.from(), run.to(), (long) run.end(), run.last().offset()))
         .containsExactly(0L, 200L, 200L, 199L);
+  }
+
+  @Test
+  void aDamagedBatchSetsBackOnlyItsOwnImport() {
+    List<String> topics = List.of("a", "b", "damaged", "c", "d");
+    brokers.forEach(
+        broker ->
+            broker.answers.put(ApiKeys.FETCH, request -> nextOfThree((FetchRequest) request)));
+    var failures = new HashMap<String, String>();
+    var setbacks = new Setbacks((of, cause) -> failures.put(of.topic(), cause.getMessage()));
+    var read = new ArrayList<String>();
+
+    try (var reader = new SourceReader(source, _ -> new IllegalStateException())) {
+      for (String topic : topics) {
+        var address = new Import.Address(row.source().servers(), topic, null);
+        reader.add(
+            Map.of(
+                Import.claim(topic, 0, address, source.topic(topic).describe(), List.of(0L)),
+                Map.of(0, 0L)));
+      }
+      for (int poll = 0; poll < 300 && read.size() < 12; poll++) {
+        for (var run : reader.poll(setbacks)) {
+          IntStream.range(run.first(), run.end())
+              .forEach(n -> read.add(run.topic() + run.events().offset(n)));
+        }
+        reader.drop(failures.keySet());
+      }
+    }
+
+    assertThat(failures).containsOnlyKeys("damaged");
+    assertThat(failures.get("damaged")).contains("damaged batch");
+    assertThat(read).containsExactlyInAnyOrder("a0 a1 a2 b0 b1 b2 c0 c1 c2 d0 d1 d2".split(" "));
+  }
+
+  /** Every topic has three events, and gives one at a time. */
+  private static FetchResponseData nextOfThree(FetchRequest request) {
+    var answer = new FetchResponseData();
+    for (var topic : request.data().topics()) {
+      long offset = topic.partitions().getFirst().fetchOffset();
+      var records =
+          MemoryRecords.withRecords(offset, Compression.NONE, new SimpleRecord(new byte[5]));
+      if (topic.topic().equals("damaged")) {
+        records.buffer().put(records.sizeInBytes() - 2, (byte) 1);
+      }
+      var partition =
+          new PartitionData()
+              .setHighWatermark(3)
+              .setLastStableOffset(3)
+              .setRecords(offset < 3 ? records : MemoryRecords.EMPTY);
+      answer
+          .responses()
+          .add(
+              new FetchableTopicResponse()
+                  .setTopic(topic.topic())
+                  .setPartitions(List.of(partition)));
+    }
+    return answer;
   }
 
   @Test
@@ -252,7 +347,7 @@ class SourceTopicTest {
           .add(
               new MetadataResponseTopic()
                   .setName(name)
-                  .setTopicId(TOPIC)
+                  .setTopicId(name.equals("orders") ? TOPIC : new Uuid(8, name.hashCode()))
                   .setPartitions(List.of(partition)));
     }
     return data;

@@ -33,6 +33,7 @@ class EstateRunbookTest extends Importing {
   private final Orders orders = new Orders();
   private final List<String> read = new ArrayList<>();
   private Iterator<String> runbook;
+  private volatile long acknowledgedAtNanos;
 
   @Test
   void anEstateMovesWithNothingLostOrRepeatedAndThenAPersonIsErased() throws Exception {
@@ -53,10 +54,12 @@ class EstateRunbookTest extends Importing {
       writing.set(false);
     }
     load.get();
+    long stoppedAtNanos = acknowledgedAtNanos;
     var moved =
         CompletableFuture.runAsync(() -> write(Account.on(cluster, "shop"), 2, () -> false));
-    assertThat(next().orThrow().text()).contains(TOPICS.size() + 1 + " promoted");
+    assertThat(next().orThrow().text()).contains(TOPICS.size() + 2 + " promoted");
     moved.get();
+    System.out.printf("%6.1f s  without writes%n", (acknowledgedAtNanos - stoppedAtNanos) / 1e9);
     readOn(Account.on(cluster, "billing"), orders.count() - read.size());
     orders.assertAllIn("billing", read);
 
@@ -148,6 +151,7 @@ class EstateRunbookTest extends Importing {
       create(TOPICS.get(n), n % 10 == 0 ? 6 : 1 + n % 2);
     }
     create("prices", 1);
+    create("connect-status", 1);
   }
 
   /** Gives each topic so many events, once and then for as long as is wanted. */
@@ -159,7 +163,10 @@ class EstateRunbookTest extends Importing {
           for (int n = 0; n < each; n++) {
             String[] line =
                 orders.next(topic + "-" + orders.count() % 7, 1).getFirst().split("\t", 2);
-            sent.add(producer.send(new ProducerRecord<>(topic, line[0], line[1])));
+            sent.add(
+                producer.send(
+                    new ProducerRecord<>(topic, line[0], line[1]),
+                    (_, _) -> acknowledgedAtNanos = System.nanoTime()));
           }
         }
         Time.sleep(Duration.ofMillis(500));

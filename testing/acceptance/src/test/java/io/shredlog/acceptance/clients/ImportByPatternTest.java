@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -14,6 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
@@ -210,6 +212,29 @@ class ImportByPatternTest extends Importing {
     shredlog.run(
         Stream.concat(Stream.of("stream", "promote", "--match", "e.table", "--yes"), without)
             .toArray());
+  }
+
+  @Test
+  void whatKafkaStreamsHasPurgedIsPassedOverAndNoOtherLossIs() throws Exception {
+    List<String> topics = List.of("g.by-buyer-repartition", "g.orders");
+    fill(topics.toArray(String[]::new));
+    importing("g.*").orThrow();
+    topics.forEach(topic -> awaitChecked(topic, 50));
+
+    Server.killTogether(cluster.nodes());
+    for (String topic : topics) {
+      write(kafka.account("w"), topic, 0, 30);
+      source
+          .deleteRecords(Map.of(new TopicPartition(topic, 0), RecordsToDelete.beforeOffset(70)))
+          .all()
+          .get();
+    }
+    cluster.restart();
+
+    assertThat(awaitAlarm("g.orders", "import-stopped")).contains("trimmed");
+    awaitChecked(topics.getFirst(), 60);
+    promoting(topics.getFirst()).orThrow();
+    assertThat(write(Account.on(cluster, "w"), topics.getFirst(), 0, 1)).isEqualTo(80);
   }
 
   @Test
