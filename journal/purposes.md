@@ -63,3 +63,15 @@ Two spellings of one id share a key in the same way. The test for that failed at
 ## Cost
 
 With no purposes, hashing an id tests one null more, and a request makes no further call.
+`SealingSpeed` ran on the commits before and after, in turn, on one thread of a busy machine. Times are ns an event, and the last row's code did not change.
+
+| stage | before | after |
+|---|---|---|
+| Scan | 850, 684, 845 | 783, 832, 755 |
+| Seal | 1,211, 1,002, 1,249 | 1,149, 1,216, 1,153 |
+| Read plaintext | 657, 593, 668 | 611, 636, 647 |
+
+No difference shows through that noise, and the stored size is the same.
+
+With purposes, a block stores each purpose's key id in full, and such events miss the writer's quickest path. That has not been timed.
+In one run with seven processes on four shared cores, 200,000 people with two purposes took 14 s from `accepted` to `erased-in-part`.

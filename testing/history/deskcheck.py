@@ -7,7 +7,7 @@ from model import STATES, load
 
 NEVER, NOT_WRITTEN = float("inf"), (2, 6, 10, 19, 32, 56, 87)
 STEPS = ("readers", "writers", "backfill", "cutover", "retire")
-OFFICERS = re.compile("eras|hold |quarantine (assign|destroy)|(copy|keeper) write-off|migrate retire|scrub-failed|ledger-large|controller-unreachable")
+OFFICERS = re.compile("eras|hold |quarantine (assign|destroy)|(copy|keeper) write-off|migrate retire|scrub-failed|late-writes|ledger-large|controller-unreachable")
 QUARANTINED = ("stray", "odd", "torn")
 Event = collections.namedtuple("Event", "sent stream partition kind people flaw")
 # A broken rule, with the kind of case, that an open bug explains. It still counts as broken.

@@ -29,6 +29,10 @@ groups:
         expr: max by (kind) (shredlog_alarms{kind=~"mismatch|import-mismatch|consumer-stalled|consumer-wrong-stream|consumer-missed-type|erased-key-lives"}) > 0
         labels: {severity: page, promise: P4}
         annotations: {summary: "Alarm {{ $labels.kind }}. See `shredlog alarms`."}
+      - alert: ShredlogLateWrites
+        expr: max(shredlog_alarms{kind="late-writes"}) > 0
+        labels: {severity: ticket}
+        annotations: {summary: "Events about erased people are stored without their values. See `shredlog alarms`."}
       - alert: ShredlogSchemaMissing
         expr: max by (kind) (shredlog_alarms{kind=~"unknown-schema|schema-conflict"}) > 0
         labels: {severity: page}

@@ -36,6 +36,7 @@ tests:
       - {series: 'shredlog_alarms{instance="b",kind="keeper-down"}', values: "_ 1 1 stale"}
       - {series: 'shredlog_alarms{instance="a",kind="mismatch"}', values: "_ _ 3 stale"}
       - {series: 'shredlog_alarms{instance="a",kind="unknown-schema"}', values: "_ _ 1 stale"}
+      - {series: 'shredlog_alarms{instance="a",kind="late-writes"}', values: "_ _ 1 stale"}
       - {series: 'shredlog_alarms{instance="a",kind="disk-full"}', values: "_ 1x6 stale"}
     alert_rule_test:
       - {alertname: ShredlogKeysAtRisk, eval_time: 1m, exp_alerts: []}
@@ -58,6 +59,12 @@ tests:
           - exp_labels: {severity: page, kind: unknown-schema}
             exp_annotations: {summary: "Alarm unknown-schema. See `shredlog alarms`."}
       - {alertname: ShredlogSchemaMissing, eval_time: 3m, exp_alerts: []}
+      - alertname: ShredlogLateWrites
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: ticket}
+            exp_annotations: {summary: "Events about erased people are stored without their values. See `shredlog alarms`."}
+      - {alertname: ShredlogLateWrites, eval_time: 3m, exp_alerts: []}
       - {alertname: ShredlogAlarm, eval_time: 5m, exp_alerts: []}
       - alertname: ShredlogAlarm
         eval_time: 6m

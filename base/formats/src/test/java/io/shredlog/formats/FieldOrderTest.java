@@ -277,7 +277,8 @@ class FieldOrderTest {
             now.erasureEntries(),
             now.schemas(),
             now.assigned(),
-            Release.V0_2);
+            Release.V0_2,
+            0);
     List<Event> events = FramedStream.numbered(visits(new Random(3)));
     var keys = new KeyBatch();
     stream.plan.scan(rules, EventBatch.of(events), Form.PRODUCED, keys);

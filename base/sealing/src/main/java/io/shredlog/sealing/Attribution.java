@@ -62,6 +62,9 @@ final class Attribution {
   /** Whether it may record {@linkplain EventProgram programs}, and follow them. */
   boolean usesPrograms;
 
+  /** Whether an operator has said whose the next event is, so that it is not anonymous. */
+  boolean isAssigned;
+
   /** The program that the last event followed, if any. */
   @Nullable EventProgram program;
 
@@ -362,6 +365,7 @@ final class Attribution {
   }
 
   private void assignOwners(PersonalSpans holes, EventBatch events, int event, int headers) {
+    int first = holes.size();
     int people = cast.people.size();
     namesAnyone = people > 0;
     Boolean takesDrift = null;
@@ -424,6 +428,24 @@ final class Attribution {
       }
     }
     lacksOnlyIds = reason == Reason.NO_ID && people > 0 && !undeclared;
+    if (reason != null && people == 0) {
+      takeIfAnonymous(holes, first, undeclared);
+    }
+  }
+
+  /** Gives a sound event that names nobody to its day, unless it may have an id after all. */
+  private void takeIfAnonymous(PersonalSpans holes, int first, boolean hasUndeclared) {
+    Lifetime life = walk.entity.anonymousFor();
+    if (life != null
+        && !isAssigned
+        && !mayHideSomeone
+        && !walk.hasUnreadId
+        && !cast.hasErasedName()) {
+      holes.nameFrom(
+          first, cast.people.add(new AnonymousKey(rules.epochDay(), life.inSeconds()).id()));
+      reason = null;
+      drifted = hasUndeclared && !walk.entity.roles().isEmpty();
+    }
   }
 
   /** An Avro or Protobuf id that was sent empty passes for an erased one that shares its path. */

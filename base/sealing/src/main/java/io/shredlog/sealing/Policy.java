@@ -14,10 +14,13 @@ import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.PolicyParser;
 import io.shredlog.sealing.policy.Succession;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ public final class Policy {
   private final String text;
   private final CompiledPolicy compiled;
   private final List<Purpose> purposes;
+  private final SortedMap<String, Lifetime> anonymous = new TreeMap<>();
   private final Map<String, Skeletons<SkeletonPlan>> shapes;
   private final BinaryShape.Cache binaryShapes = new BinaryShape.Cache();
 
@@ -51,6 +55,9 @@ public final class Policy {
             .flatMap(entity -> entity.purposes().stream())
             .distinct()
             .toList();
+    for (Entity entity : compiled.entities()) {
+      anonymous.computeIfAbsent(entity.name(), _ -> entity.anonymousFor());
+    }
     this.doubtfulIds = Succession.doubtfulIds(compiledOf(earlier), compiled);
     this.clearIds = Succession.clearIds(compiledOf(earlier), compiled);
     this.formerlyHexadecimalIds = Succession.formerlyHexadecimalIds(compiledOf(earlier), compiled);
@@ -183,7 +190,11 @@ public final class Policy {
         compiled.entities().stream()
             .flatMap(entity -> entity.roles().stream())
             .anyMatch(role -> role.dropLast() > 0);
-    return shortensKeys || compiled.knownIds() || !purposes.isEmpty()
+    return shortensKeys
+            || compiled.knownIds()
+            || compiled.refusesLateWrites()
+            || !purposes.isEmpty()
+            || !anonymous.isEmpty()
         ? Release.V0_4
         : Release.PREVIOUS;
   }
@@ -203,6 +214,11 @@ public final class Policy {
         .filter(entity -> entity.name().equals(type))
         .flatMap(entity -> entity.purposes().stream())
         .toList();
+  }
+
+  /** By entity type, how long anonymous events are kept. */
+  public SortedMap<String, Lifetime> anonymous() {
+    return Collections.unmodifiableSortedMap(anonymous);
   }
 
   /** Whether ids that differ only in letter case are one person. */

@@ -259,10 +259,12 @@ public final class SealPlan {
   }
 
   private void scanEvent(Attribution found, int event, boolean isHistory) {
-    found.attribute(events, event, form, holes);
-    types.add(found.type());
+
     long offset = events.offset(event);
     List<KeyId> owners = rules().assigned().ownersAt(offset);
+    found.isAssigned = !owners.isEmpty();
+    found.attribute(events, event, form, holes);
+    types.add(found.type());
     if (found.program != null && owners.isEmpty() && verdicts.quarantinedUnder.isEmpty()) {
       programs.set(event, found.program, keepsFits ? found.plainFit() : null);
       addPeople(found, event, null);
@@ -375,7 +377,9 @@ public final class SealPlan {
     if (holesDropped.get(event)) {
       editedFrom = firstHole(types.size());
       holes.truncate(editedFrom);
-      Objects.requireNonNull(attribution).attribute(events, event, form, holes);
+      Objects.requireNonNull(attribution).isAssigned =
+          !rules().assigned().ownersAt(events.offset(event)).isEmpty();
+      attribution.attribute(events, event, form, holes);
       attribution.release();
       verdicts.settleOwners(event, holes, editedFrom);
       editedTo = holes.size();
@@ -564,7 +568,8 @@ public final class SealPlan {
       if (keyEntries.get(row, 0) >= 0
           && !person.equals(rules().quarantineKey())
           && !owners.contains(person)
-          && !owners.contains(former)) {
+          && !owners.contains(former)
+          && !(AnonymousKey.is(person) && owners.stream().anyMatch(AnonymousKey::is))) {
         return true;
       }
     }
@@ -637,6 +642,11 @@ public final class SealPlan {
             && JsonText.isEmpty(events.bytes(), holes.start(hole), length));
   }
 
+  /** Whether the event has values whose key is erased. It needs each person's outcome. */
+  public boolean losesValues(int event) {
+    return anyErased(event, false);
+  }
+
   /** Whether {@link #mask} would give the events as they are. */
   public boolean masksNothing() {
     return masker.masksNothing();
@@ -670,7 +680,7 @@ public final class SealPlan {
     return types.size();
   }
 
-  Form form() {
+  public Form form() {
     return form;
   }
 

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param assigned of one partition, so the events planned must have their offsets in it
  * @param release the one that the cluster has switched to. Until then, every node must name people
  *     as the oldest does.
+ * @param epochDay the day on which anonymous events are sealed
  */
 public record StreamRules(
     Policy policy,
@@ -24,7 +25,8 @@ public record StreamRules(
     ErasureEntries erasureEntries,
     Schemas schemas,
     Assigned assigned,
-    Release release) {
+    Release release,
+    long epochDay) {
 
   /** The people whom an operator has named as the owners of quarantined events. */
   public interface Assigned {
@@ -67,7 +69,8 @@ public record StreamRules(
         erasureEntries,
         Schemas.NONE,
         Assigned.NONE,
-        Release.CURRENT);
+        Release.CURRENT,
+        0);
   }
 
   /** A new reader of keys or of values, which sees framing only if the policy does. */
@@ -121,24 +124,30 @@ public record StreamRules(
   /** The same rules, with these schemas. */
   public StreamRules with(Schemas schemas) {
     return new StreamRules(
-        policy, hasher, quarantineKey, erasureEntries, schemas, assigned, release);
+        policy, hasher, quarantineKey, erasureEntries, schemas, assigned, release, epochDay);
   }
 
   /** The same rules, as they are until the cluster switches past that release. */
   public StreamRules asUnder(Release release) {
     return new StreamRules(
-        policy, hasher, quarantineKey, erasureEntries, schemas, assigned, release);
+        policy, hasher, quarantineKey, erasureEntries, schemas, assigned, release, epochDay);
+  }
+
+  /** The same rules, on another day. */
+  public StreamRules onDay(long epochDay) {
+    return new StreamRules(
+        policy, hasher, quarantineKey, erasureEntries, schemas, assigned, release, epochDay);
   }
 
   /** The same rules, with another quarantine key. */
   public StreamRules quarantiningUnder(KeyId quarantineKey) {
     return new StreamRules(
-        policy, hasher, quarantineKey, erasureEntries, schemas, assigned, release);
+        policy, hasher, quarantineKey, erasureEntries, schemas, assigned, release, epochDay);
   }
 
   /** The same rules, for a partition with these assignments. */
   public StreamRules assigning(Assigned assigned) {
     return new StreamRules(
-        policy, hasher, quarantineKey, erasureEntries, schemas, assigned, release);
+        policy, hasher, quarantineKey, erasureEntries, schemas, assigned, release, epochDay);
   }
 }

@@ -62,6 +62,9 @@ final class Walk {
   /** The key's schema, if it was needed and is not held. */
   @Nullable SchemaId unknownSchema;
 
+  /** Whether the place of an id has something that can't be read as one, and is no placeholder. */
+  boolean hasUnreadId;
+
   /** Whether the key was read, and is framed Avro or Protobuf. */
   boolean readBinaryKey;
 
@@ -151,6 +154,7 @@ final class Walk {
     damage = null;
     unknownSchema = null;
     readBinaryKey = false;
+    hasUnreadId = false;
     keyGuess = null;
     valueIsErased = false;
     isOverridden = false;
@@ -431,6 +435,12 @@ final class Walk {
 
   private void container(Document document, int value, Place place, int depth) {
     Tape tape = document.tape();
+    if (place.valueIds().length > 0 && entity.anonymousFor() != null) {
+      // A shape would not say so.
+      lesson = null;
+      binaryLesson = null;
+      hasUnreadId |= tape.isFilled(value);
+    }
     if (place.keepsContainer()) {
       walkChildren(document, value, place, depth);
       return;
@@ -699,6 +709,7 @@ final class Walk {
                   && ids.readBytes(bytes, start, length - suffix, as);
       if (!read) {
         placeholder = false;
+        hasUnreadId = true;
       } else if (!ids.namesNobody()) {
         placeholder = false;
         offer(sources[n], slots[n + 1]);

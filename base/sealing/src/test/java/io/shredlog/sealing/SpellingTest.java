@@ -123,14 +123,7 @@ class SpellingTest {
     StreamRules rules = new Workbench(BY_KEY).rules;
     var plan = new SealPlan();
     plan.scan(
-        new StreamRules(
-            rules.policy(),
-            HASHER,
-            rules.quarantineKey(),
-            rules.erasureEntries(),
-            rules.schemas(),
-            rules.assigned(),
-            Release.V0_2),
+        rules.asUnder(Release.V0_2),
         EventBatch.of(List.of(Event.of(0, "\"u\"", "1"))),
         Form.PRODUCED,
         new KeyBatch());

@@ -9,9 +9,11 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.Lifetime;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
 import java.util.LinkedHashMap;
@@ -41,6 +43,7 @@ public final class Sealing {
   private final KeyBatch people = new KeyBatch();
   private final Map<KeyId, String> streamsByQuarantineKey = new LinkedHashMap<>();
   private final Set<String> streamsWithGuessedKeys = new LinkedHashSet<>();
+  private final Set<AnonymousKey> days = new LinkedHashSet<>();
 
   /** Null until the keys have been found for all that was scanned. */
   private @Nullable ErasureGuard ticket;
@@ -82,6 +85,12 @@ public final class Sealing {
     if (plan.guessedKeyIsFramed()) {
       streamsWithGuessedKeys.add(streamId);
     }
+    for (Lifetime life : rules.policy().anonymous().values()) {
+      var day = new AnonymousKey(rules.epochDay(), life.inSeconds());
+      if (people.indexOf(day.id().hi(), day.id().lo()) >= 0) {
+        days.add(day);
+      }
+    }
   }
 
   /** Everyone whose key the scanned events need. */
@@ -98,9 +107,11 @@ public final class Sealing {
   public CompletableFuture<Void> findKeys(Keys.Urgency urgency) {
     Workers workers = urgency == Keys.Urgency.LIVE ? env.threads().live() : env.threads().bulk();
     CompletableFuture<ErasureGuard> found =
-        streamsByQuarantineKey.isEmpty() && streamsWithGuessedKeys.isEmpty()
+        streamsByQuarantineKey.isEmpty() && streamsWithGuessedKeys.isEmpty() && days.isEmpty()
             ? keys.resolve(people, Keys.Need.CREATE, urgency)
-            : declareCopies()
+            : CompletableFuture.allOf(
+                    declareCopies(),
+                    Futures.all(days.stream().map(quarantines.days()::declare).toList()))
                 .thenComposeAsync(_ -> keys.resolve(people, Keys.Need.CREATE, urgency), workers);
     return found.thenAccept(
         guard -> {
@@ -139,6 +150,7 @@ public final class Sealing {
     people.clear();
     streamsByQuarantineKey.clear();
     streamsWithGuessedKeys.clear();
+    days.clear();
     ticket = null;
   }
 }

@@ -4,6 +4,7 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.schemas.MissingSchemas;
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
@@ -96,7 +97,8 @@ public final class ServedEvents {
     MissingSchemas.requireNone(plan);
     long[] positions =
         IntStream.range(0, people.size())
-            .mapToLong(e -> erasedAt.applyAsLong(people.id(e)))
+            // An anonymous event's day is not known here, and may have expired.
+            .mapToLong(e -> AnonymousKey.is(people.id(e)) ? 1 : erasedAt.applyAsLong(people.id(e)))
             .toArray();
     var masked = new EventBatch();
     for (long through :

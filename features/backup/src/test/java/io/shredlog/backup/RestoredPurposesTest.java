@@ -43,14 +43,14 @@ class RestoredPurposesTest {
     owner.loseLogNodes();
     Site heir = owner.attached().restore(store);
     assertThat(heir.names()).containsExactly("null", "BEN", "CY", "null");
-    assertThat(cities(heir)).containsExactly(true, true, true, false);
+    assertThat(heir.cities()).containsExactly(true, true, true, false);
 
     heir.restoreAndTakeOver(store).writeOffOldDisks().erase("ben", ERASED_IN_PART);
     assertThat(heir.erasure("ada")).isEqualTo(ERASED_IN_PART);
     heir.world.machines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(30)));
     heir.awaitErasure("ben", ERASED);
     assertThat(heir.erasure("ada")).isEqualTo(ERASED);
-    assertThat(cities(heir)).containsExactly(false, false, true, false);
+    assertThat(heir.cities()).containsExactly(false, false, true, false);
   }
 
   @Test
@@ -62,9 +62,9 @@ class RestoredPurposesTest {
     owner.loseLogNodes();
 
     Site heir = owner.attached().restoreAndTakeOver(store);
-    assertThat(cities(heir)).containsExactly(false, true, true, false);
+    assertThat(heir.cities()).containsExactly(false, true, true, false);
     heir.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
-    assertThat(cities(heir)).containsExactly(false, true, true, false);
+    assertThat(heir.cities()).containsExactly(false, true, true, false);
     assertThat(heir.names()).containsExactly("ADA", "BEN", "CY", "null");
   }
 
@@ -82,9 +82,5 @@ class RestoredPurposesTest {
   private String exported(String id) {
     var start = new ExportRoutes.Place(Site.STREAM, 0, 0, null);
     return owner.call(ExportRoutes.EXPORT, new ExportRoutes.Search(id, start)).toString();
-  }
-
-  private static List<Boolean> cities(Site site) {
-    return site.read().stream().map(event -> event.valueText().contains("Hull")).toList();
   }
 }

@@ -610,6 +610,11 @@ final class Site implements AdminCalls, JobHost {
     return read().stream().map(Site::nameIn).toList();
   }
 
+  /** Whether each event still has its city. */
+  List<Boolean> cities() {
+    return read().stream().map(event -> event.valueText().contains("Hull")).toList();
+  }
+
   static String nameIn(Event event) {
     return Objects.requireNonNullElse(event.valueText(), "gone")
         .replaceAll(".*\"name\":\"?(\\w+).*", "$1");

@@ -90,7 +90,9 @@ final class Expiry {
   private static boolean isOwn(Run run) {
     String ref = Objects.requireNonNullElse(run.ref(), "");
     return run.context().notice() == null
-        && (ref.startsWith(Notices.SECRET_PREFIX) || ref.startsWith(Ledger.QUARANTINE_REF));
+        && (run.termsInForce().isNobodys()
+            || ref.startsWith(Notices.SECRET_PREFIX)
+            || ref.startsWith(Ledger.QUARANTINE_REF));
   }
 
   private CompletableFuture<Purges> uncommitted() {

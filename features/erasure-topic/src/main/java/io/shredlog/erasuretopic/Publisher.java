@@ -194,7 +194,8 @@ final class Publisher {
       KeyId key = page.ownerOf(erasureEntries, i);
       boolean isPerson =
           switch (run.termsInForce().kind()) {
-            case PEOPLE, START -> !key.caseBlind() && !isAnnouncedNext(page, erasureEntries, i);
+            case PEOPLE, START, ANONYMOUS ->
+                !key.caseBlind() && !isAnnouncedNext(page, erasureEntries, i);
             case PURPOSE, OVERRIDE -> page.ids.containsKey(key);
             case END_OF_KEEP -> own[i] > 0;
           };

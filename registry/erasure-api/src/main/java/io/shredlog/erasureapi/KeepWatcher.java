@@ -7,6 +7,7 @@ import io.shredlog.cluster.Releases;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Release;
+import io.shredlog.keeper.NotedDays;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.LedgerQueries;
@@ -15,12 +16,14 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
-/** The controller's duty of erasing kept purposes once their dates have come. */
+/**
+ * The controller's duty of erasing kept purposes and anonymous events once their dates have come.
+ */
 final class KeepWatcher {
   private static final Duration LOOK_EVERY = Duration.ofSeconds(1);
 
-  /** The ledger has the dates, and the metadata may have gone back to before any purpose. */
-  private static final int LOOKS_WITH_NO_PURPOSES = 3600;
+  /** Anonymous events go by the day, and the metadata may have gone back to before any purpose. */
+  private static final int LOOKS_WITH_NO_PURPOSES = 30;
 
   private final NodeContext node;
   private final LedgerClient ledger;
@@ -46,7 +49,7 @@ final class KeepWatcher {
         && Releases.allows(image, Release.V0_4)
         && (image.sizeOf(PurposeNames.TABLE) > 0 || ++looks % LOOKS_WITH_NO_PURPOSES == 0)) {
       running = endDue();
-      node.alarms().watch("erase the purposes whose date has come", running);
+      node.alarms().watch("erase what has reached its date", running);
     }
   }
 
@@ -55,14 +58,21 @@ final class KeepWatcher {
     if (reached.isEmpty()) {
       return Futures.done();
     }
-    // A drill leaves it to the cluster that owns the keepers.
+    long now = reached.getAsLong();
+    // A drill leaves it to the cluster that owns the keepers, and so does one that is fenced.
     return ledger
         .identity()
+        .handle((identity, error) -> error == null && identity.owner())
         .thenCompose(
-            identity ->
-                identity.owner()
-                    ? ledger.call(LedgerQueries.KEEPS_DUE, reached.getAsLong())
-                    : CompletableFuture.completedFuture(false))
+            owns ->
+                owns
+                    ? CompletableFuture.allOf(endKeeps(now), new NotedDays(node).expire(now))
+                    : Futures.done());
+  }
+
+  private CompletableFuture<Void> endKeeps(long reachedMillis) {
+    return ledger
+        .call(LedgerQueries.KEEPS_DUE, reachedMillis)
         .thenCompose(
             due ->
                 !due
@@ -70,8 +80,7 @@ final class KeepWatcher {
                     : notices
                         .contextFor(List.of())
                         .thenCompose(
-                            context ->
-                                ledger.submit(new Command.EndKeeps(reached.getAsLong(), context)))
+                            context -> ledger.submit(new Command.EndKeeps(reachedMillis, context)))
                         .thenAccept(_ -> {}));
   }
 }

@@ -15,14 +15,11 @@ import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.Purposes;
+import io.shredlog.sealing.Lifetime;
 import io.shredlog.sealing.Purpose;
 import java.time.Duration;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -38,11 +35,6 @@ public final class PurposeHandler {
   public static final Route<Nothing, Row[]> LIST =
       Route.query("purpose/list", "List the purposes.", Grant.ERASE, Nothing.class, Row[].class);
 
-  private static final Pattern LENGTH = Pattern.compile("(\\d{1,10})([smhdy])|0");
-  private static final List<Map.Entry<String, Long>> SECONDS_IN =
-      List.of(
-          Map.entry("d", 86_400L), Map.entry("h", 3600L), Map.entry("m", 60L), Map.entry("s", 1L));
-  private static final int MOST_YEARS = 100;
   private static final int LONGEST_BASIS = 200;
   private static final Duration PATIENCE = Duration.ofSeconds(15);
 
@@ -136,37 +128,18 @@ public final class PurposeHandler {
             });
   }
 
-  private static Purposes.KeepFor parse(String text) {
-    Matcher parts = LENGTH.matcher(text);
-    if (!parts.matches()) {
-      throw Refusal.invalid(
-          "Write the time to keep it for as 10y, 30d, 12h, 5m (minutes) or 45s, or 0 for not at all.");
-    } else if (parts.group(1) == null) {
-      return Purposes.KeepFor.NOTHING;
-    }
-    long count = Long.parseLong(parts.group(1));
-    long seconds =
-        SECONDS_IN.stream()
-            .filter(unit -> unit.getKey().equals(parts.group(2)))
-            .mapToLong(unit -> count * unit.getValue())
-            .sum();
-    long years = parts.group(2).equals("y") ? count : 0;
-    if (years > MOST_YEARS || seconds > MOST_YEARS * ChronoUnit.YEARS.getDuration().toSeconds()) {
-      throw Refusal.invalid("A purpose can be kept for " + MOST_YEARS + " years at most.");
-    }
-    return new Purposes.KeepFor((int) years, seconds);
+  private static Lifetime parse(String text) {
+    return Lifetime.parse(text)
+        .orElseThrow(
+            () ->
+                Refusal.invalid(
+                    "Write the time to keep it for as "
+                        + Lifetime.FORMS
+                        + ", or 0 for not at all."));
   }
 
   static Row rowOf(Purposes.Setting setting) {
-    Purposes.KeepFor length = setting.keepFor();
-    String text =
-        length.years() > 0
-            ? length.years() + "y"
-            : SECONDS_IN.stream()
-                .filter(unit -> length.seconds() % unit.getValue() == 0)
-                .map(unit -> length.seconds() / unit.getValue() + unit.getKey())
-                .findFirst()
-                .orElseThrow();
-    return new Row(setting.name(), setting.isKept() ? text : null, setting.basis());
+    return new Row(
+        setting.name(), setting.isKept() ? setting.keepFor().text() : null, setting.basis());
   }
 }

@@ -52,6 +52,7 @@ public record Receipt(Statement statement, String publicKey, String signature) {
    * @param keepOverridden true if it was to go even though it was kept, and otherwise absent
    * @param kept what stays of any of the people. There is then no {@code erasedAt}.
    * @param keptEarlier what stayed, and has gone since
+   * @param anonymousEvents the types whose events that name nobody were not waited for, and expire
    */
   public record Statement(
       int version,
@@ -78,7 +79,8 @@ public record Receipt(Statement statement, String publicKey, String signature) {
       @Nullable Boolean keepOverridden,
       @Nullable String erasedInPartAt,
       @Nullable List<Kept> kept,
-      @Nullable List<Kept> keptEarlier) {}
+      @Nullable List<Kept> keptEarlier,
+      @Nullable List<String> anonymousEvents) {}
 
   /**
    * The lowest that fits, so that older checkers read what they can. Unless a receipt is final, it

@@ -5,6 +5,7 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
@@ -21,8 +22,10 @@ import io.shredlog.keeper.ledger.Erasures.Story;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.Terms;
 import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.Purpose;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -79,7 +82,8 @@ public final class ReceiptHandler {
   /** Without ids, it is about every erasure entry of the run. */
   private record Subject(Story story, @Nullable KeyIds ids) {}
 
-  private record Issuer(String registry, byte[] seed, Purges purges, Standing copies) {}
+  private record Issuer(
+      String registry, byte[] seed, Purges purges, Standing copies, List<String> anonymous) {}
 
   /** What lists the plaintext copies, read after the requests were seen to be key-destroyed. */
   private record Standing(Image image, LedgerQueries.Progress progress) {}
@@ -167,7 +171,27 @@ public final class ReceiptHandler {
         .thenCompose(
             seed ->
                 purges.thenCombine(
-                    copies, (p, c) -> new Issuer(identity.registryId(), seed, p, c)));
+                    copies,
+                    (p, c) -> new Issuer(identity.registryId(), seed, p, c, anonymousIn(c.image))));
+  }
+
+  private static List<String> anonymousIn(Image image) {
+    var lines = new ArrayList<String>();
+    var parsed = new HashMap<String, Policy>();
+    for (StreamInfo stream : image.all(StreamInfo.TABLE)) {
+      String policy = stream.policy();
+      if (policy != null) {
+        parsed
+            .computeIfAbsent(policy, Policy::parse)
+            .anonymous()
+            .forEach(
+                (type, life) ->
+                    lines.add(
+                        "events of the type %s in %s that name nobody, which expire after %s"
+                            .formatted(type, stream.name(), life.text())));
+      }
+    }
+    return lines;
   }
 
   private CompletableFuture<Receipt> receipt(Issuer issuer, Subject subject) {
@@ -257,7 +281,7 @@ public final class ReceiptHandler {
         Receipt.versionOf(
             finished != null,
             !notified.isEmpty(),
-            terms.purpose() != null || !story.sequels().isEmpty()),
+            terms.purpose() != null || !story.sequels().isEmpty() || !issuer.anonymous.isEmpty()),
         issuer.registry,
         run.ref(),
         run.principal(),
@@ -286,6 +310,7 @@ public final class ReceiptHandler {
         Kept.latest(
             story.sequels().stream()
                 .filter(sequel -> sequel.erased() != null)
-                .map(sequel -> Kept.of(sequel.kept(), sequel.erased()))));
+                .map(sequel -> Kept.of(sequel.kept(), sequel.erased()))),
+        issuer.anonymous.isEmpty() ? null : issuer.anonymous);
   }
 }

@@ -28,6 +28,7 @@ final class OfficerView {
           "erasure-overdue",
           "erasure-topic-stalled",
           "erasures-unread",
+          "late-writes",
           "ledger-large",
           "scrub-failed");
 

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -166,9 +167,15 @@ public final class Amendment {
       reattribution =
           "in %s it finds a person at %s, whose fields may have been sealed as another's"
               .formatted(later.name(), changed.getFirst().ids().getLast());
+    } else if (!changed.isEmpty() && earlier.anonymousFor() != null) {
+      reattribution =
+          "in %s it finds a person at %s, whose events may have been sealed as anonymous"
+              .formatted(later.name(), changed.getFirst().ids().getLast());
     }
+    boolean takesMore =
+        !changed.isEmpty() || !Objects.equals(earlier.anonymousFor(), later.anonymousFor());
     boolean namesMore =
-        (quarantined != Quarantined.NOTHING && !changed.isEmpty())
+        (quarantined != Quarantined.NOTHING && takesMore)
             || (quarantined == Quarantined.FIELDS_TOO && makesOwned);
     return new Effect(reattribution, false, namesMore, makesClear);
   }
@@ -194,6 +201,9 @@ public final class Amendment {
   }
 
   private void compareAllButValues() {
+    expect(
+        earlier.anonymousFor() == null || earlier.anonymousFor().equals(later.anonymousFor()),
+        "in " + earlier.name() + " it changes how long anonymous events are kept");
     for (PersonRule role : earlier.roles()) {
       expect(
           later.roles().stream().anyMatch(amended -> amended.continues(role)),
@@ -293,10 +303,7 @@ public final class Amendment {
 
   private static String describe(Rule rule, Entity entity) {
     if (isOwned(rule)) {
-      PersonRule role = entity.roles().get(rule.role());
-      return "personal to "
-          + role.ids().getFirst()
-          + (role.purpose() == null ? "" : " for " + role.purpose());
+      return "personal to " + entity.roles().get(rule.role()).owner();
     }
     return rule.isClear() ? "clear" : "undeclared";
   }

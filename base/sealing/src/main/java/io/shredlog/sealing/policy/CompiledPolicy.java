@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param declared the entities, without the two built in
  * @param notIds the placeholders that name nobody, as ids are compared
  * @param knownIds whether an event may name only people who have a key, or have been erased
+ * @param refusesLateWrites whether a producer's event is refused if it has values whose key is
+ *     erased
  * @param keysUnsaid the lines of the people whose record key is decoded if it looks framed, though
  *     they don't say that keys are
  * @param saysKeysAreFramed whether any person has {@code as: schema}
@@ -29,6 +31,7 @@ public record CompiledPolicy(
     NameTable<Boolean> notIds,
     boolean ignoresCase,
     boolean knownIds,
+    boolean refusesLateWrites,
     Unattributed unattributed,
     Counting counting,
     List<Integer> keysUnsaid,

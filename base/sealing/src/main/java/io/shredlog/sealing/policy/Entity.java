@@ -1,14 +1,17 @@
 package io.shredlog.sealing.policy;
 
+import io.shredlog.sealing.Lifetime;
 import io.shredlog.sealing.Purpose;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The compiled rules for one entity type.
  *
  * @param json whether the value is read as JSON; if not, {@code value} rules it whole
  * @param idPrefixes each role's prefix, in UTF-8
+ * @param anonymousFor how long its sound events that name nobody are kept, if it takes any
  */
 public record Entity(
     String name,
@@ -17,7 +20,8 @@ public record Entity(
     Place value,
     boolean json,
     List<PersonRule> roles,
-    List<byte[]> idPrefixes) {
+    List<byte[]> idPrefixes,
+    @Nullable Lifetime anonymousFor) {
 
   /** Whether the record key is read as JSON. */
   public boolean keyIsJson() {

@@ -1,5 +1,6 @@
 package io.shredlog.sealing.policy;
 
+import io.shredlog.sealing.Lifetime;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.policy.Claim.Use;
 import io.shredlog.sealing.policy.FieldPath.Area;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves an entity's overlapping paths into a tree of {@link Place}s. */
 final class EntityCompiler {
@@ -27,7 +29,12 @@ final class EntityCompiler {
     this.roles = roles;
   }
 
-  static Entity compile(int version, String name, List<PersonRule> roles, List<Claim> claims) {
+  static Entity compile(
+      int version,
+      String name,
+      List<PersonRule> roles,
+      List<Claim> claims,
+      @Nullable Lifetime anonymousFor) {
     var compiler = new EntityCompiler(version, roles);
     List<Claim> key = new ArrayList<>(in(Area.KEY, claims));
     key.addAll(in(Area.KEY_JSON, claims));
@@ -42,7 +49,8 @@ final class EntityCompiler {
             : compiler.place(opaque, 0, "value", Rule.UNDECLARED, false),
         opaque.isEmpty(),
         List.copyOf(roles),
-        roles.stream().map(role -> role.idPrefix().getBytes(StandardCharsets.UTF_8)).toList());
+        roles.stream().map(role -> role.idPrefix().getBytes(StandardCharsets.UTF_8)).toList(),
+        anonymousFor);
   }
 
   /**

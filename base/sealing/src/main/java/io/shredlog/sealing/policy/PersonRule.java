@@ -28,6 +28,11 @@ public record PersonRule(
     BYTES
   }
 
+  /** Such as "$.buyer.id", or "$.buyer.id for tax". */
+  public String owner() {
+    return ids.getFirst() + (purpose == null ? "" : " for " + purpose);
+  }
+
   /** How many * each of its ids has. With any, an event can have several people in this role. */
   public int wildcards() {
     return ids.getFirst().wildcardDepths().length;

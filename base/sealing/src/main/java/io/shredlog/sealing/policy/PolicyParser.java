@@ -4,6 +4,7 @@ import static io.shredlog.sealing.policy.CompiledPolicy.NO_VALUE;
 import static io.shredlog.sealing.policy.CompiledPolicy.UNKNOWN_TYPE;
 
 import io.shredlog.sealing.CaseFolding;
+import io.shredlog.sealing.Lifetime;
 import io.shredlog.sealing.Purpose;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.policy.Claim.Use;
@@ -58,6 +59,7 @@ public final class PolicyParser {
             "not_ids",
             "ids",
             "known_ids",
+            "late_writes",
             "unattributed",
             "message_indexes");
     Yaml stated = fields.get("version");
@@ -90,6 +92,7 @@ public final class PolicyParser {
         notIds(fields.get("not_ids"), ignoresCase),
         ignoresCase,
         is(fields.get("known_ids"), "true", "false"),
+        is(fields.get("late_writes"), "refuse", "drop"),
         unattributed(fields.get("unattributed")),
         counting(fields.get("message_indexes")),
         List.copyOf(keysUnsaid),
@@ -133,7 +136,7 @@ public final class PolicyParser {
     if (name.isEmpty() || name.equals(UNKNOWN_TYPE)) {
       throw entity.error("An entity cannot be called '" + name + "'.");
     }
-    Map<String, Yaml> fields = entity.fields("clear", "people");
+    Map<String, Yaml> fields = entity.fields("clear", "people", "anonymous");
     var claims = new ArrayList<Claim>();
     var roles = new ArrayList<PersonRule>();
     items(fields.get("clear")).forEach(path -> claims.add(Claim.clear(path(path), path.line())));
@@ -145,7 +148,18 @@ public final class PolicyParser {
         .map(Claim::path)
         .filter(path -> path.area() == Area.HEADER)
         .forEach(headersNamed::add);
-    return EntityCompiler.compile(version, name, roles, claims);
+    return EntityCompiler.compile(
+        version, name, roles, claims, anonymousFor(fields.get("anonymous")));
+  }
+
+  private static @Nullable Lifetime anonymousFor(@Nullable Yaml setting) {
+    if (setting == null) {
+      return null;
+    }
+    Yaml expire = required(setting, setting.fields("expire"), "expire");
+    return Lifetime.parse(expire.text())
+        .filter(time -> time.inSeconds() > 0)
+        .orElseThrow(() -> expire.error("Write 'expire' as " + Lifetime.FORMS + "."));
   }
 
   /** Masked events must still show their type. Of several places, only the one used is clear. */
@@ -292,7 +306,7 @@ public final class PolicyParser {
         claims.add(new Claim(header, clear ? Use.CLEAR : Use.UNDECLARED, 0, 0, 0));
       }
     }
-    return EntityCompiler.compile(version, name, List.of(), claims);
+    return EntityCompiler.compile(version, name, List.of(), claims, null);
   }
 
   private static boolean isAllClear(Place place) {

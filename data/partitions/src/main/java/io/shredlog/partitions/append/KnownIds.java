@@ -1,12 +1,10 @@
 package io.shredlog.partitions.append;
 
 import io.shredlog.keyshards.Keys;
-import io.shredlog.partitions.Appender;
-import io.shredlog.partitions.Outcome;
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.SealPlan;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 
@@ -30,7 +28,7 @@ final class KnownIds {
     var named = new KeyBatch();
     for (int event = 0; event < events; event++) {
       plan.named(event).stream()
-          .filter(id -> needed.indexOf(id.hi(), id.lo()) >= 0)
+          .filter(id -> needed.indexOf(id.hi(), id.lo()) >= 0 && !AnonymousKey.is(id))
           .forEach(named::add);
     }
     return keys.resolve(named, Keys.Need.FIND, Keys.Urgency.LIVE)
@@ -40,15 +38,7 @@ final class KnownIds {
                     .filter(
                         event -> plan.named(event).stream().anyMatch(id -> isUnknown(named, id)))
                     .findFirst()
-                    .ifPresent(
-                        event ->
-                            batch.reject(
-                                new Appender.Result(
-                                    Outcome.INVALID_RECORD,
-                                    -1,
-                                    -1,
-                                    STRANGER,
-                                    List.of(new Appender.RecordError(event, STRANGER))))))
+                    .ifPresent(event -> batch.reject(event, STRANGER)))
         .whenComplete((_, _) -> named.clear());
   }
 

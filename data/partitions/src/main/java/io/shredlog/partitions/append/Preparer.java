@@ -474,6 +474,9 @@ final class Preparer {
   private void seal(Checked checked) {
     Submission batch = checked.batch();
     SealPlan plan = checked.draft().plan;
+    if (LateWrites.refuses(batch, plan, checked.draft().events)) {
+      return;
+    }
     int lateWrites = sealing.seal(plan, sealed.clear());
     if (sealed.sizeBytes() > MAX_DECODED_BYTES) {
       decodedBytes = sealed.sizeBytes();

@@ -10,6 +10,7 @@ import io.shredlog.partitions.replica.Origin;
 import io.shredlog.partitions.replica.Sequence;
 import io.shredlog.records.BatchHeader;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -117,6 +118,13 @@ final class Submission {
   void reject(Result why) {
     offer = offer.declined(why);
     invalid = true;
+  }
+
+  /** The same, for one of its events. */
+  void reject(int event, String why) {
+    reject(
+        new Result(
+            Outcome.INVALID_RECORD, -1, -1, why, List.of(new Appender.RecordError(event, why))));
   }
 
   /** The batch may be sent again. */

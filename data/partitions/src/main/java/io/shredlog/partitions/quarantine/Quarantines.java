@@ -10,6 +10,7 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Futures;
+import io.shredlog.keeper.NotedDays;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.CopyListings;
 import io.shredlog.sealing.KeyId;
@@ -52,9 +53,11 @@ public final class Quarantines {
   private final Metadata metadata;
   private final Keys keys;
   private final CopyListings listings;
+  private final NotedDays days;
 
   public Quarantines(NodeContext node, Keys keys) {
     this.listings = new CopyListings(node);
+    this.days = new NotedDays(node);
     this.metadata = node.metadata();
     this.keys = keys;
   }
@@ -119,6 +122,11 @@ public final class Quarantines {
   public CompletableFuture<Void> declare(String streamId, KeyId key) {
     String id = ID_PREFIX + key.hex();
     return listings.declare(id, rows -> copyOf(rows, streamId, id));
+  }
+
+  /** What notes the keys of those that a policy takes as anonymous, which are no copies. */
+  public NotedDays days() {
+    return days;
   }
 
   /** What lists its copies. */

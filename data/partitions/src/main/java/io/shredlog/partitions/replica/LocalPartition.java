@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Placement;
@@ -46,6 +47,10 @@ import org.jspecify.annotations.Nullable;
  * whether it leads.
  */
 public final class LocalPartition implements Partition {
+  private static final Alarm LATE_WRITES =
+      Alarm.of(
+          "late-writes",
+          "New events have values of someone who is erased, or for a purpose that is, and are stored without them. Give a returning customer a new id. To tell the producer, add `late_writes: refuse` to the policy.");
 
   private final Replicas host;
   private final Env env;
@@ -508,6 +513,9 @@ public final class LocalPartition implements Partition {
       }
       if (leads()) {
         host.meter.committed(events.count(), events.tally());
+        if (events.tally().lateWrites() > 0 && !events.loaded()) {
+          host.node.alarms().raise(LATE_WRITES.onStream(id().stream()));
+        }
         host.onEvents.run();
       }
     }

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
@@ -7,6 +8,7 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.schemas.MissingSchemas;
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.policy.Amendment;
@@ -14,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.LongStream;
 
 /** Parses each policy once for all the partitions of its stream. Thread-safe. */
 final class PolicyCache {
@@ -21,6 +24,7 @@ final class PolicyCache {
 
   private final Keys keys;
   private final Metadata metadata;
+  private final AgreedTime time;
   private final MissingSchemas schemas;
   private final Quarantines quarantines;
   private final StreamRules.ErasureEntries erasureEntries;
@@ -33,6 +37,7 @@ final class PolicyCache {
     schemas = new MissingSchemas(node);
     this.keys = keys;
     metadata = node.metadata();
+    time = node.time();
     erasureEntries = keys::erasedAt;
     quarantines = new Quarantines(node, keys);
   }
@@ -49,15 +54,31 @@ final class PolicyCache {
     if (parsed.size() > LIMIT) {
       parsed.clear();
     }
+    Policy found = parsed.computeIfAbsent(lineage, PolicyCache::parse);
     return new StreamRules(
-            parsed.computeIfAbsent(lineage, PolicyCache::parse),
+            found,
             own ? keys.hasher().ofDays() : keys.hasher(),
             quarantines.currentKey(streamId),
             erasureEntries,
             schemas.of(streamId),
             StreamRules.Assigned.NONE,
-            Releases.inUse(metadata.image()))
+            Releases.inUse(metadata.image()),
+            found.anonymous().isEmpty() ? 0 : today(found))
         .requirePurposesStarted();
+  }
+
+  /**
+   * Clocks that were ahead may have expired today already. Its events then go with a later day's.
+   */
+  private long today(Policy policy) {
+    return LongStream.iterate(AnonymousKey.dayOf(time.bestGuess()), day -> day + 1)
+        .filter(
+            day ->
+                policy.anonymous().values().stream()
+                    .map(life -> new AnonymousKey(day, life.inSeconds()).id())
+                    .allMatch(id -> keys.erasedAt(id.hi(), id.lo()) == 0))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Without what the policies before it add. */

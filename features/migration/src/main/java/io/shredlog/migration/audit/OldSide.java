@@ -65,7 +65,7 @@ final class OldSide {
     return extent.generation() > 1;
   }
 
-  private EventBatch events() {
+  EventBatch events() {
     return page.events();
   }
 

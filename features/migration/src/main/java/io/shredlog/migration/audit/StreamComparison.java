@@ -5,10 +5,12 @@ import io.shredlog.env.Repeat;
 import io.shredlog.keyshards.LedgerEnd;
 import io.shredlog.migration.api.Mismatch.Cause;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealCheck;
 import io.shredlog.sealing.SealPlan;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +87,9 @@ final class StreamComparison {
       return hasOld == hasFresh ? null : Cause.UNOPENABLE;
     }
     SealCheck.Flaw flaw = check.flawWithHindsight(old::lookUp);
+    if (flaw != null && expectOnItsDay()) {
+      flaw = check.flawWithHindsight(old::lookUp);
+    }
     // An erasure since the sealing takes from the old stream all that the old policy gave that
     // person.
     // And a replica may have been sent its plaintext as an earlier version of the policy scrubbed
@@ -105,6 +110,22 @@ final class StreamComparison {
       case IN_THE_CLEAR -> Cause.IN_THE_CLEAR;
       case WRONG_KEY -> Cause.WRONG_KEY;
     };
+  }
+
+  /** An anonymous event may have been sealed on another day than this. Says whether it was. */
+  private boolean expectOnItsDay() {
+    Optional<AnonymousKey> key = AnonymousKey.of(fresh.page().events(), fresh.event());
+    if (key.isPresent()) {
+      var original = new EventBatch();
+      original.add(old.events(), old.event());
+      check.expect(
+          new SealPlan(),
+          old.plan().rules().onDay(key.get().epochDay()),
+          original,
+          old.plan().form(),
+          old::lookUp);
+    }
+    return key.isPresent();
   }
 
   /** Filters go by the type. Only a later policy, or an amendment, may rightly give another. */

@@ -134,7 +134,8 @@ public final class PeopleFilter {
         },
         rules.schemas(),
         rules.assigned(),
-        rules.release());
+        rules.release(),
+        rules.epochDay());
   }
 
   /** Whether the file may name anyone erased after one ledger position, up to another. */

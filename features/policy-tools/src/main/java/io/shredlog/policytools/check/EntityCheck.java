@@ -142,7 +142,7 @@ final class EntityCheck {
         new FieldReport(
             field.step() == Step.VALUE && !entity.json() ? "value" : field.toString(),
             fate,
-            sealed ? entity.roles().get(rule.role()).ids().getFirst().toString() : null,
+            sealed ? entity.roles().get(rule.role()).owner() : null,
             values,
             shape.count(Trait.BYTES),
             fate != Fate.CLEAR && covered.size() > 1,

@@ -38,7 +38,7 @@ record KeeperReleases(Term term, Keepers keepers, StatusReporter reporter) {
           Command.ReleasePeople _,
           Command.EraseUnlessHeld _ ->
           Release.V0_3;
-      case Command.SetPurpose _, Command.EndKeeps _ -> Release.V0_4;
+      case Command.SetPurpose _, Command.EndKeeps _, Command.ExpireDay _ -> Release.V0_4;
     };
   }
 }

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.ShardExtent;
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.Lifetime;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -91,11 +93,14 @@ public sealed interface Command {
 
   /** Sets a purpose. What is left out stays as it was, and what is kept already keeps its date. */
   record SetPurpose(
-      String name, Purposes.@Nullable KeepFor keepFor, @Nullable String basis, String principal)
+      String name, @Nullable Lifetime keepFor, @Nullable String basis, String principal)
       implements Request {}
 
   /** Erases some of what was kept until a time that most of some nodes' clocks have reached. */
   record EndKeeps(long reachedMillis, Context context) implements Request {}
+
+  /** Erases a day's anonymous events, if they are due by the leader's clock too. */
+  record ExpireDay(AnonymousKey key) implements Request {}
 
   /** Places legal holds, or renews their version. */
   record HoldPeople(PersonIds people, String ref, String principal) implements OfPeople, Request {}

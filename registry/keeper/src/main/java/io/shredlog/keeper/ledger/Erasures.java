@@ -438,7 +438,7 @@ public final class Erasures {
   void markKeyDestroyed(long through, long atMillis) {
     if (through > keyDestroyedThrough()) {
       keyDestroyed.add(new Mark(through, atMillis, List.of()));
-      passStarts(atMillis);
+      passNobodys(atMillis);
     }
   }
 
@@ -446,14 +446,14 @@ public final class Erasures {
     long through = Math.min(claim.through(), keyDestroyedThrough());
     if (through > erasedThrough()) {
       erased.add(new Mark(through, atMillis, claim.writtenOff()));
-      passStarts(atMillis);
+      passNobodys(atMillis);
     }
   }
 
-  /** A purpose's start is nobody's entry, so no plaintext holds it up, and it raises no alarm. */
-  private void passStarts(long atMillis) {
+  /** No plaintext holds up an entry that is nobody's, so it raises no alarm. */
+  private void passNobodys(long atMillis) {
     while (erasedThrough() < Math.min(keyDestroyedThrough(), erasureEntries.end())
-        && runAt(erasedThrough() + 1).termsInForce().kind() == Terms.Kind.START) {
+        && runAt(erasedThrough() + 1).termsInForce().isNobodys()) {
       erased.add(new Mark(erasedThrough() + 1, atMillis, List.of()));
     }
   }

@@ -301,6 +301,9 @@ public final class LedgerState {
       case Command.EndKeeps end -> {
         return new PurposeRequests(erasures).endKeeps(end, atMillis);
       }
+      case Command.ExpireDay day -> {
+        return new Requests(erasures).expire(day, atMillis);
+      }
       case Command.EraseUnlessHeld erase -> {
         return new Requests(erasures).erase(erase, atMillis);
       }

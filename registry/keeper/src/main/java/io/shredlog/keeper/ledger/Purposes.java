@@ -3,9 +3,8 @@ package io.shredlog.keeper.ledger;
 import io.shredlog.cluster.PurposeNames;
 import io.shredlog.env.Refusal;
 import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.Lifetime;
 import io.shredlog.sealing.Purpose;
-import java.time.Instant;
-import java.time.ZoneOffset;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -17,24 +16,10 @@ public final class Purposes {
   /** Each one adds an erasure entry to every erasure. */
   public static final int MOST = 16;
 
-  /** A length of time. The years are the calendar's, in UTC. */
-  public record KeepFor(int years, long seconds) {
-    public static final KeepFor NOTHING = new KeepFor(0, 0);
-
-    long after(long epochMillis) {
-      return Instant.ofEpochMilli(epochMillis)
-          .atOffset(ZoneOffset.UTC)
-          .plusYears(years)
-          .plusSeconds(seconds)
-          .toInstant()
-          .toEpochMilli();
-    }
-  }
-
   /** How long a purpose outlives its person's erasure, and why. */
-  public record Setting(String name, KeepFor keepFor, @Nullable String basis) {
+  public record Setting(String name, Lifetime keepFor, @Nullable String basis) {
     public boolean isKept() {
-      return !keepFor.equals(KeepFor.NOTHING);
+      return !keepFor.equals(Lifetime.NOTHING);
     }
   }
 
@@ -55,7 +40,7 @@ public final class Purposes {
 
   Setting settingOf(Purpose purpose) {
     return settings.getOrDefault(
-        purpose.name(), new Setting(purpose.name(), KeepFor.NOTHING, null));
+        purpose.name(), new Setting(purpose.name(), Lifetime.NOTHING, null));
   }
 
   void put(Setting setting) {

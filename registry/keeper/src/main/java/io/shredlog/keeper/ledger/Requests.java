@@ -52,6 +52,14 @@ public final class Requests {
         atMillis);
   }
 
+  Outcome expire(Command.ExpireDay request, long atMillis) {
+    var asker = new Asker(null, "shredlog", new Terms(Terms.Kind.ANONYMOUS, null, null));
+    return atMillis < request.key().dueMillis()
+        ? Outcome.DONE
+        : new Outcome(
+            0, 0, erasures.addRun(List.of(request.key().id()), asker, Context.NONE, atMillis));
+  }
+
   Outcome erase(Command.Erase request, long atMillis) {
     var asker = new Asker(request.ref(), request.principal());
     var free = new ArrayList<KeyId>();

@@ -23,7 +23,9 @@ public record Terms(Kind kind, @Nullable String purpose, @Nullable Long keepUnti
     /** One purpose of theirs, whose date has come. */
     END_OF_KEEP,
     /** Nothing. The one entry is a {@link Purpose#start}. */
-    START
+    START,
+    /** Nobody. The one entry is the key of a day's anonymous events. */
+    ANONYMOUS
   }
 
   public static Terms of(Kind kind, String purpose) {
@@ -38,6 +40,11 @@ public record Terms(Kind kind, @Nullable String purpose, @Nullable Long keepUnti
    * Whether an operator asked for it. The others are in no list, and get no receipt of their own.
    */
   public boolean isRequest() {
-    return kind != Kind.END_OF_KEEP && kind != Kind.START;
+    return kind != Kind.END_OF_KEEP && !isNobodys();
+  }
+
+  /** Whether its entry is about no person, so that nobody waits for it. */
+  public boolean isNobodys() {
+    return kind == Kind.START || kind == Kind.ANONYMOUS;
   }
 }

@@ -1,0 +1,92 @@
+package io.shredlog.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.erasureapi.ReceiptHandler;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.Step;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Visits with an empty id are anonymous here, and their cities expire. */
+class AnonymousExpiryTest {
+  private static final String POLICY = Site.STRICTER + "    anonymous: {expire: 3d}\n";
+
+  private final MemoryStore store = new MemoryStore();
+
+  @Test
+  void theyHoldUpNoErasureAndEachDaysGoOnTimeAfterATakeover() {
+    Site owner = Site.owner(1, POLICY).visit("", "ada", "ben");
+    pass(owner, 1);
+    owner.visit("").erase("ada", ErasureState.ERASED);
+    var receipts =
+        owner.call(ReceiptHandler.RECEIPTS, new ReceiptHandler.Wanted(null, null, null)).receipts();
+    assertThat(receipts.getFirst().statement().anonymousEvents())
+        .containsExactly(
+            "events of the type visit in visits that name nobody, which expire after 3d");
+    owner.backUp(store);
+    owner.loseLogNodes();
+
+    Site heir = owner.attached().restoreAndTakeOver(store);
+    heir.logNodes().forEach(node -> heir.cluster.machine(node).jumpWallClock(Duration.ofDays(1)));
+    for (int wrong : heir.logNodes()) {
+      heir.cluster.machine(wrong).jumpWallClock(Duration.ofDays(400));
+      heir.sleep(Duration.ofSeconds(35));
+      heir.cluster.machine(wrong).jumpWallClock(Duration.ofDays(-400));
+    }
+    pass(heir, 2);
+    assertThat(heir.cities()).containsExactly(true, false, true, true);
+    pass(heir, 1);
+    assertThat(heir.cities()).containsExactly(false, false, true, true);
+    pass(heir, 1);
+    assertThat(heir.cities()).containsExactly(false, false, true, false);
+    assertThat(heir.hasAlarm("erasure-blocked")).as("though the old disks are listed").isFalse();
+    assertThat(heir.attached().restore(store).cities()).containsExactly(false, false, true, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void aRangeThatIsAuditedOnALaterDayMatches(int days) {
+    Site owner = Site.owner(1, null).visit("", "ada");
+    owner.migrate(POLICY, Step.READERS, Step.WRITERS);
+    var _ =
+        owner
+            .node()
+            .admin()
+            .call(
+                "tester",
+                MigrationRoutes.BACKFILL,
+                new MigrationRoutes.Backfill(Site.STREAM, null, null));
+    owner.world.runUntil(
+        "a range is sealed",
+        () ->
+            owner.logNodes().stream()
+                .anyMatch(
+                    node ->
+                        owner.cluster.machine(node).disk().contents().keySet().stream()
+                            .anyMatch(path -> path.endsWith(".range"))));
+    owner
+        .world
+        .network()
+        .intercept(
+            (_, _, method, _) ->
+                method.equals("migration.claim") ? Duration.ofSeconds(46) : Duration.ZERO);
+    pass(owner, days);
+    owner.world.network().intercept((_, _, _, _) -> Duration.ZERO);
+    owner.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+    assertThat(owner.cities()).containsExactly(days < 3, true);
+
+    pass(owner, 1);
+    owner.migrateAgain(POLICY);
+    assertThat(owner.cities()).containsExactly(days < 3, true);
+    owner.erase("ada", ErasureState.ERASED);
+  }
+
+  private static void pass(Site site, int days) {
+    site.world.machines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(days)));
+    site.sleep(Duration.ofSeconds(45));
+  }
+}
