@@ -41,7 +41,7 @@ final class Naps {
     return Math.floorDiv(arrivedNanos + wait.toNanos() - after, step) * step + after;
   }
 
-  /** Notes that the consumer's next fetch will most likely nap. */
+  /** Notes that the consumer's next fetch will most likely nap, or wait for a beat. */
   void expect(String consumer) {
     expected.add(consumer);
   }

@@ -99,6 +99,8 @@ final class PartitionGatherer {
     return starved;
   }
 
+  boolean isFull() { return full; }
+
   boolean isModest() {
     return progress.modest && distance() == Distance.TAIL;
   }

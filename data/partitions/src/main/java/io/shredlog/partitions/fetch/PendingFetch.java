@@ -50,6 +50,7 @@ final class PendingFetch {
   private boolean quick;
   private long firstBeat;
   private boolean modest;
+  private boolean inStep;
   private boolean finished;
   private int minBytes;
   private int maxBytes;
@@ -115,7 +116,7 @@ final class PendingFetch {
     maxBytes = Math.min(fetch.maxBytes(), path.room.enter(modest));
     boolean owed = cursors.stream().anyMatch(cursor -> cursor != null && cursor.progress.owed);
     minBytes = Math.min(fetch.minBytes(), owed ? 1 : maxBytes / 2);
-    boolean inStep = !due && keepsStep();
+    inStep = !due && keepsStep();
     if (inStep) {
       after(Duration.ofNanos(Naps.endNanos(arrivedNanos, fetch.maxWait()) - now), this::endInStep);
       // One that will most likely wait out its time does nothing until then.
@@ -316,13 +317,8 @@ final class PendingFetch {
     beats().forget(this);
     path.lanes.leave(fetch, quick, bytes > 0);
     path.room.leave(modest);
-    if (!ending) {
-      answerWith(portions);
-      return;
-    }
-    if (sparse) {
-      path.naps.expect(fetch.reader().name());
-    }
+    if (inStep && caughtUp && cursors.stream().noneMatch(cursor -> cursor != null && cursor.isFull())) { path.naps.expect(fetch.reader().name()); }
+ if (!ending) { answerWith(portions); return; }
     // Behind the others whose wait has ended, so that the sockets' threads wake once for them all.
     path.loop.execute(() -> answerWith(portions));
   }
