@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "overload",
     description =
-        "Offers twice the appends that a cluster can carry, beside one quiet producer, and reads"
+        "Offers over twice the appends that a cluster can carry, beside one quiet producer, and reads"
             + " every event back.")
 final class OverloadCommand implements Callable<Integer> {
   /** For finding the best rate. What the flood needs is known only then. */
@@ -25,7 +25,7 @@ final class OverloadCommand implements Callable<Integer> {
 
   @Option(
       names = "--rate",
-      description = "Events a second in the flood. Default: twice the best rate that it finds.")
+      description = "Events a second in the flood. Default: four times the best rate at first.")
   private @Nullable Integer rate;
 
   @Option(names = "--seconds", description = "How long the flood lasts. Default: 60.")

@@ -99,7 +99,9 @@ final class PartitionGatherer {
     return starved;
   }
 
-  boolean isFull() { return full; }
+  boolean isFull() {
+    return full;
+  }
 
   boolean isModest() {
     return progress.modest && distance() == Distance.TAIL;

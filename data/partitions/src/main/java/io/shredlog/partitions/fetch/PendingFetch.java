@@ -317,8 +317,15 @@ final class PendingFetch {
     beats().forget(this);
     path.lanes.leave(fetch, quick, bytes > 0);
     path.room.leave(modest);
-    if (inStep && caughtUp && cursors.stream().noneMatch(cursor -> cursor != null && cursor.isFull())) { path.naps.expect(fetch.reader().name()); }
- if (!ending) { answerWith(portions); return; }
+    if (inStep
+        && caughtUp
+        && cursors.stream().noneMatch(cursor -> cursor != null && cursor.isFull())) {
+      path.naps.expect(fetch.reader().name());
+    }
+    if (!ending) {
+      answerWith(portions);
+      return;
+    }
     // Behind the others whose wait has ended, so that the sockets' threads wake once for them all.
     path.loop.execute(() -> answerWith(portions));
   }

@@ -26,7 +26,7 @@ public final class OverloadTrial implements AutoCloseable {
   private static final long DISK_BYTES_PER_EVENT = 1_600;
 
   /** Events in flight, from all producers, at which the best rate is sought. */
-  private static final List<Integer> WINDOWS = List.of(8_000, 32_000, 128_000);
+  private static final List<Integer> WINDOWS = List.of(64_000, 256_000);
 
   /** More than a request's time limit, so that a node which queues them all gets retries too. */
   private static final int BACKLOG_SECONDS = 5;
@@ -42,9 +42,13 @@ public final class OverloadTrial implements AutoCloseable {
           "buffer.memory",
           128 << 20);
 
-  private static final Duration WARM_UP = Duration.ofSeconds(15);
+  private static final Duration WARM_UP = Duration.ofSeconds(25);
   private static final Duration LOOK = Duration.ofSeconds(4);
   private static final Duration RECOVERY = Duration.ofSeconds(10);
+
+  /** The best rate goes on rising as the servers warm up, and the flood must be twice the last. */
+  private static final double FLOOD_FACTOR = 4;
+
   private static final double USUAL_SHARE = 0.2;
   private static final double LEAST_SHARE_KEPT = 0.9;
   private static final double LONGEST_QUIET_MILLIS = 1_000;
@@ -75,11 +79,11 @@ public final class OverloadTrial implements AutoCloseable {
         listener -> new JavaSender(connection.producer(SETTINGS), connection.stream(), listener));
   }
 
-  /** Floods the cluster at a rate, or else at twice its best. */
+  /** Floods the cluster at a rate, or else at over twice its best. */
   public Report run(OptionalInt rate, Duration length) {
-    hold(Integer.MAX_VALUE, WINDOWS.get(1), WARM_UP);
+    hold(Integer.MAX_VALUE, WINDOWS.getLast(), WARM_UP);
     double best = bestRate();
-    double offered = rate.isPresent() ? rate.getAsInt() : 2 * best;
+    double offered = rate.isPresent() ? rate.getAsInt() : FLOOD_FACTOR * best;
     Folders.requireFreeSpace(
         Math.round(best) * length.plus(WARM_UP).toSeconds() * DISK_BYTES_PER_EVENT);
     long backlog = (long) (BACKLOG_SECONDS * best);
@@ -105,7 +109,7 @@ public final class OverloadTrial implements AutoCloseable {
     Gates gates =
         new Gates()
             .add("every_event_read_back", true)
-            .add("cluster_was_overloaded", flood.givenUp.sum() > 0)
+            .add("cluster_was_overloaded", offered >= 2 * best && flood.givenUp.sum() > 0)
             .add("kept_90_percent_of_best_rate", carried >= LEAST_SHARE_KEPT * best)
             .add("quiet_p99_within_1s", quietMillis < LONGEST_QUIET_MILLIS)
             .add("normal_10s_after", after.givenUp.sum() == 0 && afterMillis <= 2 * beforeMillis);

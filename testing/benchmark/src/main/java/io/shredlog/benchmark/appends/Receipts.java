@@ -1,6 +1,7 @@
 package io.shredlog.benchmark.appends;
 
 import io.shredlog.benchmark.clients.Connection;
+import io.shredlog.benchmark.operator.Background;
 import io.shredlog.benchmark.operator.RunFailed;
 import io.shredlog.benchmark.traffic.Event;
 import io.shredlog.benchmark.traffic.Traffic;
@@ -8,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -17,12 +19,14 @@ import org.jspecify.annotations.Nullable;
 /** Where each event's acknowledgement put it, to check what is then read there. Thread-safe. */
 final class Receipts {
   private static final int NOBODY = -1;
+  private static final int READERS = 4;
+  private static final String UNREAD = "Some acknowledged events could not be read.";
+  private static final ThreadLocal<Event> EXPECTED = ThreadLocal.withInitial(Event::new);
 
   private final Traffic traffic;
   private final Map<Integer, int[]> numbersByOffset = new HashMap<>();
-  private final Event expected = new Event();
+  private final LongAdder read = new LongAdder();
   private long acknowledged;
-  private long read;
   private @Nullable String fault;
 
   Receipts(Traffic traffic) {
@@ -58,20 +62,27 @@ final class Receipts {
   }
 
   /** Throws unless the record is the event that was acknowledged at its offset, and is new. */
-  synchronized void check(ConsumerRecord<byte[], byte[]> record) {
-    int[] numbers = numbersByOffset.getOrDefault(record.partition(), new int[0]);
-    int number = record.offset() < numbers.length ? numbers[(int) record.offset()] : NOBODY;
-    if (number == NOBODY || !matches(traffic.generate(number, expected), record)) {
+  void check(ConsumerRecord<byte[], byte[]> record) {
+    int number = claim(record.partition(), record.offset());
+    if (number == NOBODY || !matches(traffic.generate(number, EXPECTED.get()), record)) {
       throw new RunFailed(
           "Offset %d of partition %d does not hold the event that was acknowledged there."
               .formatted(record.offset(), record.partition()));
     }
-    numbers[(int) record.offset()] = NOBODY;
-    read++;
+    read.increment();
   }
 
-  synchronized long read() {
-    return read;
+  private synchronized int claim(int partition, long offset) {
+    int[] numbers = numbersByOffset.getOrDefault(partition, new int[0]);
+    int number = offset < numbers.length ? numbers[(int) offset] : NOBODY;
+    if (number != NOBODY) {
+      numbers[(int) offset] = NOBODY;
+    }
+    return number;
+  }
+
+  long read() {
+    return read.sum();
   }
 
   /** Throws unless the stream holds just the acknowledged events, each where it was put. */
@@ -83,27 +94,46 @@ final class Receipts {
   void readBack(Connection connection, boolean transactional) {
     Map<String, Object> settings =
         transactional ? Map.of("isolation.level", "read_committed") : Map.of();
+    var offsets = new LongAdder();
+    int partitions = traffic.layout().partitions();
+    int lanes = Math.min(partitions, READERS);
+    List<Background> readers =
+        IntStream.range(0, lanes)
+            .mapToObj(
+                lane ->
+                    IntStream.iterate(lane, each -> each < partitions, each -> each + lanes)
+                        .mapToObj(partition -> new TopicPartition(connection.stream(), partition))
+                        .toList())
+            .map(
+                share ->
+                    Background.start(
+                        "read-back", () -> offsets.add(checkAll(connection, settings, share))))
+            .toList();
+    readers.forEach(Background::await);
+    if (!transactional && offsets.sum() != count()) {
+      throw new RunFailed(
+          "%,d events were sent, and %,d stored.".formatted(count(), offsets.sum()));
+    } else if (read() != count()) {
+      throw new RunFailed(UNREAD);
+    }
+  }
+
+  /** Gives how many offsets the partitions have. */
+  private long checkAll(
+      Connection connection, Map<String, Object> settings, List<TopicPartition> partitions) {
     try (var consumer = connection.consumer(Contender.READER, settings)) {
-      List<TopicPartition> partitions =
-          IntStream.range(0, traffic.layout().partitions())
-              .mapToObj(partition -> new TopicPartition(connection.stream(), partition))
-              .toList();
       consumer.assign(partitions);
       consumer.seekToBeginning(partitions);
       Map<TopicPartition, Long> ends = consumer.endOffsets(partitions);
-      long stored = ends.values().stream().mapToLong(end -> end).sum();
-      if (!transactional && stored != count()) {
-        throw new RunFailed("%,d events were sent, and %,d stored.".formatted(count(), stored));
-      }
-      while (read() < count()
-          || partitions.stream()
-              .anyMatch(one -> consumer.position(one) < ends.getOrDefault(one, 0L))) {
+      while (partitions.stream()
+          .anyMatch(one -> consumer.position(one) < ends.getOrDefault(one, 0L))) {
         var records = consumer.poll(AppendTrial.PATIENCE);
         if (records.isEmpty() && records.nextOffsets().isEmpty()) {
-          throw new RunFailed("Some acknowledged events could not be read.");
+          throw new RunFailed(UNREAD);
         }
         records.forEach(this::check);
       }
+      return ends.values().stream().mapToLong(end -> end).sum();
     }
   }
 
