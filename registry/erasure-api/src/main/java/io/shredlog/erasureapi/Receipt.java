@@ -53,6 +53,7 @@ public record Receipt(Statement statement, String publicKey, String signature) {
    * @param kept what stays of any of the people. There is then no {@code erasedAt}.
    * @param keptEarlier what stayed, and has gone since
    * @param anonymousEvents the types whose events that name nobody were not waited for, and expire
+   * @param declaredNoPersonalData the streams and rules that no erasure looks at; absent if none
    */
   public record Statement(
       int version,
@@ -80,14 +81,15 @@ public record Receipt(Statement statement, String publicKey, String signature) {
       @Nullable String erasedInPartAt,
       @Nullable List<Kept> kept,
       @Nullable List<Kept> keptEarlier,
-      @Nullable List<String> anonymousEvents) {}
+      @Nullable List<String> anonymousEvents,
+      @Nullable List<String> declaredNoPersonalData) {}
 
   /**
    * The lowest that fits, so that older checkers read what they can. Unless a receipt is final, it
    * is even, so a checker that knows only final ones refuses it, and can't mistake it.
    */
-  static int versionOf(boolean isFinal, boolean namesNotified, boolean namesPurposes) {
-    return (namesPurposes ? 5 : namesNotified ? 3 : 1) + (isFinal ? 0 : 1);
+  static int versionOf(boolean isFinal, boolean namesNotified, boolean hasLaterMembers) {
+    return (hasLaterMembers ? 5 : namesNotified ? 3 : 1) + (isFinal ? 0 : 1);
   }
 
   /** Reads one receipt or a list. Any member that isn't signed, or is repeated, is an error. */

@@ -1,5 +1,7 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -277,11 +279,12 @@ public final class ReceiptHandler {
     // A command of an earlier release would drop the member, and so spoil the signature.
     List<String> notified =
         Releases.allows(image, Release.V0_4) ? issuer.purges.notified(people) : List.of();
+    List<String> declared = declaredNoPersonalData(image);
     return new Receipt.Statement(
         Receipt.versionOf(
             finished != null,
             !notified.isEmpty(),
-            terms.purpose() != null || !story.sequels().isEmpty() || !issuer.anonymous.isEmpty()),
+            terms.purpose() != null || !story.sequels().isEmpty() || !issuer.anonymous.isEmpty() || !declared.isEmpty()),
         issuer.registry,
         run.ref(),
         run.principal(),
@@ -311,6 +314,19 @@ public final class ReceiptHandler {
             story.sequels().stream()
                 .filter(sequel -> sequel.erased() != null)
                 .map(sequel -> Kept.of(sequel.kept(), sequel.erased()))),
-        issuer.anonymous.isEmpty() ? null : issuer.anonymous);
+        issuer.anonymous.isEmpty() ? null : issuer.anonymous,
+        declared.isEmpty() ? null : declared);
+  }
+
+  private static List<String> declaredNoPersonalData(Image image) {
+    Stream<String> streams =
+        image.all(StreamInfo.TABLE).stream()
+            .filter(stream -> !stream.isOwn() && !stream.mayHoldPersonalData())
+            .map(stream -> "stream " + stream.name());
+    Stream<String> rules =
+        image.all(StreamRule.TABLE).stream()
+            .filter(rule -> rule.contents() == StreamInfo.Contents.NO_PERSONAL_DATA)
+            .map(rule -> "rule " + rule.pattern());
+    return Releases.allows(image, Release.V0_4) ? Stream.concat(streams, rules).sorted().toList() : List.of();
   }
 }

@@ -1,5 +1,9 @@
 package io.shredlog.erasureapi;
 
+import java.util.List;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamRule;
+import io.shredlog.cluster.Streams;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -76,6 +80,24 @@ class ReceiptTest {
     Receipt.Statement statement = issue().receipts().getFirst().statement();
     assertThat(statement.writtenOff()).containsExactly("disk 7: written off by officer (stolen)");
     assertThat(statement.eventsMatched()).isEqualTo("unknown");
+  }
+
+  @Test
+  void itSignsWhatIsDeclaredFreeOfPersonalData() {
+    registry.erase(ERASED, "ada");
+    assertThat(issue().receipts().getFirst().statement().version()).isOne();
+    var node = registry.cluster.context(1);
+    var none = StreamInfo.Contents.NO_PERSONAL_DATA;
+    registry.world.await(node.streams().create(new Streams.NewStream("prices", 1, none, null, 0, 0), "f".repeat(32)));
+    var rule = new StreamRule("connect-*", none, null, List.of());
+    registry.world.await(node.metadata().update(tx -> tx.put(StreamRule.TABLE, rule.pattern(), rule)));
+
+    Receipt receipt = issue().receipts().getFirst();
+    assertThat(receipt.statement().declaredNoPersonalData()).containsExactly("rule connect-*", "stream prices");
+    assertThat(receipt.statement().version()).isEqualTo(5);
+    String text = JSON.writeValueAsString(receipt);
+    assertThat(parse(text).signedBy(key)).isTrue();
+    assertThat(parse(text.replace(",\"stream prices\"", "")).signedBy(key)).isFalse();
   }
 
   @Test
