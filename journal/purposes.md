@@ -46,7 +46,7 @@ Two spellings of one id share a key in the same way. The test for that failed at
 | feature | what happens |
 |---|---|
 | First migration, import | The purpose is one more owner in an event. Nothing else knows of it. |
-| Second migration | Gives history its purposes. An erasure before the backfill takes all that is under the person's own key; the manual says so. An id that was sealed for one purpose can't name another. |
+| Second migration | Gives history its purposes. An erasure before the backfill takes all that is under the person's own key. At first only the manual said so; now `erase` is refused until retirement, which `erased` had to wait for anyway. An id that was sealed for one purpose can't name another. |
 | Amendments | None changes a purpose. Nor may one give an undeclared field a purpose in an entity that has several, since the search for misplaced values looks at an event's keys, and would find that purpose's there. |
 | Scrubs, masking | By tombstones, as before. Kept values stay in the plaintext until their own. |
 | Holds | Are on the person's own id, which may now be held after its tombstone while something is kept. Retention and compaction are given the purposes' ids too. A date that comes under a hold becomes a request that waits. |

@@ -69,6 +69,22 @@ class RestoredPurposesTest {
   }
 
   @Test
+  void nobodyIsErasedWhileHistoryWouldLoseWhatIsToBeKept() {
+    owner.migrate(POLICY, Step.READERS, Step.WRITERS);
+    assertThatThrownBy(() -> owner.erase("ada", KEY_DESTROYED))
+        .hasMessageContaining("still being given the purpose tax");
+    owner.erase("dee", ERASED);
+    owner.call(
+        ErasureRoutes.ERASE,
+        new ErasureRoutes.Erase(List.of("ben"), null, null, true, null, "tax", true, null));
+    owner.erase("ben", KEY_DESTROYED);
+
+    owner.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+    owner.erase("ada", KEY_DESTROYED);
+    assertThat(owner.cities()).containsExactly(true, false, true, false);
+  }
+
+  @Test
   void whatIsKeptIsExportedAndHeld() {
     owner.migrate(POLICY, Step.READERS, Step.RETIRE);
     assertThat(exported("ada")).contains("ADA", "Hull");

@@ -127,8 +127,8 @@ public final class ErasureHandler {
         .nameForErasure(ids, new NamesakeKeys(node, ledger, keys))
         .thenCompose(
             named ->
-                commands
-                    .erase(named, asker, keys)
+                (asker.purpose() == null ? keys.requireKeepable(people, named) : Futures.done())
+                    .thenCompose(_ -> commands.erase(named, asker, keys))
                     .thenCompose(done -> accepted(named, done, until, deadline)));
   }
 

@@ -1,13 +1,12 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
@@ -284,7 +283,10 @@ public final class ReceiptHandler {
         Receipt.versionOf(
             finished != null,
             !notified.isEmpty(),
-            terms.purpose() != null || !story.sequels().isEmpty() || !issuer.anonymous.isEmpty() || !declared.isEmpty()),
+            terms.purpose() != null
+                || !story.sequels().isEmpty()
+                || !issuer.anonymous.isEmpty()
+                || !declared.isEmpty()),
         issuer.registry,
         run.ref(),
         run.principal(),
@@ -327,6 +329,8 @@ public final class ReceiptHandler {
         image.all(StreamRule.TABLE).stream()
             .filter(rule -> rule.contents() == StreamInfo.Contents.NO_PERSONAL_DATA)
             .map(rule -> "rule " + rule.pattern());
-    return Releases.allows(image, Release.V0_4) ? Stream.concat(streams, rules).sorted().toList() : List.of();
+    return Releases.allows(image, Release.V0_4)
+        ? Stream.concat(streams, rules).sorted().toList()
+        : List.of();
   }
 }

@@ -1,9 +1,5 @@
 package io.shredlog.erasureapi;
 
-import java.util.List;
-import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.StreamRule;
-import io.shredlog.cluster.Streams;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -12,6 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamRule;
+import io.shredlog.cluster.Streams;
 import io.shredlog.env.Nothing;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -21,6 +20,7 @@ import java.security.KeyFactory;
 import java.security.Signature;
 import java.security.spec.X509EncodedKeySpec;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import tools.jackson.core.JacksonException;
@@ -88,12 +88,16 @@ class ReceiptTest {
     assertThat(issue().receipts().getFirst().statement().version()).isOne();
     var node = registry.cluster.context(1);
     var none = StreamInfo.Contents.NO_PERSONAL_DATA;
-    registry.world.await(node.streams().create(new Streams.NewStream("prices", 1, none, null, 0, 0), "f".repeat(32)));
+    registry.world.await(
+        node.streams()
+            .create(new Streams.NewStream("prices", 1, none, null, 0, 0), "f".repeat(32)));
     var rule = new StreamRule("connect-*", none, null, List.of());
-    registry.world.await(node.metadata().update(tx -> tx.put(StreamRule.TABLE, rule.pattern(), rule)));
+    registry.world.await(
+        node.metadata().update(tx -> tx.put(StreamRule.TABLE, rule.pattern(), rule)));
 
     Receipt receipt = issue().receipts().getFirst();
-    assertThat(receipt.statement().declaredNoPersonalData()).containsExactly("rule connect-*", "stream prices");
+    assertThat(receipt.statement().declaredNoPersonalData())
+        .containsExactly("rule connect-*", "stream prices");
     assertThat(receipt.statement().version()).isEqualTo(5);
     String text = JSON.writeValueAsString(receipt);
     assertThat(parse(text).signedBy(key)).isTrue();

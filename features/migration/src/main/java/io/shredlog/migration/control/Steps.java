@@ -1,6 +1,7 @@
 package io.shredlog.migration.control;
 
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.GainedPurposes;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.MetadataEdit;
@@ -153,6 +154,11 @@ final class Steps {
     } else {
       order(migrating, present.succeededBy(migrating.newestGeneration(), policy.text()));
       Recipients.countOnceSealed(tx, stream.id());
+      List<String> had = Policy.parse(present.policy().text()).purposeNames();
+      GainedPurposes.note(
+          tx,
+          migrating,
+          policy.purposeNames().stream().filter(name -> !had.contains(name)).toList());
     }
     if (MisplacedValues.isInherited(tx, stream.id()) || GuessedKeys.areListed(tx, stream.id())) {
       Recipients.awaitPurgesOfOldGeneration(tx, stream);
