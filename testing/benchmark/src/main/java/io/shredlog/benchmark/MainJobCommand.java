@@ -112,12 +112,23 @@ final class MainJobCommand implements Callable<Integer> {
           "With --faults and --profile, says that you will plant one for the audit to find.")
   private boolean planted;
 
+  @Option(
+      names = "--drill",
+      paramLabel = "PROFILE",
+      description =
+          "With --faults and --profile, a new cluster made with --keepers-of. A backup from before"
+              + " the erasures is restored there at the end, and checked.")
+  private @Nullable Path drill;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     Workload workload = scale.applyTo(size.workload);
     if (!given.isGiven() && !workers.isEmpty()) {
       throw new RunFailed(
           "--workers needs --profile, with the cluster that they were started for.");
+    }
+    if (drill != null && !(faults && given.isGiven())) {
+      throw new RunFailed("--drill needs --faults and --profile.");
     }
     if (!faults) {
       Writers.printRetries();
@@ -177,10 +188,11 @@ final class MainJobCommand implements Callable<Integer> {
   private Report run(Site site, ClientHosts crew, Workload workload, int cores) {
     var linger = Duration.ofSeconds(lingerSeconds);
     var warmUp = Duration.ofSeconds(warmUpSeconds);
+    Site second = drill == null ? null : Site.of(Shredlog.ownLauncher(), drill, site.scratch());
     try (var quayside =
         new Quayside(site, crew, workload, options.seed, options::say, Transcript.NONE)) {
       return faults
-          ? new Companion(quayside, options::say).run(warmUp, linger, planted, timeline)
+          ? new Companion(quayside, options::say).run(warmUp, linger, planted, second, timeline)
           : new MainJob(quayside, cores, options::say).run(warmUp, linger, timeline);
     }
   }

@@ -1,5 +1,6 @@
 package io.shredlog.benchmark.clients;
 
+import java.util.stream.IntStream;
 import io.shredlog.benchmark.operator.Logins;
 import io.shredlog.benchmark.operator.RunFailed;
 import io.shredlog.benchmark.operator.Time;
@@ -113,6 +114,14 @@ public record Connection(Function<String, Map<String, Object>> settingsByUser, S
       throw e;
     } finally {
       admin.close(Duration.ZERO);
+    }
+  }
+
+  /** Where each partition's committed events end, as this user is told. */
+  public long[] ends(String user, int partitions) {
+    var all = IntStream.range(0, partitions).mapToObj(p -> new TopicPartition(stream, p)).toList();
+    try (var consumer = consumer(user, Map.of())) {
+      return all.stream().mapToLong(consumer.endOffsets(all)::get).toArray();
     }
   }
 

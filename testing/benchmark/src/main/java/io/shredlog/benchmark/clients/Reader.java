@@ -75,6 +75,12 @@ public final class Reader implements AutoCloseable {
     return new Reader(connection, truth, audience, offsets, TAIL, null);
   }
 
+  /** The same, with the partitions dealt to two consumers for each core. */
+  public static List<Reader> sideBySide(Connection connection, Truth truth, Audience audience, int[] partitions) {
+    int lanes = Math.clamp(Runtime.getRuntime().availableProcessors() * 2L, 1, partitions.length);
+    return IntStream.range(0, lanes).mapToObj(lane -> replaying(connection, truth, audience, Writers.lane(partitions, lane, lanes))).toList();
+  }
+
   /** Checks and counts every event below these offsets, with several consumers side by side. */
   public static long readBack(
       Connection connection,
@@ -83,12 +89,8 @@ public final class Reader implements AutoCloseable {
       int[] partitions,
       long[] ends,
       Duration patience) {
-    int lanes = Math.clamp(Runtime.getRuntime().availableProcessors() * 2L, 1, partitions.length);
-    var readers = new ArrayList<Reader>();
+    List<Reader> readers = sideBySide(connection, truth, audience, partitions);
     try {
-      for (int lane = 0; lane < lanes; lane++) {
-        readers.add(replaying(connection, truth, audience, Writers.lane(partitions, lane, lanes)));
-      }
       awaitAll(readers, ends, patience);
     } finally {
       finishAll(readers, ends);

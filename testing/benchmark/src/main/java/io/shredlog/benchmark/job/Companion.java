@@ -1,5 +1,6 @@
 package io.shredlog.benchmark.job;
 
+import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.check.Audience;
 import io.shredlog.benchmark.check.Rule;
 import io.shredlog.benchmark.clients.Probe;
@@ -43,10 +44,18 @@ public final class Companion {
 
   /**
    * @param planted whether a mismatch will be planted, which the audit must then report
+   * @param drill an empty cluster with the same keepers, for a backup from before the erasures
    */
   public Report run(
-      Duration warmUp, Duration afterRetirement, boolean planted, @Nullable Path timeline) {
+      Duration warmUp, Duration afterRetirement, boolean planted, @Nullable Site drill, @Nullable Path timeline) {
     quayside.prepare();
+    var backup = new OldBackup(quayside);
+    if (drill != null) {
+      narrator.accept("Taking a backup");
+      Probe probe = quayside.probe();
+      backup.take(probe.connection().ends(probe.audience().name(), quayside.workload().partitions()));
+      narrator.accept("Took the backup, and scanned it");
+    }
     Time.sleep(warmUp);
     quayside.awaitConsumers();
     try (var stopwatch = new Stopwatch(quayside, timeline)) {
@@ -58,6 +67,11 @@ public final class Companion {
       stopwatch.stop();
       Stopwatch.Reading reading = stopwatch.read();
       quayside.finishAndCheck();
+      if (drill != null) {
+        drill.shredlog().run("backup", "restore", backup.folder());
+        narrator.accept("Restored the backup");
+        narrator.accept("Checked its %,d events".formatted(backup.readFrom(drill)));
+      }
       quayside
           .violations()
           .require(

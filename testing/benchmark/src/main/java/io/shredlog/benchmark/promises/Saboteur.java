@@ -1,5 +1,7 @@
 package io.shredlog.benchmark.promises;
 
+import io.shredlog.benchmark.operator.Site;
+import io.shredlog.benchmark.job.OldBackup;
 import io.shredlog.benchmark.check.Erasures;
 import io.shredlog.benchmark.check.Rule;
 import io.shredlog.benchmark.check.Violations;
@@ -47,13 +49,21 @@ public final class Saboteur {
     this.quayside = quayside;
     this.violations = quayside.violations();
     this.random = new Random(quayside.truth().traffic().seed());
-    this.backup = new OldBackup(cluster, quayside);
+    this.backup = new OldBackup(quayside);
     this.outages = new Outages(cluster, quayside);
   }
 
   /** Takes the backup that {@link Fault#RESTORE_OLD_BACKUP} restores. */
   public void takeBackup() {
-    backup.take();
+    backup.take(quayside.live().acknowledgedEnds());
+  }
+
+  private void restoreOldBackup() {
+    quayside.eraser().eraseAnyone(100);
+    try (var drill = cluster.restore(backup.folder())) {
+      backup.readFrom(Site.of(drill));
+      quayside.disks().requireNoPlaintextIn(drill.folder());
+    }
   }
 
   /** Returns, once the load has caught up again, the longest that an append took, in seconds. */
@@ -77,7 +87,7 @@ public final class Saboteur {
       case EMPTY_KEEPER_DISK -> emptyDisk(any(cluster.keepers()));
       case DAMAGE_NODE_FILES -> damageFiles(any(cluster.nodes()));
       case DAMAGE_KEEPER_FILES -> damageFiles(any(cluster.keepers()));
-      case RESTORE_OLD_BACKUP -> backup.restoreAndRead();
+      case RESTORE_OLD_BACKUP -> restoreOldBackup();
       case OLD_DISK_AMID_OUTAGES -> rollDiskBackAmidOutages();
       case OLD_KEEPER_DISK -> rollDiskBack(any(cluster.keepers()));
       case RESTART_WITHOUT_A_NODE -> restartWithout(any(cluster.nodes()));
