@@ -46,12 +46,13 @@ final class TaskClaims {
 
   private record Attempt(Slot slot, @Nullable NodeId worker) {}
 
+  private record Hold(long sinceNanos, long untilNanos) {}
+
   private final int generation;
   private final int round;
   private final int keyEpoch;
   private final long openedAtNanos;
-  private final Map<Slot, Long> claimedUntil = new HashMap<>();
-  private final Map<Attempt, Long> begunAt = new LinkedHashMap<>();
+  private final Map<Slot, Map<NodeId, Hold>> holds = new LinkedHashMap<>();
   private final Map<Attempt, Long> shunnedUntil = new HashMap<>();
   private final Map<Integer, Long> unauditedSince = new HashMap<>();
   private final Map<NodeId, Long> lastHeard = new HashMap<>();
@@ -76,9 +77,9 @@ final class TaskClaims {
   /** Claims the next task for a replica. Audits come first. */
   @Nullable Task claim(NodeId worker, boolean maySeal, List<Integer> atHand, Facts facts) {
     lastHeard.put(worker, facts.nanos);
-    claimedUntil.values().removeIf(until -> until - facts.nanos < 0);
+    holds.values().forEach(by -> by.values().removeIf(hold -> hold.untilNanos - facts.nanos < 0));
+    holds.values().removeIf(Map::isEmpty);
     shunnedUntil.values().removeIf(until -> until - facts.nanos < 0);
-    begunAt.keySet().removeIf(attempt -> !claimedUntil.containsKey(attempt.slot));
     Task task = audit(worker, atHand, facts);
     if (task == null) {
       task = confirmation(worker, facts);
@@ -99,10 +100,9 @@ final class TaskClaims {
    * @param idle whether it has nothing at all to do. Otherwise it repeats only audits.
    */
   @Nullable Task relieve(NodeId worker, boolean idle, Facts facts) {
-    var youngest = new LinkedHashMap<Slot, Long>();
-    begunAt.forEach((attempt, nanos) -> youngest.put(attempt.slot, nanos));
-    return youngest.entrySet().stream()
-        .filter(held -> facts.nanos - held.getValue() > overdue(held.getKey().kind).toNanos())
+    return holds.entrySet().stream()
+        .filter(held -> held.getValue().values().stream().allMatch(hold -> facts.nanos - hold.sinceNanos > overdue(held.getKey().kind).toNanos()))
+        .filter(held -> !held.getValue().containsKey(worker))
         .map(Map.Entry::getKey)
         .filter(slot -> (idle || slot.kind == Task.Kind.AUDIT) && mayRepeat(worker, slot, facts))
         .findFirst()
@@ -115,8 +115,7 @@ final class TaskClaims {
   }
 
   private boolean mayRepeat(NodeId worker, Slot slot, Facts facts) {
-    var attempt = new Attempt(slot, worker);
-    if (slot.index < 0 || begunAt.containsKey(attempt) || shunnedUntil.containsKey(attempt)) {
+    if (slot.index < 0 || shunnedUntil.containsKey(new Attempt(slot, worker))) {
       return false;
     }
     Range range = facts.build.ranges().get(slot.index);
@@ -133,15 +132,16 @@ final class TaskClaims {
   }
 
   private Task give(NodeId worker, Task task, Facts facts) {
-    begunAt.put(new Attempt(new Slot(task.kind(), task.index()), worker), facts.nanos);
     renew(worker, task, facts.nanos);
     return task;
   }
 
+  /** This is also how a new leader learns of the tasks that the last one gave out. */
   void renew(NodeId worker, Task task, long nanos) {
     lastHeard.put(worker, nanos);
     if (isCurrent(task)) {
-      claimedUntil.put(new Slot(task.kind(), task.index()), nanos + CLAIM_LASTS.toNanos());
+      holds.computeIfAbsent(new Slot(task.kind(), task.index()), _ -> new HashMap<>())
+ .merge(worker, new Hold(nanos, nanos + CLAIM_LASTS.toNanos()), (first, last) -> new Hold(first.sinceNanos, last.untilNanos));
     }
   }
 
@@ -151,7 +151,7 @@ final class TaskClaims {
   void abandon(NodeId worker, Task task, long nanos) {
     if (isCurrent(task)) {
       var slot = new Slot(task.kind(), task.index());
-      claimedUntil.remove(slot);
+      holds.computeIfPresent(slot, (_, by) -> by.remove(worker) != null && by.isEmpty() ? null : by);
       shunnedUntil.put(new Attempt(slot, worker), nanos + CLAIM_LASTS.toNanos());
       if (task.kind() == Task.Kind.AUDIT_TAIL) {
         tailDueAtNanos = nanos;
@@ -162,7 +162,7 @@ final class TaskClaims {
   /** The task's note, if it has one, is applied. */
   void finished(Task task) {
     if (isCurrent(task)) {
-      claimedUntil.remove(new Slot(task.kind(), task.index()));
+      holds.remove(new Slot(task.kind(), task.index()));
       if (task.kind() == Task.Kind.CONFIRM_KEYS) {
         keysConfirmed.set(task.index());
       }
@@ -288,7 +288,7 @@ final class TaskClaims {
 
   private boolean isFree(@Nullable NodeId worker, Task.Kind kind, int index) {
     var slot = new Slot(kind, index);
-    return !claimedUntil.containsKey(slot) && !shunnedUntil.containsKey(new Attempt(slot, worker));
+    return !holds.containsKey(slot) && !shunnedUntil.containsKey(new Attempt(slot, worker));
   }
 
   private boolean isCurrent(Task task) {

@@ -1,5 +1,6 @@
 package io.shredlog.migration.work;
 
+import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
@@ -113,6 +114,27 @@ class TaskClaimsTest {
 
     assertNull(taskClaims.relieve(third, false, facts(6)));
     assertEquals("SEAL 1", what(taskClaims.relieve(third, true, facts(6))));
+  }
+
+  @Test
+  void aTaskThatTheLastLeaderGaveOutIsRepeatedToo() {
+    var earlier = new TaskClaims(build, 0, 0);
+    var seals = Stream.generate(() -> earlier.claim(A, true, List.of(), facts(0))).limit(3).toList();
+    seals.forEach(task -> taskClaims.renew(A, task, at(0)));
+    seals.forEach(task -> taskClaims.renew(A, task, at(3)));
+
+    assertEquals("SEAL 0", what(relieve(B, 6)));
+  }
+
+  @Test
+  void aReplicaWhoseRepeatFailedTriesAgain() {
+    List<Task> seals = List.of(claim(A, 0), claim(A, 0), claim(A, 0));
+    seals.forEach(task -> taskClaims.renew(A, task, at(3)));
+    taskClaims.abandon(B, relieve(B, 6), at(6));
+    seals.forEach(task -> taskClaims.renew(A, task, at(7)));
+    seals.forEach(task -> taskClaims.renew(A, task, at(10)));
+
+    assertEquals("SEAL 0", what(relieve(B, 12)));
   }
 
   @Test
