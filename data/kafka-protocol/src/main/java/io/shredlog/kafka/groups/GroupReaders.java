@@ -1,5 +1,6 @@
 package io.shredlog.kafka.groups;
 
+import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Readerships;
@@ -133,7 +134,7 @@ public final class GroupReaders {
                         .call(
                             GroupKind.GROUP_SHARD.group(shard.getKey()),
                             IN_SHARD,
-                            new Question(asked.streamId(), asked.stream(), shard.getValue()),
+                            new Question(asked.streamId(), asked.stream(), shard.getValue(), asked.partitions()),
                             PER_TRY,
                             GroupCommits.LIMIT)
                         .exceptionally(_ -> GroupCommits.NONE))
@@ -148,15 +149,15 @@ public final class GroupReaders {
     if (!asked.groups().stream().allMatch(coordinator::answersFor)) {
       throw Refusal.notLeader(null);
     }
-    return joined(asked.groups().stream().map(group -> commitsOf(group, stream)).toList())
+    return joined(asked.groups().stream().map(group -> commitsOf(group, stream, asked.partitions())).toList())
         .exceptionally(
             _ -> {
               throw Refusal.unavailable("The groups' coordinator is changing.");
             });
   }
 
-  private CompletableFuture<GroupCommits> commitsOf(String group, StreamInfo stream) {
-    return positions(group, stream)
+  private CompletableFuture<GroupCommits> commitsOf(String group, StreamInfo stream, @Nullable List<Integer> partitions) {
+    return (partitions == null ? positions(group, stream) : theseOrAny(group, stream, partitions))
         .thenApply(
             positions -> {
               Map<Integer, Long> offsets = new TreeMap<>();
@@ -177,8 +178,15 @@ public final class GroupReaders {
 
   private CompletableFuture<List<OffsetFetchResponsePartitions>> positions(
       String group, StreamInfo stream) {
-    return coordinator
-        .positions(group, stream, IntStream.range(0, stream.partitions()).boxed().toList(), false)
+    return positions(group, stream, IntStream.range(0, stream.partitions()).boxed().toList());
+  }
+
+  private CompletableFuture<List<OffsetFetchResponsePartitions>> theseOrAny(String group, StreamInfo stream, List<Integer> partitions) {
+    return positions(group, stream, partitions).thenCompose(found -> found.isEmpty() ? positions(group, stream).thenApply(all -> all.stream().limit(1).toList()) : CompletableFuture.completedFuture(found));
+  }
+
+  private CompletableFuture<List<OffsetFetchResponsePartitions>> positions(String group, StreamInfo stream, List<Integer> partitions) {
+    return coordinator.positions(group, stream, partitions, false)
         .thenApply(all -> all.stream().filter(one -> one.committedOffset() >= 0).toList());
   }
 }

@@ -132,7 +132,7 @@ public final class ConsumerWatch {
     Watched before = watched.get(streamId);
     RecentCommits commits =
         before == null
-            ? new RecentCommits(node, streamId, partition.id().stream())
+            ? new RecentCommits(node, replicas, streamId, partition.id().stream())
             : before.commits();
     return new Watched(
         commits, new Standings(node.metadata().image(), streamId, commits.refresh()));

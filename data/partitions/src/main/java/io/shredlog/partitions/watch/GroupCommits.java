@@ -1,5 +1,6 @@
 package io.shredlog.partitions.watch;
 
+import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Readership;
 import io.shredlog.env.Method;
@@ -14,7 +15,11 @@ import java.util.concurrent.CompletableFuture;
  * @param byGroup offsets by partition. A group whose coordinator didn't answer is left out.
  */
 public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
-  public record Question(String streamId, String stream, List<String> groups) {}
+  /**
+   * About some partitions, or else all. A group that has committed only on others gives one of
+   * those, so that it isn't taken for one that never commits.
+   */
+  public record Question(String streamId, String stream, List<String> groups, @Nullable List<Integer> partitions) {}
 
   /** A node asks this of itself, and its Kafka listener asks the groups' coordinators. */
   public static final Method<Question, GroupCommits> ASK =
@@ -26,7 +31,7 @@ public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
   public static final GroupCommits NONE = new GroupCommits(Map.of());
 
   /** Asks for the groups of the stream's consumers. It never fails. */
-  static CompletableFuture<GroupCommits> ask(NodeContext node, String streamId, String stream) {
+  static CompletableFuture<GroupCommits> ask(NodeContext node, String streamId, String stream, @Nullable List<Integer> partitions) {
     List<String> groups =
         Readership.of(node.metadata().image(), streamId).stream()
             .flatMap(row -> row.groups().stream())
@@ -39,7 +44,7 @@ public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
             .call(
                 node.env().self(),
                 ASK,
-                new Question(streamId, stream, groups),
+                new Question(streamId, stream, groups, partitions),
                 LIMIT.plusSeconds(1))
             .exceptionally(_ -> NONE);
   }

@@ -1,5 +1,7 @@
 package io.shredlog.partitions.watch;
 
+import java.util.List;
+import io.shredlog.partitions.replica.Replicas;
 import io.shredlog.cluster.NodeContext;
 import java.time.Duration;
 import java.util.HashMap;
@@ -18,14 +20,16 @@ final class RecentCommits {
   private record Heard(Map<Integer, Long> offsets, long askedNanos) {}
 
   private final NodeContext node;
-  private final String streamId;
+  private final Replicas replicas;
+private final String streamId;
   private final String stream;
   private final Map<String, Heard> arriving = new ConcurrentHashMap<>();
   private Map<String, Heard> heard = Map.of();
   private CompletableFuture<?> asking = CompletableFuture.completedFuture(null);
   private long dueAtNanos;
 
-  RecentCommits(NodeContext node, String streamId, String stream) {
+  RecentCommits(NodeContext node, Replicas replicas, String streamId, String stream) {
+ this.replicas = replicas;
     this.node = node;
     this.streamId = streamId;
     this.stream = stream;
@@ -38,7 +42,7 @@ final class RecentCommits {
     if (asking.isDone() && now - dueAtNanos >= 0) {
       dueAtNanos = now + ASK_EVERY.toNanos();
       asking =
-          GroupCommits.ask(node, streamId, stream)
+          GroupCommits.ask(node, streamId, stream, ownPartitions())
               .thenAccept(
                   commits ->
                       commits
@@ -50,6 +54,11 @@ final class RecentCommits {
     Map<String, Map<Integer, Long>> byGroup = new HashMap<>();
     heard.forEach((group, one) -> byGroup.put(group, one.offsets));
     return new GroupCommits(byGroup);
+  }
+
+  /** Every node asks the same coordinators, which could not give each of them every partition. */
+  private List<Integer> ownPartitions() {
+    return replicas.all().stream().filter(replica -> replica.streamId().equals(streamId)).map(replica -> replica.id().index()).toList();
   }
 
   /** A time at which the group's commits were still as {@link #refresh} last gave them. */

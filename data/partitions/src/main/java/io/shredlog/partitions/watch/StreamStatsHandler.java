@@ -83,7 +83,7 @@ public final class StreamStatsHandler {
               + consumer
               + "'. See `shredlog consumer list`.");
     }
-    return GroupCommits.ask(node, stream.id(), name)
+    return GroupCommits.ask(node, stream.id(), name, null)
         .thenCompose(
             commits ->
                 askAll(stream, new Question(stream.id(), true, consumer, commits))
