@@ -18,6 +18,7 @@ import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.RangeScanner;
 import io.shredlog.migration.history.RangeTransfer;
 import io.shredlog.migration.history.Syncs;
+import io.shredlog.migration.lending.CoreLender;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.migration.quarantine.QuarantineReview;
@@ -81,12 +82,15 @@ public final class MigrationService {
     var syncs = new Syncs(node.env());
     var shipping = new RangeTransfer(node.env(), loop, histories, syncs);
     var sealer = new Sealer(node, loop, keys, partitions, syncs, throttle.mostSlots());
-    var runner = new TaskRunner(node, loop, keys, sealer, shipping, throttle.mostSlots());
+    var lender = new CoreLender(node.env(), loop);
+    var runner =
+        new TaskRunner(
+            node, loop, keys, partitions, sealer, lender, shipping, throttle.mostSlots());
     var started = new TaskWorker(node, loop, histories, runner, throttle);
     loop.execute(() -> taskWorker = started);
     started.start();
     runner.start(histories);
-    sealer.lendCores(started::spareSlots, started::hasNothingToSeal);
+    lender.start(started::spareSlots, started::hasNothingToSeal);
     var dispatcher = new TaskDispatcher(node, loop, histories, runner);
     new Reconciler(node, loop, histories, dispatcher).start();
     dispatcher.start();

@@ -2,12 +2,14 @@ package io.shredlog.migration;
 
 import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.STREAM;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.env.NodeId;
+import io.shredlog.planted.InsecurePlantedFault;
 import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.HashMap;
@@ -16,8 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fourth node has its share of the replicas, but none of them has any history. */
 class FinishedNodesTest {
@@ -31,6 +36,7 @@ class FinishedNodesTest {
           4);
   private final Map<Integer, List<Event>> history = new HashMap<>();
   private final Set<NodeId> lenders = new HashSet<>();
+  private final Set<NodeId> auditors = new HashSet<>();
 
   @BeforeEach
   void fillTheOthersPartitions() {
@@ -51,16 +57,73 @@ class FinishedNodesTest {
               if (reply && method.equals("migration.seal-piece")) {
                 lenders.add(from);
               }
+              if (reply && method.equals("migration.audit-range")) {
+                auditors.add(from);
+              }
               return Duration.ZERO;
             });
   }
 
   @Test
-  void itSealsForSlowNodes() {
+  void itSealsAndAuditsForSlowNodes() {
     LOG_NODES.forEach(quayside::slowBackfill);
     quayside.backfill().cutover().retire();
 
     assertThat(lenders).containsExactly(FINISHED);
+    assertThat(auditors).contains(FINISHED);
+    assertHistoryIsWhole();
+  }
+
+  @Test
+  void starvedNodesHandOverRangesThatTheyHaveBegun() {
+    LOG_NODES.forEach(id -> quayside.slowBackfill(id, Duration.ofSeconds(60)));
+    quayside.beginBackfill(0);
+
+    quayside.eventually(
+        "the audit",
+        Duration.ofSeconds(50),
+        () -> quayside.status().eventsVerified() == 2000L * history.size());
+    LOG_NODES.forEach(id -> quayside.slowBackfill(id, Duration.ZERO));
+    quayside.backfill().cutover().retire();
+    assertHistoryIsWhole();
+  }
+
+  @Test
+  void aStarvedNodeOffersNoFileOfARangeThatAnotherHasSealed() {
+    var offering = new HashSet<Integer>();
+    quayside
+        .world
+        .network()
+        .intercept(
+            (from, _, method, reply) -> {
+              if (!reply && method.equals("migration.offer")) {
+                offering.add(from.value());
+              }
+              return Duration.ZERO;
+            });
+    quayside.slowBackfill(1, Duration.ofSeconds(9));
+    quayside.backfill();
+    quayside.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(offering).containsExactlyInAnyOrder(2, 3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"drop", "change", "expose"})
+  void itPassesNoWrongRange(String fault) {
+    byte[] line = (STREAM + " " + fault + " order").getBytes(UTF_8);
+    IntStream.rangeClosed(1, 4)
+        .forEach(id -> quayside.machine(id).disk().overwrite(InsecurePlantedFault.FILE, line));
+    LOG_NODES.forEach(quayside::slowBackfill);
+    quayside.beginBackfill(0);
+    quayside.eventually("a lent audit", Duration.ofSeconds(90), () -> auditors.contains(FINISHED));
+    quayside.world.runFor(Duration.ofSeconds(10));
+
+    assertThat(quayside.status().mismatches()).isPositive();
+    assertThat(quayside.status().eventsVerified()).isZero();
+  }
+
+  private void assertHistoryIsWhole() {
     history.forEach(
         (partition, events) ->
             assertThat(Orders.without(quayside.read("app", partition, 0)))
@@ -73,5 +136,6 @@ class FinishedNodesTest {
 
     assertThat(quayside.status().eventsVerified()).isPositive();
     assertThat(lenders).isEmpty();
+    assertThat(auditors).isEmpty();
   }
 }

@@ -107,7 +107,7 @@ final class Quayside {
   private final Map<NodeId, Consumers> frozenRouters = new HashMap<>();
 
   /** The loops of the nodes whose background work waits for its keys. */
-  private final Map<Keys, Loop> slowed = new HashMap<>();
+  private final Map<Keys, Supplier<CompletableFuture<Void>>> slowed = new HashMap<>();
 
   private long producer;
 
@@ -158,7 +158,12 @@ final class Quayside {
 
   /** From now on each range takes the node some seconds to seal or to audit. */
   void slowBackfill(int id) {
-    slowed.put(keys.get(new NodeId(id)), cluster.context(id).env().threads().sharedLoop());
+    slowBackfill(id, Duration.ofSeconds(6));
+  }
+
+  void slowBackfill(int id, Duration eachLookUp) {
+    Loop loop = cluster.context(id).env().threads().sharedLoop();
+    slowed.put(keys.get(new NodeId(id)), () -> loop.sleep(eachLookUp));
   }
 
   /** From now on the node routes consumers by the metadata of this moment. */
@@ -205,7 +210,7 @@ final class Quayside {
                       && arguments[2] == Keys.Urgency.BULK ->
                   slowed
                       .get(keys)
-                      .sleep(Duration.ofSeconds(6))
+                      .get()
                       .thenCompose(
                           _ ->
                               keys.resolve(

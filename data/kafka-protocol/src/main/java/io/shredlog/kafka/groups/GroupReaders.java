@@ -1,6 +1,5 @@
 package io.shredlog.kafka.groups;
 
-import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Readerships;
@@ -26,6 +25,7 @@ import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponseTopics;
 import org.apache.kafka.common.protocol.Errors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Ties consumers to the groups in which they commit, and gives those commits to the lag's count.
@@ -134,7 +134,11 @@ public final class GroupReaders {
                         .call(
                             GroupKind.GROUP_SHARD.group(shard.getKey()),
                             IN_SHARD,
-                            new Question(asked.streamId(), asked.stream(), shard.getValue(), asked.partitions()),
+                            new Question(
+                                asked.streamId(),
+                                asked.stream(),
+                                shard.getValue(),
+                                asked.partitions()),
                             PER_TRY,
                             GroupCommits.LIMIT)
                         .exceptionally(_ -> GroupCommits.NONE))
@@ -149,14 +153,18 @@ public final class GroupReaders {
     if (!asked.groups().stream().allMatch(coordinator::answersFor)) {
       throw Refusal.notLeader(null);
     }
-    return joined(asked.groups().stream().map(group -> commitsOf(group, stream, asked.partitions())).toList())
+    return joined(
+            asked.groups().stream()
+                .map(group -> commitsOf(group, stream, asked.partitions()))
+                .toList())
         .exceptionally(
             _ -> {
               throw Refusal.unavailable("The groups' coordinator is changing.");
             });
   }
 
-  private CompletableFuture<GroupCommits> commitsOf(String group, StreamInfo stream, @Nullable List<Integer> partitions) {
+  private CompletableFuture<GroupCommits> commitsOf(
+      String group, StreamInfo stream, @Nullable List<Integer> partitions) {
     return (partitions == null ? positions(group, stream) : theseOrAny(group, stream, partitions))
         .thenApply(
             positions -> {
@@ -181,12 +189,20 @@ public final class GroupReaders {
     return positions(group, stream, IntStream.range(0, stream.partitions()).boxed().toList());
   }
 
-  private CompletableFuture<List<OffsetFetchResponsePartitions>> theseOrAny(String group, StreamInfo stream, List<Integer> partitions) {
-    return positions(group, stream, partitions).thenCompose(found -> found.isEmpty() ? positions(group, stream).thenApply(all -> all.stream().limit(1).toList()) : CompletableFuture.completedFuture(found));
+  private CompletableFuture<List<OffsetFetchResponsePartitions>> theseOrAny(
+      String group, StreamInfo stream, List<Integer> partitions) {
+    return positions(group, stream, partitions)
+        .thenCompose(
+            found ->
+                found.isEmpty()
+                    ? positions(group, stream).thenApply(all -> all.stream().limit(1).toList())
+                    : CompletableFuture.completedFuture(found));
   }
 
-  private CompletableFuture<List<OffsetFetchResponsePartitions>> positions(String group, StreamInfo stream, List<Integer> partitions) {
-    return coordinator.positions(group, stream, partitions, false)
+  private CompletableFuture<List<OffsetFetchResponsePartitions>> positions(
+      String group, StreamInfo stream, List<Integer> partitions) {
+    return coordinator
+        .positions(group, stream, partitions, false)
         .thenApply(all -> all.stream().filter(one -> one.committedOffset() >= 0).toList());
   }
 }

@@ -1,6 +1,5 @@
 package io.shredlog.partitions.watch;
 
-import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Readership;
 import io.shredlog.env.Method;
@@ -8,6 +7,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What some groups have committed on one stream.
@@ -19,7 +19,8 @@ public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
    * About some partitions, or else all. A group that has committed only on others gives one of
    * those, so that it isn't taken for one that never commits.
    */
-  public record Question(String streamId, String stream, List<String> groups, @Nullable List<Integer> partitions) {}
+  public record Question(
+      String streamId, String stream, List<String> groups, @Nullable List<Integer> partitions) {}
 
   /** A node asks this of itself, and its Kafka listener asks the groups' coordinators. */
   public static final Method<Question, GroupCommits> ASK =
@@ -31,7 +32,8 @@ public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
   public static final GroupCommits NONE = new GroupCommits(Map.of());
 
   /** Asks for the groups of the stream's consumers. It never fails. */
-  static CompletableFuture<GroupCommits> ask(NodeContext node, String streamId, String stream, @Nullable List<Integer> partitions) {
+  static CompletableFuture<GroupCommits> ask(
+      NodeContext node, String streamId, String stream, @Nullable List<Integer> partitions) {
     List<String> groups =
         Readership.of(node.metadata().image(), streamId).stream()
             .flatMap(row -> row.groups().stream())

@@ -1,10 +1,10 @@
 package io.shredlog.partitions.watch;
 
-import java.util.List;
-import io.shredlog.partitions.replica.Replicas;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.partitions.replica.Replicas;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +21,7 @@ final class RecentCommits {
 
   private final NodeContext node;
   private final Replicas replicas;
-private final String streamId;
+  private final String streamId;
   private final String stream;
   private final Map<String, Heard> arriving = new ConcurrentHashMap<>();
   private Map<String, Heard> heard = Map.of();
@@ -29,7 +29,7 @@ private final String streamId;
   private long dueAtNanos;
 
   RecentCommits(NodeContext node, Replicas replicas, String streamId, String stream) {
- this.replicas = replicas;
+    this.replicas = replicas;
     this.node = node;
     this.streamId = streamId;
     this.stream = stream;
@@ -58,7 +58,10 @@ private final String streamId;
 
   /** Every node asks the same coordinators, which could not give each of them every partition. */
   private List<Integer> ownPartitions() {
-    return replicas.all().stream().filter(replica -> replica.streamId().equals(streamId)).map(replica -> replica.id().index()).toList();
+    return replicas.all().stream()
+        .filter(replica -> replica.streamId().equals(streamId))
+        .map(replica -> replica.id().index())
+        .toList();
   }
 
   /** A time at which the group's commits were still as {@link #refresh} last gave them. */

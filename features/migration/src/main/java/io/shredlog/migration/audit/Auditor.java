@@ -13,6 +13,7 @@ import io.shredlog.migration.api.TypeTally;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.RangeFile;
 import io.shredlog.migration.history.RangeRef;
+import io.shredlog.migration.lending.Wanted;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
@@ -21,6 +22,8 @@ import io.shredlog.sealing.SealCheck;
 import io.shredlog.sealing.StreamRules;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * Decides whether the old and new streams agree over some offsets. It reads both back from this
@@ -67,17 +70,29 @@ public final class Auditor {
   }
 
   /** Compares a range of a generation with the same offsets of the one before it. */
-  public CompletableFuture<Verdict> audit(History history, RangeRef range) {
+  CompletableFuture<Verdict> audit(History history, RangeRef range, Wanted wanted) {
     Partition partition = history.partition();
+    return compare(
+        new AuditedReplica.Own(partition, wanted),
+        range,
+        () -> rulesOf(partition, range),
+        () -> history.rangeFiles().format(range));
+  }
 
+  /** The suppliers are asked on the bulk workers. */
+  CompletableFuture<Verdict> compare(
+      AuditedReplica replica,
+      RangeRef range,
+      Supplier<StreamRules> policy,
+      IntSupplier fileFormat) {
     Work<Verdict> comparing =
         (extent, room, fresh) -> {
-          StreamRules rules = rulesOf(partition, range);
+          StreamRules rules = policy.get();
           var old = new OldSide(extent, keys, rules, room);
-          var check = new SealCheck(rules, history.rangeFiles().format(range) == RangeFile.SPLIT);
+          var check = new SealCheck(rules, fileFormat.getAsInt() == RangeFile.SPLIT);
           return new StreamComparison(extent, old, fresh, check, ledgerEnd).run(env);
         };
-    return run(partition, range.generation(), range.from(), range.to(), comparing);
+    return run(replica, range.generation(), range.from(), range.to(), comparing);
   }
 
   private StreamRules rulesOf(Partition partition, RangeRef range) {
@@ -87,7 +102,7 @@ public final class Auditor {
   }
 
   /** An amendment does not seal a range again, so each is held to the version that it names. */
-  private static AttachedPolicy policyOf(Partition partition, RangeRef range) {
+  static AttachedPolicy policyOf(Partition partition, RangeRef range) {
     return partition.state().policies().stream()
         .filter(policy -> policy.generation() == range.generation())
         .filter(policy -> policy.version() == range.policyVersion())
@@ -98,21 +113,24 @@ public final class Auditor {
   /** Opens events from a generation's boundary on, which both streams share. */
   public CompletableFuture<LiveVerdict> open(
       Partition partition, int generation, long from, long to) {
-    return run(partition, generation, from, to, (_, _, side) -> new LiveCheck(side).run(env));
+    return run(
+        new AuditedReplica.Own(partition, () -> true),
+        generation,
+        from,
+        to,
+        (_, _, side) -> new LiveCheck(side).run(env));
   }
 
   private <T> CompletableFuture<T> run(
-      Partition partition, int generation, long from, long to, Work<T> work) {
-    return partition
-        .largeEvents()
-        .run(
-            env.threads().bulk(),
-            limit -> {
-              var extent = new Extent(partition, generation, from, to, sealedPageBytes, limit);
-              return limit > LargeEvents.ORDINARY_BYTES
-                  ? runIn(new Scratch(limit), extent, work)
-                  : scratches.lend(scratch -> runIn(scratch, extent, work));
-            });
+      AuditedReplica partition, int generation, long from, long to, Work<T> work) {
+    return partition.withEventLimit(
+        env.threads().bulk(),
+        limit -> {
+          var extent = new Extent(partition, generation, from, to, sealedPageBytes, limit);
+          return limit > LargeEvents.ORDINARY_BYTES
+              ? runIn(new Scratch(limit), extent, work)
+              : scratches.lend(scratch -> runIn(scratch, extent, work));
+        });
   }
 
   private <T> CompletableFuture<T> runIn(Scratch scratch, Extent extent, Work<T> work) {

@@ -2,7 +2,6 @@ package io.shredlog.migration.audit;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.keyshards.ErasureGuard;
-import io.shredlog.partitions.Partition;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param largestEventBytes see {@link io.shredlog.partitions.LargeEvents}
  */
 record Extent(
-    Partition partition,
+    AuditedReplica partition,
     int generation,
     long from,
     long to,

@@ -14,6 +14,10 @@ import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.history.RangeWriter;
 import io.shredlog.migration.history.Syncs;
 import io.shredlog.migration.history.TemporaryFile;
+import io.shredlog.migration.lending.CoreBorrower;
+import io.shredlog.migration.lending.CoreLender;
+import io.shredlog.migration.lending.Loan;
+import io.shredlog.migration.lending.Wanted;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
@@ -21,9 +25,7 @@ import io.shredlog.partitions.quarantine.Quarantines;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,10 +41,11 @@ public final class Sealer {
     CompletableFuture<StretchSealer.Result> fill(StretchSealer.Sink file);
   }
 
-  private record DraftSink(TemporaryFile draft, RangeWriter writer, Syncs syncs)
+  private record DraftSink(TemporaryFile draft, RangeWriter writer, Syncs syncs, Wanted wanted)
       implements StretchSealer.Sink {
     @Override
     public void append(ByteBuffer blocks) {
+      wanted.require();
       writer.append(blocks);
     }
 
@@ -58,7 +61,7 @@ public final class Sealer {
   private final Syncs syncs;
   private final StretchSealer stretches;
   private final CoreBorrower borrower;
-  private final CoreLender lender;
+  private final LentSealing lent;
 
   public Sealer(
       NodeContext node, Loop loop, Keys keys, Partitions partitions, Syncs syncs, int mostAtOnce) {
@@ -67,13 +70,13 @@ public final class Sealer {
     this.env = node.env();
     this.metadata = node.metadata();
     this.stretches = new StretchSealer(node, keys, partitions, mostAtOnce);
-    this.borrower = new CoreBorrower(node, loop);
-    this.lender = new CoreLender(env, loop, stretches);
+    this.borrower = CoreBorrower.evenWhenQuick(node, loop);
+    this.lent = new LentSealing(env, stretches);
   }
 
-  /** Starts to seal for other nodes, as many ranges at once as the supplier allows on the loop. */
-  public void lendCores(IntSupplier spareSlots, BooleanSupplier finished) {
-    lender.serve(spareSlots, finished);
+  /** Starts to seal for other nodes. */
+  public void start(CoreLender lender) {
+    lent.start(lender);
   }
 
   /**
@@ -86,47 +89,29 @@ public final class Sealer {
       BackfillState build,
       int index,
       AttachedPolicy policy,
+      Wanted wanted,
       Consumer<CompletableFuture<?>> elsewhere) {
     Partition partition = history.partition();
     var range = new Range(history, build, index, policy);
     // A later generation is opened, and may have assignments, which only a replica can do.
     if (build.generation() > 1) {
-      return range.sealHere();
+      return range.sealHere(wanted);
     }
-    return borrower
-        .borrow(partition.streamId())
-        .thenCompose(
-            loan -> {
-              if (loan.isEmpty()) {
-                long began = env.clock().nanos();
-                return range
-                    .sealHere()
-                    .whenComplete((_, _) -> borrower.sealedHereIn(env.clock().nanos() - began));
-              }
-              CompletableFuture<Outcome> lent =
-                  env.threads()
-                      .bulk()
-                      .compose(
-                          () ->
-                              range.write(
-                                  file ->
-                                      loan.get()
-                                          .seal(
-                                              range.order,
-                                              partition,
-                                              build.from(index),
-                                              build.to(index),
-                                              file)));
-              elsewhere.accept(lent);
-              return lent.exceptionallyCompose(_ -> range.sealHere());
-            });
+    return borrower.run(
+        partition.streamId(),
+        _ -> true,
+        wanted,
+        range::sealHere,
+        loan -> {
+          CompletableFuture<Outcome> there = range.sealOn(loan, wanted);
+          elsewhere.accept(there);
+          return there;
+        });
   }
 
-  /** Lets go of the buffers, unless other nodes are using them. Call it on the loop. */
+  /** Lets go of the buffers. */
   public void rest() {
-    if (lender.isIdle()) {
-      stretches.rest();
-    }
+    stretches.rest();
   }
 
   private final class Range {
@@ -152,7 +137,14 @@ public final class Sealer {
                   metadata.image(), keys, history.streamId(), policy.generation()));
     }
 
-    CompletableFuture<Outcome> sealHere() {
+    CompletableFuture<Outcome> sealOn(Loan loan, Wanted wanted) {
+      Filling filling =
+          file ->
+              lent.send(loan, order, history.partition(), build.from(index), build.to(index), file);
+      return env.threads().bulk().compose(() -> write(wanted, filling));
+    }
+
+    CompletableFuture<Outcome> sealHere(Wanted wanted) {
       Partition partition = history.partition();
       return partition
           .largeEvents()
@@ -166,16 +158,18 @@ public final class Sealer {
                         build.from(index),
                         build.to(index),
                         limit);
-                return write(file -> stretches.seal(order, source, partition::assignedTo, file));
+                return write(
+                    wanted, file -> stretches.seal(order, source, partition::assignedTo, file));
               });
     }
 
-    CompletableFuture<Outcome> write(Filling filling) {
+    CompletableFuture<Outcome> write(Wanted wanted, Filling filling) {
       TemporaryFile draft = history.rangeFiles().draft(0);
       return Futures.done()
           .thenCompose(
               _ -> {
-                var file = new DraftSink(draft, new RangeWriter(draft, order.format()), syncs);
+                var file =
+                    new DraftSink(draft, new RangeWriter(draft, order.format()), syncs, wanted);
                 return filling
                     .fill(file)
                     .thenCompose(

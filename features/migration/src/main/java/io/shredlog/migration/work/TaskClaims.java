@@ -101,7 +101,12 @@ final class TaskClaims {
    */
   @Nullable Task relieve(NodeId worker, boolean idle, Facts facts) {
     return holds.entrySet().stream()
-        .filter(held -> held.getValue().values().stream().allMatch(hold -> facts.nanos - hold.sinceNanos > overdue(held.getKey().kind).toNanos()))
+        .filter(
+            held ->
+                held.getValue().values().stream()
+                    .allMatch(
+                        hold ->
+                            facts.nanos - hold.sinceNanos > overdue(held.getKey().kind).toNanos()))
         .filter(held -> !held.getValue().containsKey(worker))
         .map(Map.Entry::getKey)
         .filter(slot -> (idle || slot.kind == Task.Kind.AUDIT) && mayRepeat(worker, slot, facts))
@@ -140,8 +145,12 @@ final class TaskClaims {
   void renew(NodeId worker, Task task, long nanos) {
     lastHeard.put(worker, nanos);
     if (isCurrent(task)) {
-      holds.computeIfAbsent(new Slot(task.kind(), task.index()), _ -> new HashMap<>())
- .merge(worker, new Hold(nanos, nanos + CLAIM_LASTS.toNanos()), (first, last) -> new Hold(first.sinceNanos, last.untilNanos));
+      holds
+          .computeIfAbsent(new Slot(task.kind(), task.index()), _ -> new HashMap<>())
+          .merge(
+              worker,
+              new Hold(nanos, nanos + CLAIM_LASTS.toNanos()),
+              (first, last) -> new Hold(first.sinceNanos, last.untilNanos));
     }
   }
 
@@ -151,7 +160,8 @@ final class TaskClaims {
   void abandon(NodeId worker, Task task, long nanos) {
     if (isCurrent(task)) {
       var slot = new Slot(task.kind(), task.index());
-      holds.computeIfPresent(slot, (_, by) -> by.remove(worker) != null && by.isEmpty() ? null : by);
+      holds.computeIfPresent(
+          slot, (_, by) -> by.remove(worker) != null && by.isEmpty() ? null : by);
       shunnedUntil.put(new Attempt(slot, worker), nanos + CLAIM_LASTS.toNanos());
       if (task.kind() == Task.Kind.AUDIT_TAIL) {
         tailDueAtNanos = nanos;

@@ -9,18 +9,22 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.LedgerEnd;
-import io.shredlog.keyshards.TableMark;
 import io.shredlog.migration.api.Mismatch;
 import io.shredlog.migration.audit.Auditor;
 import io.shredlog.migration.audit.KeyCheck;
+import io.shredlog.migration.audit.RangeAudits;
 import io.shredlog.migration.backfill.Sealer;
 import io.shredlog.migration.history.BackfillState;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.MigrationRecord;
+import io.shredlog.migration.history.Range;
 import io.shredlog.migration.history.RangeRef;
 import io.shredlog.migration.history.RangeTransfer;
+import io.shredlog.migration.lending.CoreLender;
+import io.shredlog.migration.lending.Wanted;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import io.shredlog.partitions.Partitions;
 import io.shredlog.sealing.Policy;
 import java.time.Duration;
 import java.util.BitSet;
@@ -28,8 +32,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
+import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Does a task on this replica, and gives the note that records its result. */
 public final class TaskRunner {
@@ -43,6 +49,8 @@ public final class TaskRunner {
   private final RangeTransfer shipping;
   private final Sealer sealer;
   private final Auditor auditor;
+  private final RangeAudits audits;
+  private final CoreLender lender;
   private final Keys keys;
   private final KeyCheck keyCheck;
   private final UnopenableEvents unopenable;
@@ -51,7 +59,9 @@ public final class TaskRunner {
       NodeContext node,
       Loop loop,
       Keys keys,
+      Partitions partitions,
       Sealer sealer,
+      CoreLender lender,
       RangeTransfer shipping,
       int mostAtOnce) {
     this.node = node;
@@ -61,13 +71,17 @@ public final class TaskRunner {
     this.sealer = sealer;
     var ledgerEnd = new LedgerEnd(node, loop, keys);
     this.auditor = new Auditor(node, keys, ledgerEnd, mostAtOnce);
+    this.audits = new RangeAudits(node, loop, keys, partitions, auditor);
+    this.lender = lender;
     this.keyCheck = new KeyCheck(node, loop, keys, ledgerEnd);
     this.unopenable = new UnopenableEvents(node, loop, auditor);
   }
 
-  /** Starts keeping the alarms for what earlier tasks have found. */
+  /** Starts keeping the alarms for what earlier tasks have found, and working for borrowers. */
   public void start(Histories histories) {
     unopenable.start(histories);
+    sealer.start(lender);
+    audits.start(lender);
   }
 
   /** The consumer is shown any part that another node is doing. */
@@ -77,11 +91,45 @@ public final class TaskRunner {
         .thenCompose(
             _ ->
                 switch (task.kind()) {
-                  case SEAL -> paced(history, task, limit, elsewhere).thenApply(Optional::of);
-                  case AUDIT -> audit(history, task).thenApply(Optional::of);
+                  case SEAL ->
+                      unlessDone(
+                          history,
+                          task,
+                          range -> range.file() != null,
+                          wanted -> paced(history, task, limit, wanted, elsewhere));
+                  case AUDIT ->
+                      unlessDone(
+                          history, task, Range::verified, wanted -> audit(history, task, wanted));
                   case AUDIT_TAIL -> auditTail(history, task).thenApply(Optional::of);
                   case CONFIRM_KEYS -> confirmKeys(history, task);
                 });
+  }
+
+  /**
+   * Ends a task with no note once another replica's has been applied. A range that looks done from
+   * the start only shows that this replica is behind.
+   */
+  private static CompletableFuture<Optional<MigrationRecord>> unlessDone(
+      History history,
+      Task task,
+      Predicate<Range> done,
+      Function<Wanted, CompletableFuture<MigrationRecord>> work) {
+    BooleanSupplier isDone =
+        () -> {
+          BackfillState build = history.build(task.generation());
+          return build != null
+              && build.round() == task.round()
+              && done.test(build.ranges().get(task.index()));
+        };
+    boolean behind = isDone.getAsBoolean();
+    Wanted wanted = () -> behind || !isDone.getAsBoolean();
+    return work.apply(wanted)
+        .thenApply(Optional::of)
+        .exceptionallyCompose(
+            error ->
+                Futures.cause(error) instanceof Refusal && !wanted.still()
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : CompletableFuture.failedFuture(error));
   }
 
   /** The ranges of a build whose keys the shards can vouch for all at once. */
@@ -93,10 +141,12 @@ public final class TaskRunner {
     return keys.epoch();
   }
 
-  /** Lets go of the buffers, for there is no migration now. */
+  /** Lets go of the buffers, for there is no migration now, unless borrowers use them. */
   void rest() {
-    sealer.rest();
-    auditor.rest();
+    if (lender.isIdle()) {
+      sealer.rest();
+      auditor.rest();
+    }
   }
 
   void raiseFailure(History history, Throwable error) {
@@ -129,10 +179,14 @@ public final class TaskRunner {
 
   /** The wait comes before the sealing, so that a low rate never delays a range's audit. */
   private CompletableFuture<MigrationRecord> paced(
-      History history, Task task, RateLimit limit, Consumer<CompletableFuture<?>> elsewhere) {
+      History history,
+      Task task,
+      RateLimit limit,
+      Wanted wanted,
+      Consumer<CompletableFuture<?>> elsewhere) {
     long guess = Math.min(task.to() - task.from(), MOST_EVENTS_GUESSED);
     return loop.compose(() -> limit.admit(guess))
-        .thenCompose(_ -> seal(history, task, elsewhere))
+        .thenCompose(_ -> seal(history, task, wanted, elsewhere))
         .thenApplyAsync(
             note -> {
               if (note instanceof MigrationRecord.Sealed sealed) {
@@ -144,10 +198,10 @@ public final class TaskRunner {
   }
 
   private CompletableFuture<MigrationRecord> seal(
-      History history, Task task, Consumer<CompletableFuture<?>> elsewhere) {
+      History history, Task task, Wanted wanted, Consumer<CompletableFuture<?>> elsewhere) {
     AttachedPolicy policy = Objects.requireNonNull(history.partition().state().policy());
     return sealer
-        .seal(history, build(history, task), task.index(), policy, elsewhere)
+        .seal(history, build(history, task), task.index(), policy, wanted, elsewhere)
         .thenCompose(
             outcome -> {
               RangeRef file = outcome.file();
@@ -174,20 +228,20 @@ public final class TaskRunner {
             });
   }
 
-  private CompletableFuture<MigrationRecord> audit(History history, Task task) {
-    Supplier<Optional<List<TableMark>>> keySources = keys.trace();
+  private CompletableFuture<MigrationRecord> audit(History history, Task task, Wanted wanted) {
     return shipping
         .obtain(history, file(history, task))
-        .thenCompose(_ -> auditor.audit(history, file(history, task)))
+        .thenCompose(
+            _ -> audits.audit(history, build(history, task).ranges().get(task.index()), wanted))
         .thenApply(
-            verdict ->
+            found ->
                 new MigrationRecord.Audited(
                     task.generation(),
                     task.round(),
                     task.index(),
-                    verdict.tallies(),
-                    verdict.mismatches(),
-                    keySources.get().orElse(null)));
+                    found.verdict().tallies(),
+                    found.verdict().mismatches(),
+                    found.keySources()));
   }
 
   private CompletableFuture<MigrationRecord> auditTail(History history, Task task) {

@@ -1,6 +1,5 @@
 package io.shredlog.migration.work;
 
-import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
@@ -12,6 +11,7 @@ import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class TaskClaimsTest {
@@ -119,7 +119,8 @@ class TaskClaimsTest {
   @Test
   void aTaskThatTheLastLeaderGaveOutIsRepeatedToo() {
     var earlier = new TaskClaims(build, 0, 0);
-    var seals = Stream.generate(() -> earlier.claim(A, true, List.of(), facts(0))).limit(3).toList();
+    var seals =
+        Stream.generate(() -> earlier.claim(A, true, List.of(), facts(0))).limit(3).toList();
     seals.forEach(task -> taskClaims.renew(A, task, at(0)));
     seals.forEach(task -> taskClaims.renew(A, task, at(3)));
 

@@ -5,7 +5,7 @@ import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.Step;
-import io.shredlog.migration.backfill.CoreLender;
+import io.shredlog.migration.lending.CoreLender;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.Standing;
 import io.shredlog.scenarios.Coverage;

@@ -1,0 +1,15 @@
+package io.shredlog.migration.lending;
+
+import io.shredlog.env.Refusal;
+
+/** Whether some work on a range is still of use, which it isn't once another node has it done. */
+@FunctionalInterface
+public interface Wanted {
+  boolean still();
+
+  default void require() {
+    if (!still()) {
+      throw Refusal.conflict("Another node has taken this range over.");
+    }
+  }
+}

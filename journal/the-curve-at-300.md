@@ -1,0 +1,24 @@
+# The curve at 300 machines
+
+## The question
+
+[At 99 one-core log nodes](what-the-backfill-waits-for.md), the clock was set by the few machines that the live load had already filled. With the changes below, does the rate grow by 70% of the machines' number from 12 to 300, and what do 300 consumers cost there?
+One machine can't say, since it has neither the cores nor machines of different speeds.
+
+## What the stragglers did
+
+The logs of the runs at 99 showed that such a machine gave its background work 2% of a core. These things kept work on it.
+
+| cause | now |
+|---|---|
+| A slow node hands its leaderships over. The new leader learnt of its tasks from their renewals, but noted no start, so they were never overdue. | One table holds each attempt's start and end, and a renewal makes an entry. |
+| A replica whose own repeat had failed never tried again, while the slow node renewed the task. This had been our only suspect. | A failure removes that replica's entry. |
+| It went on sealing a range for up to 155 s, which nothing would have stopped had another replica finished it. | A task ends at its next block or page once the log says that it is done. |
+| It learnt that it was slow only when its first range ended, after 94 s. | After 10 s on a range it asks for a loan every 2 s, and gives its own attempt up for one. |
+| Where two of three replicas were slow, the third sealed everything, and so could audit nothing. | A lender can audit, from pages that the replica reads for it. |
+
+A lender can only pass a range. A difference may have causes that only a replica knows, such as an amendment, so the replica then audits it again. Ranges with quarantined events, and later generations, are not lent.
+
+We didn't let a sealer audit its own range, which would have been simplest, since one machine's fault could then pass itself. We also didn't raise the background threads' priority on a full machine, whose appends are already slow enough for it to lose its leaderships.
+
+Each node used to ask every consumer group's coordinator for its commits on all partitions, every 2 s. That grew with the square of the cluster. It now asks for its own partitions. The calls are as many as before.
