@@ -7,3 +7,36 @@
 
 The smallest layout that holds the data on 24 GB disks has 32 log nodes. They get three cores each. Six key-shard machines have four, and four machines of two hold the keepers and controllers. That is 128.
 The clients have sixteen machines of six cores.
+
+## What binds the stand-in
+
+**It took 288 s, and missed the gate on lag.** [The manual](../docs/scale.md#the-stand-in) has the figures of the one run, at `ab0c7c1e`. Eight of its 42 server machines were profiled for 20 s of it.
+
+| a log machine's three cores, over the whole clock | cores |
+|---|---|
+| The backfill, the audit and their files (`idle`, `peer-bulk`) | 0.56 |
+| The replay, and background work that fell back (`bulk`) | 0.08 |
+| Appends (`raft`, `disk`, `produce`, `live`) | 0.36 |
+| Fetches (`kafka`, `serving`, `fetch`) | 0.25 |
+| Compiling, and the node's other threads | 0.15 |
+| The network's tunnel, in those 20 s | 0.7 |
+| The rest of the kernel, and what the host took | 0.3 |
+| Idle | 0.6 |
+
+- **CPU rules out two minutes.** Background work cost the log nodes 17 µs an event, and about 1.15 of each one's cores were left for it. That allows a backfill of 140 s at best. Cutover and retirement took another 23.
+- **The throttle cost the first half a third of its rate.** Its median share was 0.33 to 0.45, because the slowest appends took 85 to 100 ms, and two of four profiled machines were then over a quarter idle. The rate was 1.0 million a second, and 1.5 million once the share was back at 1.
+  We guess that those appends waited for new keys, of which the first half makes most. The keepers' leader lost a fifth of its CPU to its host.
+- **The key shards didn't bind.** Their machines were about half busy, at 5.5 µs an event. A tenth of that wrote snapshots.
+- Of the background work, scanning took 26%, masking for the replay 20%, the comparison 19% and decompressing 17%. These overlap.
+- The worst seconds of lag, at 2 to 5 s, mostly came while one client machine was over 90% busy, so that miss may be partly the clients'.
+
+## What the faults cost
+
+No promise was broken. [The manual](../docs/scale.md#faults) has the times. Three things took longer than they should.
+
+- **One producer of the eight that lost their leader waited out the whole cut of a zone.** Every partition had a new leader after 1.7 s. By its correlation ids, that producer sent only three requests in 28 s, and went back to the old leader when the cut healed.
+  So it either reached nobody, or took one stale answer and never asked again. The controller's leader was in that zone, which makes a stale answer likelier. We first blamed a node that kept giving stale answers, which the ids rule out. The cause is not known.
+- **With a node down, each `sealed` cutover took 5.5 s,** as the simulator had said: 17 consumers moved in 31 s.
+- **The storm took 19 s, and 21 with two leaders killed.** Other erasures waited up to 14 s behind it. We have no profile of it.
+
+Restarting the killed key shard and keeper cost appends another 2.9 s, when the shard took its leaderships back.

@@ -1,33 +1,22 @@
 package io.shredlog.migration.backfill;
 
-import io.shredlog.migration.lending.CoreLender;
-import io.shredlog.partitions.LargeEvents;
-import java.util.ArrayList;
-import io.shredlog.env.Repeat;
-import io.shredlog.migration.lending.Loan;
-import java.util.concurrent.atomic.AtomicLong;
-import io.shredlog.migration.lending.SentBatch;
-import io.shredlog.partitions.Partition;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
-import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Repeat;
 import io.shredlog.migration.api.FindingGroup;
-import io.shredlog.partitions.StoredBatch;
-import io.shredlog.partitions.StoredPage;
-import io.shredlog.records.LargeEventException;
-import io.shredlog.sealing.Form;
+import io.shredlog.migration.lending.CoreLender;
+import io.shredlog.migration.lending.Loan;
+import io.shredlog.migration.lending.SentBatch;
+import io.shredlog.partitions.LargeEvents;
+import io.shredlog.partitions.Partition;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.time.Duration;
-import java.util.HashMap;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.BooleanSupplier;
-import java.util.function.IntSupplier;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Both ends of the sealing of a range by a lender, which is sent its plaintext piece by piece. */
 final class LentSealing {
@@ -43,7 +32,7 @@ final class LentSealing {
   /** A piece's blocks, and the findings that were quarantined. */
   record Sealed(byte[] blocks, List<FindingGroup> findings) {}
 
-private   static final Method<Piece, Sealed> SEAL =
+  private static final Method<Piece, Sealed> SEAL =
       Method.of("migration.seal-piece", Method.Lane.FILES, Piece.class, Sealed.class);
 
   /** Stored bytes that make about one step of sealing. */
@@ -65,22 +54,44 @@ private   static final Method<Piece, Sealed> SEAL =
   }
 
   /** Has plaintext of the first generation sealed. It fails wherever the lender can't go on. */
-  CompletableFuture<StretchSealer.Result> send(Loan loan, StretchSealer.Order order, Partition partition, long from, long to, StretchSealer.Sink sink) {
+  CompletableFuture<StretchSealer.Result> send(
+      Loan loan,
+      StretchSealer.Order order,
+      Partition partition,
+      long from,
+      long to,
+      StretchSealer.Sink sink) {
     var next = new AtomicLong(from);
     var findings = new ArrayList<FindingGroup>();
-    return Repeat.on(env.threads().bulk(), () -> next.get() >= to ? Repeat.STOP
-          : partition.readStored(0, next.get(), PIECE_BYTES, LargeEvents.ORDINARY_BYTES)
-              .thenCompose(page -> {
-                long end = Math.min(to, page.endOffset());
-                var piece = new Piece(loan.number(), end == to, order, next.getAndSet(end), end, SentBatch.of(page, end));
-                return env.rpc().call(loan.lender(), SEAL, piece, CoreLender.PATIENCE);
-              })
-              .thenComposeAsync(reply -> {
-                findings.addAll(reply.findings());
-                sink.append(ByteBuffer.wrap(reply.blocks()));
-                return sink.room();
-              }, env.threads().bulk())
-              .thenApply(_ -> true))
+    return Repeat.on(
+            env.threads().bulk(),
+            () ->
+                next.get() >= to
+                    ? Repeat.STOP
+                    : partition
+                        .readStored(0, next.get(), PIECE_BYTES, LargeEvents.ORDINARY_BYTES)
+                        .thenCompose(
+                            page -> {
+                              long end = Math.min(to, page.endOffset());
+                              var piece =
+                                  new Piece(
+                                      loan.number(),
+                                      end == to,
+                                      order,
+                                      next.getAndSet(end),
+                                      end,
+                                      SentBatch.of(page, end));
+                              return env.rpc()
+                                  .call(loan.lender(), SEAL, piece, CoreLender.PATIENCE);
+                            })
+                        .thenComposeAsync(
+                            reply -> {
+                              findings.addAll(reply.findings());
+                              sink.append(ByteBuffer.wrap(reply.blocks()));
+                              return sink.room();
+                            },
+                            env.threads().bulk())
+                        .thenApply(_ -> true))
         .thenApply(_ -> new StretchSealer.Result(false, FindingGroup.merge(findings)));
   }
 

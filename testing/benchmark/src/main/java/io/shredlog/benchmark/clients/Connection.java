@@ -1,6 +1,5 @@
 package io.shredlog.benchmark.clients;
 
-import java.util.stream.IntStream;
 import io.shredlog.benchmark.operator.Logins;
 import io.shredlog.benchmark.operator.RunFailed;
 import io.shredlog.benchmark.operator.Time;
@@ -13,6 +12,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.consumer.KafkaConsumer;

@@ -76,9 +76,13 @@ public final class Reader implements AutoCloseable {
   }
 
   /** The same, with the partitions dealt to two consumers for each core. */
-  public static List<Reader> sideBySide(Connection connection, Truth truth, Audience audience, int[] partitions) {
+  public static List<Reader> sideBySide(
+      Connection connection, Truth truth, Audience audience, int[] partitions) {
     int lanes = Math.clamp(Runtime.getRuntime().availableProcessors() * 2L, 1, partitions.length);
-    return IntStream.range(0, lanes).mapToObj(lane -> replaying(connection, truth, audience, Writers.lane(partitions, lane, lanes))).toList();
+    return IntStream.range(0, lanes)
+        .mapToObj(
+            lane -> replaying(connection, truth, audience, Writers.lane(partitions, lane, lanes)))
+        .toList();
   }
 
   /** Checks and counts every event below these offsets, with several consumers side by side. */

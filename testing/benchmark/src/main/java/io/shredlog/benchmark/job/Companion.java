@@ -1,11 +1,11 @@
 package io.shredlog.benchmark.job;
 
-import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.check.Audience;
 import io.shredlog.benchmark.check.Rule;
 import io.shredlog.benchmark.clients.Probe;
 import io.shredlog.benchmark.operator.Admin;
 import io.shredlog.benchmark.operator.Background;
+import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.operator.Time;
 import io.shredlog.benchmark.traffic.EntityType;
 import io.shredlog.benchmark.traffic.Traffic;
@@ -47,13 +47,18 @@ public final class Companion {
    * @param drill an empty cluster with the same keepers, for a backup from before the erasures
    */
   public Report run(
-      Duration warmUp, Duration afterRetirement, boolean planted, @Nullable Site drill, @Nullable Path timeline) {
+      Duration warmUp,
+      Duration afterRetirement,
+      boolean planted,
+      @Nullable Site drill,
+      @Nullable Path timeline) {
     quayside.prepare();
     var backup = new OldBackup(quayside);
     if (drill != null) {
       narrator.accept("Taking a backup");
       Probe probe = quayside.probe();
-      backup.take(probe.connection().ends(probe.audience().name(), quayside.workload().partitions()));
+      backup.take(
+          probe.connection().ends(probe.audience().name(), quayside.workload().partitions()));
       narrator.accept("Took the backup, and scanned it");
     }
     Time.sleep(warmUp);

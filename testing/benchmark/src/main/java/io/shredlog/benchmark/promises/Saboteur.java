@@ -1,15 +1,15 @@
 package io.shredlog.benchmark.promises;
 
-import io.shredlog.benchmark.operator.Site;
-import io.shredlog.benchmark.job.OldBackup;
 import io.shredlog.benchmark.check.Erasures;
 import io.shredlog.benchmark.check.Rule;
 import io.shredlog.benchmark.check.Violations;
+import io.shredlog.benchmark.job.OldBackup;
 import io.shredlog.benchmark.job.Quayside;
 import io.shredlog.benchmark.operator.Background;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
+import io.shredlog.benchmark.operator.Site;
 import io.shredlog.benchmark.operator.Time;
 import io.shredlog.benchmark.traffic.Event;
 import java.nio.file.Path;
