@@ -39,6 +39,8 @@ public final class Http {
     var builder =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
+            // Among hundreds of busy consumers, each hand-over to another thread waits for a core.
+            .executor(Runnable::run)
             .proxy(HttpClient.Builder.NO_PROXY)
             .connectTimeout(CONNECT);
     this.client =
