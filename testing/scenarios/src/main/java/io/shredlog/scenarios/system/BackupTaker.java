@@ -65,12 +65,7 @@ final class BackupTaker {
     if (!taken.isEmpty() && (lastFailed || isOutdated(taken.getLast()))) {
       backUp(terminal);
     }
-    for (BackupInfo backup : terminal.call(BackupRoutes.LIST, Nothing.NOTHING)) {
-      if (backup.state() != BackupInfo.State.REVOKED
-          && taken.stream().noneMatch(one -> one.id.equals(backup.id()))) {
-        terminal.call(BackupRoutes.REVOKE, new BackupRoutes.Of(backup.id()));
-      }
-    }
+    new Runbook(site).revokeBackupsBut(taken.stream().map(Taken::id).toList());
   }
 
   private void backUp(Terminal terminal) {

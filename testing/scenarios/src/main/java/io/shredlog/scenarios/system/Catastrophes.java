@@ -181,16 +181,7 @@ final class Catastrophes {
     business.replay();
     world.network().heal();
     site.shun(null);
-    if (lost.stream().allMatch(node -> node.has(Role.CONTROLLER))) {
-      runbook.recoverController();
-    }
-    site.demand(
-        "the nodes start on empty folders",
-        () -> {
-          site.bootAll();
-          return site.allStarted();
-        },
-        site::describeReplicas);
+    runbook.restartOnEmptyFolders(lost);
     runbook.recoverKeyShards(
         _ -> {
           boolean retired = timeline.mayHaveRetired();

@@ -1,12 +1,17 @@
 package io.shredlog.scenarios.system;
 
+import io.shredlog.backup.api.BackupInfo;
+import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.KeyRecoveryRoutes;
 import io.shredlog.backup.client.KeyRecoveryJob;
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Nothing;
 import io.shredlog.erasureapi.KeeperHandler;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -15,9 +20,28 @@ record Runbook(Site site) {
   /** Long enough for a replica to notice that it has no leader, or a shard that it lacks rows. */
   private static final Duration NOTICE = Duration.ofSeconds(5);
 
-  /** Runs {@code cluster recover}. */
-  void recoverController() {
-    new Terminal(site).insist(PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING);
+  /** Starts two nodes again, after {@code cluster recover} if both were controllers. */
+  void restartOnEmptyFolders(List<NodeInfo> lost) {
+    if (lost.stream().allMatch(node -> node.has(Role.CONTROLLER))) {
+      new Terminal(site).insist(PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING);
+    }
+    site.demand(
+        "the nodes start on empty folders",
+        () -> {
+          site.bootAll();
+          return site.allStarted();
+        },
+        site::describeReplicas);
+  }
+
+  /** Runs {@code backup revoke} for all but those. */
+  void revokeBackupsBut(List<String> kept) {
+    var terminal = new Terminal(site);
+    for (BackupInfo backup : terminal.call(BackupRoutes.LIST, Nothing.NOTHING)) {
+      if (backup.state() != BackupInfo.State.REVOKED && !kept.contains(backup.id())) {
+        terminal.call(BackupRoutes.REVOKE, new BackupRoutes.Of(backup.id()));
+      }
+    }
   }
 
   /** Runs {@code partition recover-all}. */

@@ -15,13 +15,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** An operator who migrates one small stream, and erases person after person, amid storms. */
 final class Season {
   static final String SCRUBBED = "someone was erased before retirement";
 
   private static final Duration COMPLETION = Duration.ofSeconds(180);
-  private static final int STORMS = 3;
+  static final int STORMS = 3;
 
   private final SimWorld world;
   private final Site site;
@@ -33,6 +34,7 @@ final class Season {
   private final Set<Integer> doomed;
   private final Set<Integer> erased = new TreeSet<>();
   private final Deque<Step> steps = new ArrayDeque<>();
+  private Consumer<Duration> lastWork = _ -> {};
   private Step lastStep = Step.WRITERS;
   private boolean stopped;
 
@@ -59,13 +61,20 @@ final class Season {
       }
       lastStep = storm == STORMS - 1 ? Step.RETIRE : Step.WRITERS;
       nemesis.takeImages();
-      nemesis.storm(Duration.ofSeconds(world.random().nextInt(4, 16)));
+      Duration length = Duration.ofSeconds(world.random().nextInt(4, 16));
+      Consumer<Duration> work = storm == STORMS - 1 ? lastWork : _ -> {};
+      nemesis.storm(length, () -> work.accept(length));
       nemesis.heal();
       site.demand("every replica is sound", site::isWhole, site::describeReplicas);
       demandProgress.run();
       site.within(Duration.ofSeconds(storm == 1 ? 30 : 0), () -> !erased.isEmpty());
     }
     stopped = true;
+  }
+
+  /** The work is given the storm's length, and may run the world. */
+  void inLastStorm(Consumer<Duration> work) {
+    lastWork = work;
   }
 
   void demandCompletion() {

@@ -2,14 +2,10 @@ package io.shredlog.scenarios.system;
 
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
-import io.shredlog.env.Futures;
-import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.BatchHeader;
-import io.shredlog.records.BatchWriter;
-import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
@@ -39,6 +35,7 @@ final class TableClients {
   private static final Duration QUICK = TOMBSTONE_TIME.dividedBy(2);
 
   private static final int FETCH_BYTES = 16 << 10;
+  private static final long GAP_OFFSETS = 1 << 30;
 
   /** Those whose erasure may have been asked for. They get no more records. */
   final Set<Integer> doomed = new TreeSet<>();
@@ -46,23 +43,18 @@ final class TableClients {
   private final Site site;
   private final boolean sealsKeys;
 
-  /** By offset, and also by sequence. */
-  private final List<Event> written = new ArrayList<>();
+  final TableWriter writer;
 
-  private int acknowledged;
-  private int orders;
-  private boolean stopped;
   private boolean held;
 
-  private final List<Event> read = new ArrayList<>();
+  private Reading reading = new Reading();
   private List<Event> lastReading = List.of();
-  private long position;
-  private long beganNanos;
   private int readings;
 
   TableClients(Site site) {
     this.site = site;
     sealsKeys = site.world().random().nextBoolean();
+    writer = new TableWriter(site, doomed);
   }
 
   String policy() {
@@ -99,34 +91,30 @@ final class TableClients {
 
   /** Runs the world until something is written. */
   void start() {
-    site.repeat(400, this::send);
+    writer.restart(false);
     site.repeat(200, this::fetch);
     demandProgress();
   }
 
   void stop() {
-    stopped = true;
-    site.demand(
-        "the last batch is acknowledged",
-        () -> acknowledged == written.size(),
-        site::describeReplicas);
+    writer.rest();
   }
 
   void demandProgress() {
-    int before = acknowledged;
-    site.demand("appends succeed", () -> acknowledged > before, site::describeReplicas);
+    writer.demandProgress();
     demandReading();
   }
 
-  private void demandReading() {
+  void demandReading() {
     int before = readings;
-    site.demand("the table is read", () -> readings > before + 1, () -> "at offset " + position);
+    site.demand(
+        "the table is read", () -> readings > before + 1, () -> "at offset " + reading.position);
   }
 
   void demandOnlyTheTable() {
     demandReading();
     List<Long> wanted =
-        fold(written).entrySet().stream()
+        fold(writer.below(Long.MAX_VALUE)).entrySet().stream()
             .filter(row -> !sealsKeys || !doomed.contains(row.getKey()))
             .map(Map.Entry::getValue)
             .sorted()
@@ -136,95 +124,98 @@ final class TableClients {
         .require(found.equals(wanted), () -> "compaction left " + found + ", and not " + wanted);
   }
 
-  private CompletableFuture<?> send() {
-    int size =
-        acknowledged == written.size() && !stopped
-            ? acknowledged + 1 + site.world().random().nextInt(20)
-            : written.size();
-    while (written.size() < size) {
-      Orders.Secret secret = Orders.secretsOf(orders++).getFirst();
-      String value = "{\"id\":%d,\"name\":\"%s\"}".formatted(secret.person(), secret.text());
-      if (!doomed.contains(secret.person())) {
-        written.add(
-            Event.of(
-                written.size(),
-                "" + secret.person(),
-                site.world().random().nextInt(4) == 0 ? null : value));
-      }
-    }
-    if (acknowledged == size) {
-      return Futures.done();
-    }
-    ByteBuffer batch =
-        new BatchWriter(Compression.NONE)
-            .addAll(EventBatch.of(written.subList(acknowledged, size)))
-            .producer(1, (short) 0, acknowledged)
-            .buffer();
-    return site.ask(
-            site.pickFor(PARTITION),
-            node ->
-                Site.partitions(node)
-                    .appender()
-                    .append(List.of(new Appender.Batch(PARTITION, batch))))
+  private CompletableFuture<?> fetch() {
+    return reading
+        .fetchFrom(site)
         .thenAccept(
-            results -> {
-              Appender.Result result = results.getFirst();
-              if (result.outcome() == Outcome.OK) {
-                site.violations()
-                    .require(
-                        result.baseOffset() == acknowledged,
-                        () -> "P1: a batch is misplaced: " + result);
-                acknowledged = size;
+            ended -> {
+              if (ended) {
+                if (writer.knowsOffsets()) {
+                  check(
+                      reading.events,
+                      reading.position,
+                      site.world().nanos() - reading.beganNanos <= QUICK.toNanos());
+                  lastReading = reading.events;
+                  readings++;
+                }
+                reading = new Reading();
               }
             });
   }
 
-  private CompletableFuture<?> fetch() {
-    beganNanos = position == 0 ? site.world().nanos() : beganNanos;
-    var fetch =
-        new Fetch(
-            new Fetch.Reader("folder", true),
-            List.of(new Fetch.Want(PARTITION, position, FETCH_BYTES)),
-            1,
-            FETCH_BYTES,
-            Duration.ofMillis(400));
-    return site.ask(
-            site.pickFor(PARTITION),
-            node -> Site.partitions(node).fetch(fetch).thenApply(Fetch.Answer::release))
-        .thenAccept(parts -> take(parts.getFirst()));
-  }
-
-  private void take(Fetch.Part part) {
+  /** Reads a drill's copy, which must reach that offset. No pass runs there. */
+  void checkCopyIn(Site drill, long end) {
+    var copy = new Reading();
+    drill.demand(
+        "a restored table is read",
+        () -> site.world().await(copy.fetchFrom(drill)),
+        () -> "at offset " + copy.position);
     site.violations()
         .require(
-            part.outcome() != Outcome.OFFSET_OUT_OF_RANGE,
-            () -> "a table's consumer was reset at " + position);
-    for (ByteBuffer batch : part.batches()) {
-      new EventBatch()
-          .read(batch.duplicate()).events().stream()
-              .filter(event -> event.offset() >= position)
-              .forEach(read::add);
-      position = BatchHeader.lastOffset(batch) + 1;
+            copy.position >= end,
+            () -> "P1: a restored table stops at " + copy.position + " of " + end);
+    long reached = copy.events.isEmpty() ? 0 : copy.events.getLast().offset() + 1;
+    check(copy.events, writer.cutBetween(Math.max(end, reached), copy.position), true);
+  }
+
+  /** One reading, from the start. */
+  private static final class Reading {
+    final List<Event> events = new ArrayList<>();
+    long position;
+    long beganNanos;
+
+    /** Gives whether it has come to the end. */
+    CompletableFuture<Boolean> fetchFrom(Site site) {
+      beganNanos = position == 0 ? site.world().nanos() : beganNanos;
+      long from = position;
+      var fetch =
+          new Fetch(
+              new Fetch.Reader("folder", true),
+              List.of(new Fetch.Want(PARTITION, position, FETCH_BYTES)),
+              1,
+              FETCH_BYTES,
+              Duration.ofMillis(400));
+      return site.ask(
+              site.pickFor(PARTITION),
+              node -> Site.partitions(node).fetch(fetch).thenApply(Fetch.Answer::release))
+          .thenApply(parts -> take(site, parts.getFirst()))
+          .thenCompose(
+              // A recovery's gap takes hundreds of empty batches, between which no client rests.
+              ended ->
+                  !ended && position - from > GAP_OFFSETS
+                      ? fetchFrom(site)
+                      : CompletableFuture.completedFuture(ended));
     }
-    if (part.outcome() == Outcome.OK && position >= part.highWatermark()) {
-      check(written.subList(0, (int) position));
-      lastReading = List.copyOf(read);
-      read.clear();
-      position = 0;
-      readings++;
+
+    private boolean take(Site site, Fetch.Part part) {
+      site.violations()
+          .require(
+              part.outcome() != Outcome.OFFSET_OUT_OF_RANGE,
+              () -> "a table's consumer was reset at " + position);
+      for (ByteBuffer batch : part.batches()) {
+        new EventBatch()
+            .read(batch.duplicate()).events().stream()
+                .filter(event -> event.offset() >= position)
+                .forEach(events::add);
+        position = BatchHeader.lastOffset(batch) + 1;
+      }
+      return part.outcome() == Outcome.OK && position >= part.highWatermark();
     }
   }
 
-  private void check(List<Event> all) {
+  private void check(List<Event> read, long end, boolean quick) {
+    List<Event> all = writer.below(end);
+    Map<Long, Event> byOffset = all.stream().collect(Collectors.toMap(Event::offset, sent -> sent));
     Set<Long> offsets = read.stream().map(Event::offset).collect(Collectors.toSet());
     for (Event event : read) {
-      Event sent = all.get((int) event.offset());
+      Event sent = byOffset.get(event.offset());
       site.violations()
           .require(
-              doomed.contains(personOf(sent))
-                  ? Arrays.equals(event.key(), sent.key())
-                  : event.equals(sent),
-              () -> "P1: offset " + sent.offset() + " has changed");
+              sent != null
+                  && (doomed.contains(personOf(sent))
+                      ? Arrays.equals(event.key(), sent.key())
+                      : event.equals(sent)),
+              () -> "P1: offset " + event.offset() + " has changed, or was never committed");
     }
     Map<Integer, Long> wanted = fold(all);
     Map<Integer, Long> found = fold(read);
@@ -232,7 +223,7 @@ final class TableClients {
       wanted.keySet().removeAll(doomed);
       found.keySet().removeAll(doomed);
     }
-    if (site.world().nanos() - beganNanos > QUICK.toNanos()) {
+    if (!quick) {
       found.keySet().retainAll(wanted.keySet());
     } else if (read.size() < all.size()) {
       site.coverage().reached(FOLDED);

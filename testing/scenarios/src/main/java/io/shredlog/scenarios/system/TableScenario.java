@@ -1,26 +1,34 @@
 package io.shredlog.scenarios.system;
 
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
+import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.compaction.CompactionRoutes;
 import io.shredlog.scenarios.Coverage;
 import io.shredlog.scenarios.Fault;
 import io.shredlog.scenarios.Nemesis;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 
 /**
  * A compacted stream through storms of every fault, with erasures, and a migration or a legal hold.
- * Folding it by key must always give the table that was written.
+ * Some runs add transactions, backups, or the loss of two nodes. Folding it by key must always give
+ * the table that was written.
  */
 public final class TableScenario {
   private static final String STREAM = TableClients.PARTITION.stream();
   private static final CompactionRoutes.OfStream TABLE = new CompactionRoutes.OfStream(STREAM);
+  private static final String RECOVERED = "table: two nodes were lost";
 
   private final SimWorld world;
   private final Site site;
@@ -28,6 +36,8 @@ public final class TableScenario {
 
   private final TableClients rows;
   private final Season season;
+  private final TableBackups backups;
+  private int stormsBeforeLoss;
 
   private TableScenario(SimWorld world, Coverage coverage) {
     this.world = world;
@@ -36,6 +46,7 @@ public final class TableScenario {
 
     rows = new TableClients(site);
     season = new Season(site, nemesis, STREAM, rows.policy(), rows.doomed);
+    backups = new TableBackups(site, rows);
   }
 
   /** Runs one seed. */
@@ -45,7 +56,13 @@ public final class TableScenario {
 
   /** What a long run must have reached. */
   public static Stream<String> required() {
-    return Stream.of(Season.SCRUBBED, TableClients.FOLDED, TableClients.TOMBSTONE_GONE);
+    return Stream.of(
+        Season.SCRUBBED,
+        TableClients.FOLDED,
+        TableClients.TOMBSTONE_GONE,
+        TableWriter.ABORTED,
+        RECOVERED,
+        TableBackups.RESTORED);
   }
 
   private void play() {
@@ -59,9 +76,57 @@ public final class TableScenario {
               new ErasureRoutes.AddHold(List.of("" + TableClients.HELD), "CASE"));
       rows.setHeld(true);
     }
+    boolean backsUp = world.random().nextBoolean();
+    stormsBeforeLoss = 1 + world.random().nextInt(2 * Season.STORMS);
     rows.start();
-    season.weather(!sealed, rows::demandProgress);
+    if (backsUp) {
+      season.inLastStorm(backups::attempt);
+    }
+    season.weather(!sealed, this::afterStorm);
+    backups.revokeIncomplete();
     finish(sealed);
+    if (backsUp) {
+      backups.drill();
+    }
+    // Violations are thrown at the next step.
+    world.runFor(Duration.ofMillis(1));
+  }
+
+  private void afterStorm() {
+    rows.demandProgress();
+    if (--stormsBeforeLoss == 0) {
+      loseTwoNodesInAPass();
+    }
+  }
+
+  /** The third has every event and key, and any part of the pass. */
+  private void loseTwoNodesInAPass() {
+    rows.writer.rest();
+    site.demand("every replica has the last event", this::replicasAgree, site::describeReplicas);
+    world.runFor(Duration.ofSeconds(3));
+    site.admin(CompactionRoutes.COMPACT, TABLE);
+    world.runFor(Duration.ofMillis(world.random().nextInt(1500)));
+    var nodes = new ArrayList<>(site.members(Role.LOG));
+    Collections.shuffle(nodes, world.random());
+    List<NodeInfo> lost = nodes.subList(0, 2);
+    lost.forEach(node -> world.machine(node.id()).replaceDisk(new SimDisk()));
+    var runbook = new Runbook(site);
+    runbook.restartOnEmptyFolders(lost);
+    runbook.recoverKeyShards(_ -> {});
+    runbook.recoverPartitions();
+    rows.demandReading();
+    rows.writer.restart(true);
+    site.demand("every replica is sound", site::isWhole, site::describeReplicas);
+    site.coverage().reached(RECOVERED);
+  }
+
+  private boolean replicasAgree() {
+    return site.logNodes().stream()
+        .flatMap(node -> Site.partitions(node).find(TableClients.PARTITION).stream())
+        .map(Partition::state)
+        .allMatch(
+            state ->
+                state.firstOpenOffset() == null && state.stableEnd() >= rows.writer.committedEnd());
   }
 
   private void finish(boolean held) {
@@ -87,8 +152,6 @@ public final class TableScenario {
     world.machines().forEach(SimMachine::cutPower);
     nemesis.heal();
     rows.demandOnlyTheTable();
-    // Violations are thrown at the next step.
-    world.runFor(Duration.ofMillis(1));
   }
 
   private static boolean requireEnded(CompactionRoutes.Progress[] partitions) {
