@@ -87,4 +87,12 @@ Fetching ahead is the only change. Its 8 points are within the noise of a whole 
 
 A pass gives way to all other work, so it took twice Kafka's time there, and the longer it takes, the more of a node's idling is counted.
 
+One run each, with `memory_mb` at 4,096 and builds on the same cores. They are too noisy to show whether time grows in step, and the heap's fixed size hides how memory does.
+
+| | keys, updates | seconds | leader, ns a record | resident MB afterwards |
+|---|---|---|---|---|
+| Plaintext | 45 and 4.5 million | 260 | 2,449 | 2,273 |
+| Plaintext | 4.5 and 0.45 million | 83 | 4,327 | 2,243 |
+| Sealed keys | 1 million each | 59 | 10,720 | 2,589 |
+
 Not built: making a piece while the last is committed, and a bitmap of superseded offsets, which would spare the second opening of sealed keys.
