@@ -76,14 +76,6 @@ public record Fetch(
     List<Part> release();
 
     /**
-     * In place of {@link #release}. Batches may be off the heap, and last until {@link #endLoan}.
-     */
-    List<Part> lend();
-
-    /** Call it on the thread that released, once nothing will read the lent batches again. */
-    void endLoan();
-
-    /**
      * Whether what was released could still be, for a reply that a slow client has not yet read.
      * Call it on the thread that released.
      */

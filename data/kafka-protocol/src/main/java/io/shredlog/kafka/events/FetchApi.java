@@ -138,13 +138,13 @@ public final class FetchApi {
                             ? reply(
                                 data,
                                 fit(
-                                    (recut.isEmpty() ? answer.lend() : answer.release())
-                                        .stream().map(part -> forClient(part, recut)).toList(),
+                                    answer.release().stream()
+                                        .map(part -> forClient(part, recut))
+                                        .toList(),
                                     fetch),
                                 otherwise)
                             : denial(data),
-                    answer::stillValid,
-                    answer::endLoan));
+                    answer::stillValid));
   }
 
   private Fetch.Part forClient(Fetch.Part part, Set<String> recut) {

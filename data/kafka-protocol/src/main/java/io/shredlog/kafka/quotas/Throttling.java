@@ -84,8 +84,8 @@ public final class Throttling {
         .apply(request)
         .thenApply(
             reply ->
-                reply instanceof Reply.Perishable(var message, var valid, var done)
-                    ? new Reply.Perishable(() -> charged(message.get(), request), valid, done)
+                reply instanceof Reply.Perishable(var message, var valid)
+                    ? new Reply.Perishable(() -> charged(message.get(), request), valid)
                     : reply);
   }
 

@@ -334,7 +334,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     switch (turn.reply.join()) {
       case Reply.Plain(ApiMessage message) -> send(encode(turn, message), () -> true);
-      case Reply.Perishable reply -> sendPerishable(turn, reply);
+      case Reply.Perishable reply -> send(encode(turn, reply.message().get()), reply.valid());
       case Reply.Last(ApiMessage message) -> {
         leaving = () -> true;
         leavingSinceNanos = System.nanoTime();
@@ -392,22 +392,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return Messages.encode(channel.alloc(), turn.call.header(), message);
   }
 
-  private void sendPerishable(Turn turn, Reply.Perishable reply) {
-    List<ByteBuf> frame;
-    try {
-      frame = encode(turn, reply.message().get());
-    } catch (RuntimeException e) {
-      reply.done().run();
-      throw e;
-    }
-    send(frame, reply.valid(), reply.done());
-  }
-
   private void send(List<ByteBuf> frame, BooleanSupplier valid) {
-    send(frame, valid, () -> {});
-  }
-
-  private void send(List<ByteBuf> frame, BooleanSupplier valid, Runnable done) {
     int bytes = frame.stream().mapToInt(ByteBuf::readableBytes).sum();
     Object owner = conversation.owner();
     replies.add(owner, bytes);
@@ -416,7 +401,6 @@ final class Connection extends ChannelInboundHandlerAdapter {
     write(frame)
         .addListener(
             sent -> {
-              done.run();
               replies.add(owner, -bytes);
               leaving = null;
               if (sent.isSuccess()) {

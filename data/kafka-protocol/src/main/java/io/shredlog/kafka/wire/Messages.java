@@ -41,30 +41,11 @@ final class Messages {
     header.data().write(out, cache, header.headerVersion());
     message.write(out, cache, request.apiVersion());
     out.endPart();
-    return pour(out.parts, allocator);
+    return pour(out.parts, Integer.BYTES + size.totalSize(), allocator);
   }
 
-  /** Copies the parts that are on the heap. The others go as they are. */
-  private static List<ByteBuf> pour(List<ByteBuffer> parts, ByteBufAllocator allocator) {
+  private static List<ByteBuf> pour(List<ByteBuffer> parts, int bytes, ByteBufAllocator allocator) {
     List<ByteBuf> chunks = new ArrayList<>();
-    int first = 0;
-    int bytes = 0;
-    for (int i = 0; i < parts.size(); i++) {
-      if (parts.get(i).isDirect()) {
-        copy(parts.subList(first, i), bytes, allocator, chunks);
-        chunks.add(Unpooled.wrappedBuffer(parts.get(i)));
-        first = i + 1;
-        bytes = 0;
-      } else {
-        bytes += parts.get(i).remaining();
-      }
-    }
-    copy(parts.subList(first, parts.size()), bytes, allocator, chunks);
-    return chunks;
-  }
-
-  private static void copy(
-      List<ByteBuffer> parts, int bytes, ByteBufAllocator allocator, List<ByteBuf> chunks) {
     int left = bytes;
     for (ByteBuffer part : parts) {
       for (int from = part.position(); from < part.limit(); ) {
@@ -78,6 +59,7 @@ final class Messages {
         from += count;
       }
     }
+    return chunks;
   }
 
   /** Lists a message's bytes in order, leaving its events where they lie. */

@@ -19,15 +19,8 @@ public sealed interface Reply {
    *
    * @param message asked once, just before the bytes go to the socket
    * @param valid asked for as long as a slow client leaves those bytes in this process
-   * @param done runs once the message's buffers are needed no more, whether or not they were sent
    */
-  record Perishable(Supplier<ApiMessage> message, BooleanSupplier valid, Runnable done)
-      implements Reply {
-    /** One whose message borrows nothing. */
-    public Perishable(Supplier<ApiMessage> message, BooleanSupplier valid) {
-      this(message, valid, () -> {});
-    }
-  }
+  record Perishable(Supplier<ApiMessage> message, BooleanSupplier valid) implements Reply {}
 
   /** Sends the message, then closes the connection. */
   record Last(ApiMessage message) implements Reply {}

@@ -38,7 +38,6 @@ public final class FetchPath {
   final FetchPacing lanes;
   final Naps naps;
   final AnswerBudget room;
-  final SendBuffers sendBuffers;
   final ConsumerPlaces places = new ConsumerPlaces();
 
   /** Apart, so that no reader behind can push out the tail that everyone else is reading. */
@@ -69,7 +68,6 @@ public final class FetchPath {
     loop = node.env().threads().servingLoop();
     lanes = new FetchPacing(node.env(), loop);
     naps = new Naps(loop);
-    sendBuffers = new SendBuffers(node.memoryBytes() / 48);
     room = new AnswerBudget(node.memoryBytes());
     Env env = node.env();
     long memory = node.memoryBytes();

@@ -28,7 +28,6 @@ final class GatheredAnswer implements Fetch.Answer {
   private final List<@Nullable PartitionAnswer> portions;
 
   private final List<Sent> sent = new ArrayList<>();
-  private final List<SharedBatch> loans = new ArrayList<>();
 
   GatheredAnswer(FetchPath path, Fetch fetch, List<@Nullable PartitionAnswer> portions) {
     this.path = path;
@@ -41,10 +40,6 @@ final class GatheredAnswer implements Fetch.Answer {
 
   @Override
   public List<Fetch.Part> release() {
-    return release(cut -> cut.batchFor(fetch.reader().codec()));
-  }
-
-  private List<Fetch.Part> release(Function<PageSlice, ByteBuffer> bytesOf) {
     for (PartitionAnswer portion : portions) {
       touched += portion == null ? 0 : portion.progress().touch();
     }
@@ -61,7 +56,7 @@ final class GatheredAnswer implements Fetch.Answer {
         Outcome outcome = refused ? Outcome.REFUSED : Outcome.NOT_LEADER;
         parts.add(new Fetch.Part(want.partition(), outcome, -1, -1, -1, List.of()));
       } else {
-        var released = portion.release(route, fetch.reader(), bytesOf, path.replicas.meter, now);
+        var released = portion.release(route, fetch.reader(), path.replicas.meter, now);
         parts.add(released.part());
         if (!released.cuts().isEmpty()) {
           sent.add(new Sent(portion, released.cuts()));
@@ -69,27 +64,6 @@ final class GatheredAnswer implements Fetch.Answer {
       }
     }
     return parts;
-  }
-
-  @Override
-  public List<Fetch.Part> lend() {
-    return release(this::borrow);
-  }
-
-  private ByteBuffer borrow(PageSlice cut) {
-    SharedBatch shared = cut.shared().get(fetch.reader().codec());
-    ByteBuffer lent = shared == null ? null : shared.lend(path.sendBuffers);
-    if (lent == null) {
-      return cut.batchFor(fetch.reader().codec());
-    }
-    loans.add(shared);
-    return lent;
-  }
-
-  @Override
-  public void endLoan() {
-    loans.forEach(SharedBatch::endLoan);
-    loans.clear();
   }
 
   @Override

@@ -86,12 +86,6 @@ final class OpenedPage {
         cuts.put(demand.types(), cut.with(demand.codec(), smaller));
       }
     }
-    cuts.computeIfPresent(
-        demand.types(),
-        (_, kept) ->
-            SharedBatch.pays(demand.readers(), kept.batchFor(demand.codec()).remaining())
-                ? kept.sharing(demand.codec())
-                : kept);
   }
 
   private boolean hasRoomFor(long copyBytes) {
@@ -122,13 +116,7 @@ final class OpenedPage {
 
   void dropCopies() {
     keepsCopies = false;
-    leaveCache();
     cuts.clear();
-  }
-
-  /** Gives up its memory off the heap. Fetches that hold the page can still use it. */
-  void leaveCache() {
-    cuts.values().forEach(cut -> cut.shared().values().forEach(SharedBatch::leaveCache));
   }
 
   /** Whether some event's type can't be told until its schema arrives. */
@@ -209,14 +197,14 @@ final class OpenedPage {
     }
     if (count == 0) {
       return new PageSlice(
-          ByteBuffer.allocate(0), Map.of(), Map.of(), from, end, List.of(), generation, ticket);
+          ByteBuffer.allocate(0), Map.of(), from, end, List.of(), generation, ticket);
     }
     ByteBuffer picked =
         count == offsets.length
             ? ByteBuffer.wrap(batch)
             : FilteredBatches.finish(copy(first, last, takes, size), count, end);
     return new PageSlice(
-        picked, Map.of(), Map.of(), offsets[last] + 1, end, byName(counts), generation, ticket);
+        picked, Map.of(), offsets[last] + 1, end, byName(counts), generation, ticket);
   }
 
   private int sizeOf(int event) {

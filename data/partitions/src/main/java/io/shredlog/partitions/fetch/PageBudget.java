@@ -103,7 +103,6 @@ final class PageBudget {
 
   private void evict(Held entry) {
     bytes -= weightOf(entry.page());
-    entry.page().leaveCache();
     entry.evict().run();
   }
 

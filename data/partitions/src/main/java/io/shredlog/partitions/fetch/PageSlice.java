@@ -13,7 +13,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param batch one uncompressed batch, or no bytes if the consumer wants none of the events
  * @param compressed that batch, and nothing else of the page, under each codec that was worth it
- * @param shared what each codec's readers are sent, if they are many
  * @param afterLastEvent the offset after the batch's last event
  * @param endOffset every wanted event before this offset is in the batch
  * @param counts how many events of each entity type it has
@@ -22,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 record PageSlice(
     ByteBuffer batch,
     Map<FetchCodec, ByteBuffer> compressed,
-    Map<FetchCodec, SharedBatch> shared,
     long afterLastEvent,
     long endOffset,
     List<Count> counts,
@@ -47,15 +45,6 @@ record PageSlice(
     Map<FetchCodec, ByteBuffer> more = new EnumMap<>(FetchCodec.class);
     more.putAll(compressed);
     more.put(codec, smaller);
-    return new PageSlice(
-        batch, more, shared, afterLastEvent, endOffset, counts, generation, ticket);
-  }
-
-  PageSlice sharing(FetchCodec codec) {
-    Map<FetchCodec, SharedBatch> more = new EnumMap<>(FetchCodec.class);
-    more.putAll(shared);
-    more.put(codec, new SharedBatch(batchFor(codec)));
-    return new PageSlice(
-        batch, compressed, more, afterLastEvent, endOffset, counts, generation, ticket);
+    return new PageSlice(batch, more, afterLastEvent, endOffset, counts, generation, ticket);
   }
 }

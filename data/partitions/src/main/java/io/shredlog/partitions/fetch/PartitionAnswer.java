@@ -58,12 +58,7 @@ record PartitionAnswer(
   }
 
   /** The part that may be sent now, under the route that the consumer has now. */
-  Released release(
-      Consumers.Route routeNow,
-      Fetch.Reader reader,
-      Function<PageSlice, ByteBuffer> bytesOf,
-      Meter meter,
-      long nanos) {
+  Released release(Consumers.Route routeNow, Fetch.Reader reader, Meter meter, long nanos) {
     PartitionState state = partition.state();
     // Its end offset may be behind what another leader has acknowledged.
     Outcome result = vouched || partition.serves() ? outcome : Outcome.NOT_LEADER;
@@ -75,7 +70,7 @@ record PartitionAnswer(
       long afterLastEvent = want.offset();
       while (valid < cuts.size() && cuts.get(valid).valid()) {
         PageSlice cut = cuts.get(valid++);
-        batches.add(bytesOf.apply(cut));
+        batches.add(cut.batchFor(reader.codec()));
         cut.counts().forEach(count -> meter.delivered(count.events()));
         progress.sentFrom(sourceOf(cut, state), nanos);
         covered = cut.endOffset();
