@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import java.time.Duration;
 import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
@@ -20,7 +21,7 @@ import java.util.stream.LongStream;
 
 /** Parses each policy once for all the partitions of its stream. Thread-safe. */
 final class PolicyCache {
-  private static final int LIMIT = 1024;
+  private static final Duration KEPT_UNUSED = Duration.ofMinutes(1);
 
   private final Keys keys;
   private final Metadata metadata;
@@ -30,8 +31,8 @@ final class PolicyCache {
   private final StreamRules.ErasureEntries erasureEntries;
 
   // By the texts of the policies that came before, and then its own.
-  private final Map<List<String>, Policy> parsed = new ConcurrentHashMap<>();
-  private final Map<List<String>, Amendment.Effect> effects = new ConcurrentHashMap<>();
+  private final RecentlyUsed<List<String>, Policy> parsed = new RecentlyUsed<>();
+  private final RecentlyUsed<List<String>, Amendment.Effect> effects = new RecentlyUsed<>();
 
   PolicyCache(NodeContext node, Keys keys) {
     schemas = new MissingSchemas(node);
@@ -40,6 +41,7 @@ final class PolicyCache {
     time = node.time();
     erasureEntries = keys::erasedAt;
     quarantines = new Quarantines(node, keys);
+ node.env().threads().controlLoop().every(KEPT_UNUSED, () -> { parsed.sweep(); effects.sweep(); });
   }
 
   /** Don't keep the result: the quarantine key moves on when it is destroyed. */
@@ -51,10 +53,8 @@ final class PolicyCache {
   StreamRules rules(String streamId, List<String> earlier, String policy, boolean own) {
     var lineage = new ArrayList<>(earlier);
     lineage.add(policy);
-    if (parsed.size() > LIMIT) {
-      parsed.clear();
-    }
-    Policy found = parsed.computeIfAbsent(lineage, PolicyCache::parse);
+    
+    Policy found = parsed.get(lineage, PolicyCache::parse);
     return new StreamRules(
             found,
             own ? keys.hasher().ofDays() : keys.hasher(),
@@ -83,7 +83,7 @@ final class PolicyCache {
 
   /** Without what the policies before it add. */
   Policy parsed(AttachedPolicy policy) {
-    return parsed.computeIfAbsent(List.of(policy.text()), PolicyCache::parse);
+    return parsed.get(List.of(policy.text()), PolicyCache::parse);
   }
 
   private static Policy parse(List<String> lineage) {
@@ -96,10 +96,8 @@ final class PolicyCache {
     if (earlier.version() == amended.version()) {
       return Amendment.Effect.NONE;
     }
-    if (effects.size() > LIMIT) {
-      effects.clear();
-    }
-    return effects.computeIfAbsent(
+    
+    return effects.get(
         List.of(earlier.text(), amended.text()),
         _ -> Policy.parse(amended.text()).effectOn(Policy.parse(earlier.text())));
   }
