@@ -36,10 +36,29 @@ Reading the state through on the sockets' threads came later, and is untimed. Th
 |---|---|
 | Pages in a ring off the heap | A prototype saved 0.3 cores at the full rate, and collections were no shorter. A slow reply's bytes could be overwritten, and erased values stayed in the ring. |
 | Pages only off the heap, with counted references | Not built. Every waiting fetch and abandoned answer would have to give its references back. |
-| Pages stay on the heap, and the first reply makes a copy that the others borrow | Chosen (`SharedBatch`). Only a reply that is being written holds a loan. With no room, or after the page has gone, a reply copies for itself as before. |
+| Pages stay on the heap, and the first reply makes a copy that the others borrow | Built (`f3677773`), and removed again. Only a reply that is being written holds a loan. With no room, or after the page has gone, a reply copies for itself as before. |
 
-**Its gain has not been measured**, with or without TLS or compression. In two tries, at a load average of over 100, the consumers fell far behind. In the second the clients' cores were full and the servers' were not. No earlier build was run beside them.
-A small run with TLS got every answer right, but missed the lag gate at 1.5 s, and had five retries after a change of leader. By arithmetic, at the full rate it copies about 3.4 times the appended bytes and wipes as much, where replies copied 20 times.
-Under TLS each reply is still encrypted by itself, so expect less there.
+**It gained nothing,** so "Stop sharing batches off the heap" took it out. The variants took turns inside one cluster, as [the tail's pages](the-tails-pages.md#the-rig) describes.
 
-Not built: decoding a page once for both forms (an estimated 0.25 cores), and spreading answers over a beat. A prototype of that took the append p99 from 120 to 98 ms, for 0.27 cores more.
+| cores on the sockets' threads, three turns | shared | each reply copies |
+|---|---|---|
+| 70,000 appends a second, no TLS | 0.50; 0.50; 0.57 | 0.46; 0.50; 0.53 |
+| 50,000, TLS | 0.61; 0.63; 0.61 | 0.58; 0.61; 0.62 |
+| 50,000, TLS and gzip | 0.64; 0.59; 0.64 | 0.61; 0.61; 0.58 |
+
+We had taken the copy for 0.26 ns a byte, from a Xeon. On this EPYC it is about 0.1. Most shared batches are under 10 KB, and a loan, with its own buffer in Netty and in the system call, costs as much as copying one.
+By the profile at the full rate, where replies are three times the bytes, sharing might save 0.07 cores of 16. That was not timed, and we judged it not worth 270 lines of counted references.
+
+## Other tries
+
+| | result |
+|---|---|
+| Patient fetches end 12 ms after a beat, when its pages are ready, and so gather once | Kept. The loop took 0.15; 0.14; 0.14 cores, against 0.17; 0.16; 0.17. |
+| Metadata rows by hash; leadership asked once for a crowd; batches' headers left unread; a crowd's next fetches started together | Kept, and not timed. Each was 0.01 to 0.03 cores in the profile. |
+| TLS wraps 128 KiB at a time, not 16 | No change: 0.60; 0.62; 0.59. |
+| gzip for loopback clients too, to see its cost | The sockets' threads saved nothing. Pages took 0.26 cores for 0.18, and the clients 0.8 to 1.0 more. It can pay only in a network's cost, which this rig lacks. |
+| Splicing pages into sockets, to spare the kernel's copy | Not built. It is the largest item left, at 0.57 cores of the profile. But it works only without TLS, which a node allows only on loopback, and the kernel would hold opened pages that we could not wipe or reuse. |
+| One answer for all consumers that stand alike | Not built: an estimated 0.2 cores at the full rate, for a second way to gather and check an answer. |
+| Answers spread over a beat | Not built. A prototype took the append p99 from 120 to 98 ms, for 0.27 cores more. |
+
+Under TLS, the sockets' threads spend 0.16 cores in the kernel's writes, 0.12 encrypting, 0.06 checking answers, 0.06 encoding and 0.11 reading requests.

@@ -3,11 +3,9 @@ package io.shredlog.partitions.fetch;
 import io.shredlog.cluster.Consumers;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.Outcome;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -10,7 +10,6 @@ import io.shredlog.records.FilteredBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 
 /**
  * What was gathered from one partition, and under what conditions. It never changes, so the thread

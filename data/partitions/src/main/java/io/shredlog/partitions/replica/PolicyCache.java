@@ -1,6 +1,5 @@
 package io.shredlog.partitions.replica;
 
-import java.time.Duration;
 import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
@@ -13,10 +12,9 @@ import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.policy.Amendment;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.LongStream;
 
 /** Parses each policy once for all the partitions of its stream. Thread-safe. */
@@ -41,7 +39,15 @@ final class PolicyCache {
     time = node.time();
     erasureEntries = keys::erasedAt;
     quarantines = new Quarantines(node, keys);
- node.env().threads().controlLoop().every(KEPT_UNUSED, () -> { parsed.sweep(); effects.sweep(); });
+    node.env()
+        .threads()
+        .controlLoop()
+        .every(
+            KEPT_UNUSED,
+            () -> {
+              parsed.sweep();
+              effects.sweep();
+            });
   }
 
   /** Don't keep the result: the quarantine key moves on when it is destroyed. */
@@ -53,7 +59,7 @@ final class PolicyCache {
   StreamRules rules(String streamId, List<String> earlier, String policy, boolean own) {
     var lineage = new ArrayList<>(earlier);
     lineage.add(policy);
-    
+
     Policy found = parsed.get(lineage, PolicyCache::parse);
     return new StreamRules(
             found,
@@ -96,7 +102,7 @@ final class PolicyCache {
     if (earlier.version() == amended.version()) {
       return Amendment.Effect.NONE;
     }
-    
+
     return effects.get(
         List.of(earlier.text(), amended.text()),
         _ -> Policy.parse(amended.text()).effectOn(Policy.parse(earlier.text())));
