@@ -287,7 +287,12 @@ final class EventRewriter {
   }
 
   private boolean valueIsGone() {
-    return IntStream.concat(erased.stream(), lost.stream()).anyMatch(edit -> is(edit, Kind.VALUE));
+    for (int edit = 0; edit < edits.size(); edit++) {
+      if (is(edit, Kind.VALUE) && (erased.get(edit) || lost.get(edit))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns how many edits it used. */

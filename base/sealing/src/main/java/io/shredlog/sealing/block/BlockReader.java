@@ -83,6 +83,7 @@ public final class BlockReader {
           if (offset >= from) {
             into.endEvent(offset, timestamp);
             into.markOpaqueTail(ciphertext);
+            assembler.keyIds.writeIfMany(into.bytes());
           } else {
             body.setSize(start);
             assembler.keyIds.forget();

@@ -14,11 +14,12 @@ final class DueKeyIds {
   private static final int CODE = 2;
   private static final int PLACE = 3;
   private static final int COLUMNS = 4;
+  private static final int MANY = 32;
 
   private final IdHasher hash = new IdHasher();
   private final PersonHasher hasher;
   private final byte[][] prefixes;
-  private int[] rows = new int[64 * COLUMNS];
+  private int[] rows = new int[2 * MANY * COLUMNS];
   private int used;
 
   DueKeyIds(PersonHasher hasher, byte[][] prefixes) {
@@ -52,6 +53,13 @@ final class DueKeyIds {
 
   void forget() {
     used = 0;
+  }
+
+  /** Between events, writes them once they are enough to overlap, while those are still cached. */
+  void writeIfMany(byte[] events) {
+    if (used >= MANY * COLUMNS) {
+      write(events);
+    }
   }
 
   /** Writes them all into the events. */

@@ -14,6 +14,12 @@ final class JsonLexer {
   private static final long ONES = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
+  private static final boolean[] SHORT_ESCAPES = new boolean[256];
+
+  static {
+    "\"\\/bfnrt".chars().forEach(letter -> SHORT_ESCAPES[letter] = true);
+  }
+
   /** Whether the last string had an escape in it. */
   boolean escaped;
 
@@ -83,7 +89,7 @@ final class JsonLexer {
   }
 
   private static int escape(byte[] bytes, int at, int end) {
-    if (at + 1 < end && "\"\\/bfnrt".indexOf(bytes[at + 1]) >= 0) {
+    if (at + 1 < end && SHORT_ESCAPES[bytes[at + 1] & 0xff]) {
       return at + 2;
     }
     if (at + 6 > end || bytes[at + 1] != 'u') {

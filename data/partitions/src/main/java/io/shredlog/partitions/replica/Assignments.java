@@ -65,7 +65,7 @@ final class Assignments {
   }
 
   List<KeyId> ownersAt(long offset) {
-    StateChange.Assign assign = byOffset.get(offset);
+    StateChange.Assign assign = byOffset.isEmpty() ? null : byOffset.get(offset);
     return assign == null ? List.of() : assign.owners();
   }
 

@@ -9,22 +9,39 @@ import java.util.concurrent.atomic.AtomicLongArray;
 
 /** A node's copy of every erasure entry. One thread adds; any thread reads. */
 public final class ErasedPeople {
-  private static final int FILTER_BITS = 15;
+  /** The filter for so few erasure entries stays in the processor's nearest cache. */
+  private static final int FEW = 1024;
 
-  /** The index of fewer erasure entries takes less of the processor's cache than the filter. */
-  private static final int FEWEST_FILTERED = 1024;
+  /** A Bloom filter, whose number of words is a power of two. */
+  private record Filter(AtomicLongArray words) {
+    void add(long hash) {
+      words.set(wordOf(hash), words.get(wordOf(hash)) | bitsOf(hash));
+    }
+
+    boolean rulesOut(long hash) {
+      return (~words.get(wordOf(hash)) & bitsOf(hash)) != 0;
+    }
+
+    private int wordOf(long hash) {
+      return (int) (hash >>> 48) & (words.length() - 1);
+    }
+
+    private static long bitsOf(long hash) {
+      return 1L << (hash >>> 30) | 1L << (hash >>> 36) | 1L << (hash >>> 42);
+    }
+  }
 
   // The erasure entry at position p is row p - 1.
   private final RowTable rows = new RowTable(KeyId.SIZE);
 
   // Nearly everyone asked about is living. This Bloom filter says so from the processor's cache,
   // until there are about a million erasure entries.
-  private final AtomicLongArray filter = new AtomicLongArray(1 << FILTER_BITS);
+  private final Filter filter = new Filter(new AtomicLongArray(1 << 15));
+  private final Filter filterOfFew = new Filter(new AtomicLongArray(FEW / 2));
 
   /** The position of a person's erasure entry, or 0. */
   public long positionOf(long hi, long lo) {
-    long hash = IdHash.of(hi, lo);
-    boolean ruledOut = size() >= FEWEST_FILTERED && (~filter.get(wordOf(hash)) & bitsOf(hash)) != 0;
+    boolean ruledOut = (size() <= FEW ? filterOfFew : filter).rulesOut(IdHash.of(hi, lo));
     return ruledOut ? 0 : rows.find(hi, lo) + 1L;
   }
 
@@ -53,17 +70,10 @@ public final class ErasedPeople {
         throw new IllegalStateException("the ledger skipped from position " + size());
       }
       long hash = IdHash.of(erasureEntries.hi(i), erasureEntries.lo(i));
-      filter.set(wordOf(hash), filter.get(wordOf(hash)) | bitsOf(hash));
+      filter.add(hash);
+      filterOfFew.add(hash);
       rows.append(
           row.clear().putLong(erasureEntries.hi(i)).putLong(erasureEntries.lo(i)).array(), 0);
     }
-  }
-
-  private static int wordOf(long hash) {
-    return (int) (hash >>> (Long.SIZE - FILTER_BITS));
-  }
-
-  private static long bitsOf(long hash) {
-    return 1L << (hash >>> 30) | 1L << (hash >>> 36) | 1L << (hash >>> 42);
   }
 }
