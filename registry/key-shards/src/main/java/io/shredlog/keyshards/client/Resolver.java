@@ -307,7 +307,7 @@ public final class Resolver implements Keys {
     }
     trial.count(sampled, found);
     cacheMisses.add((long) batch.size() - closed.length + misses.length);
-    return hosted.unwrap(ids, misses, batch.secretKeys(), batch::setLive);
+    return hosted.unwrapInBulk(ids, misses, batch.secretKeys(), batch::setLive);
   }
 
   private void dropBulkKeysIfIdle() {

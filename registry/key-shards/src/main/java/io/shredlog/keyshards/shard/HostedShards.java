@@ -118,6 +118,14 @@ public final class HostedShards implements LeaseHolder.Sink {
     return Arrays.copyOf(left.array(), left.position());
   }
 
+  /** As {@link #unwrap}, for entries that {@link #copyOpenKeys} has left. */
+  public int[] unwrapInBulk(KeyIds ids, int[] entries, byte[] keys, IntConsumer unwrapped) {
+    int[] left = unwrap(ids, entries, keys, unwrapped);
+    int[][] byShard = ByShard.split(ids, left, shards.length());
+    forEach(shard -> shard.demand().missed(byShard[shard.number()].length));
+    return left;
+  }
+
   /** Whether a replica here holds a person's key open, whatever the erasure entries say. */
   public boolean holdsOpenKey(KeyId id) {
     ShardMachine shard = shards.get(Identity.shardOf(id.hi(), shards.length()));

@@ -1,5 +1,6 @@
 package io.shredlog.keyshards.shard;
 
+import java.util.function.IntToLongFunction;
 import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -215,6 +216,7 @@ final class OpenKeys {
     int used = places;
     int row = filledRows;
     long last = lastSlot;
+    readAhead(index, row, end, this::hashOfRow);
     for (; row < end && used < room && isRecorded.test(table.slot(row)); row++) {
       last = Math.max(last, table.slot(row));
       if (isLiving(row) && table.unwrap(row, keyring, key, 0)) {
@@ -254,13 +256,16 @@ final class OpenKeys {
   private void reindex(int cellCount) {
     int[] cells = new int[cellCount];
     for (int nth = 0; nth < places && !closed; nth++) {
+      if (nth % ROWS_PER_LOCK == 0) {
+        readAhead(cells, nth, Math.min(places, nth + ROWS_PER_LOCK), n -> hashAt(nthPlace(n)));
+      }
       list(nthPlace(nth), cells);
     }
     index = cells;
   }
 
   private void list(int place, int[] cells) {
-    long hash = IdHash.of(word(place, 0), word(place, 1));
+    long hash = hashAt(place);
     int at = homeOf(hash, cells);
     while (cells[at] != 0) {
       at = (at + 1) & (cells.length - 1);
@@ -268,24 +273,40 @@ final class OpenKeys {
     CELLS.setRelease(cells, at, ((int) hash & ~placeMask) | (place + 1));
   }
 
-  /** Each wait for memory is in a loop so short that many overlap. */
   private void guessPlaces(
       int[] cells, KeyIds ids, int[] entries, int from, int count, int[] group) {
     for (int n = 0; n < count; n++) {
       group[n] = homeOf(hashOf(ids, entries[from + n]), cells);
     }
-    long sum = 0;
-    for (int n = 0; n < count; n++) {
-      sum += cells[group[n]];
-    }
+    readAhead(cells, group, count);
     for (int n = 0; n < count; n++) {
       group[n] = placeAt(cells, nextLike(hashOf(ids, entries[from + n]), cells, group[n]));
     }
+    long sum = 0;
     for (int n = 0; n < count; n++) {
       sum += group[n] == NO_PLACE ? 0 : word(group[n], 0) + word(group[n], PLACE_WORDS - 1);
     }
-    if (sum == Long.MIN_VALUE) {
-      sink = sum;
+    keep(sum);
+  }
+
+  private void readAhead(int[] cells, int from, int to, IntToLongFunction hashes) {
+    int[] homes = new int[to - from];
+    Arrays.setAll(homes, n -> homeOf(hashes.applyAsLong(from + n), cells));
+    readAhead(cells, homes, homes.length);
+  }
+
+  /** In so short a loop, the waits for memory overlap. */
+  private void readAhead(int[] cells, int[] homes, int count) {
+    long sum = 0;
+    for (int n = 0; n < count; n++) {
+      sum += cells[homes[n]];
+    }
+    keep(sum);
+  }
+
+  private void keep(long sumOfReads) {
+    if (sumOfReads == Long.MIN_VALUE) {
+      sink = sumOfReads;
     }
   }
 
@@ -330,6 +351,15 @@ final class OpenKeys {
   private void set(int place, int nth, long word) {
     chunks[place >>> CHUNK_SHIFT].set(
         JAVA_LONG_UNALIGNED, startOf(place) + (long) nth * Long.BYTES, word);
+  }
+
+  private long hashAt(int place) {
+    return IdHash.of(word(place, 0), word(place, 1));
+  }
+
+  private long hashOfRow(int row) {
+    table.copyId(row, id, 0);
+    return IdHash.of(id[0], id[1]);
   }
 
   private int nthPlace(int nth) {
