@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ExtentCheck {
   /**
-   * Background work starts no record sooner than this after the last, and shares any that appends
-   * start.
+   * Background work starts its records on a beat of this length, so that all of a node's shards
+   * share one commit. It also shares any that appends start.
    */
-  private static final long BULK_GAP_NANOS = Duration.ofMillis(20).toNanos();
+  private static final long BULK_BEAT_NANOS = Duration.ofMillis(50).toNanos();
 
   private final Clock clock;
   private final int shard;
@@ -39,7 +39,6 @@ final class ExtentCheck {
   // Whoever comes while one record is under way shares the next.
   private boolean recording;
   private boolean nextIsDue;
-  private long begunNanos;
   private @Nullable CompletableFuture<Void> nextRecord;
 
   ExtentCheck(
@@ -50,7 +49,6 @@ final class ExtentCheck {
       Supplier<ShardTable> table,
       RecordedSlots slots) {
     this.clock = clock;
-    begunNanos = clock.nanos() - BULK_GAP_NANOS;
     this.slots = slots;
     this.shard = shard;
     this.view = view;
@@ -106,7 +104,7 @@ final class ExtentCheck {
   private synchronized CompletableFuture<Void> recordInTurn(Keys.Urgency urgency) {
     CompletableFuture<Void> turn = nextRecord == null ? new CompletableFuture<>() : nextRecord;
     nextRecord = turn;
-    long rest = urgency == Keys.Urgency.LIVE ? 0 : begunNanos + BULK_GAP_NANOS - clock.nanos();
+    long rest = urgency == Keys.Urgency.LIVE ? 0 : Math.floorMod(-clock.nanos(), BULK_BEAT_NANOS);
     if (rest > 0) {
       replica.loop().after(Duration.ofNanos(rest), () -> callFor(turn));
     } else {
@@ -146,7 +144,6 @@ final class ExtentCheck {
     nextRecord = null;
     nextIsDue = false;
     recording = true;
-    begunNanos = clock.nanos();
     return turn;
   }
 
