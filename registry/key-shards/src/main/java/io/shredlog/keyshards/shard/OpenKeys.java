@@ -1,6 +1,5 @@
 package io.shredlog.keyshards.shard;
 
-import java.util.function.IntToLongFunction;
 import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 
@@ -17,6 +16,7 @@ import java.lang.invoke.VarHandle;
 import java.lang.ref.Cleaner;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.IntToLongFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 

@@ -63,7 +63,9 @@ final class ShardLookup {
       settled = confirmWhole();
     } else {
       KeyIds strangers = strangers();
- if (urgency == Keys.Urgency.BULK) { shard.demand().missed(strangers.size()); }
+      if (urgency == Keys.Urgency.BULK) {
+        shard.demand().missed(strangers.size());
+      }
       if (strangers.size() == 0) {
         settled = shard.requireRecorded(slots);
         if (settled.state() == Future.State.SUCCESS) {
