@@ -121,7 +121,10 @@ final class LookupHandler {
       ShardLookup.Admission commits,
       Keys.Urgency urgency) {
     ShardMachine shard = hosted.require(question.shard());
-    // Callers stay with whoever answers, so a node that has handed over must send them on.
+    if (question.kind() == LookupRequest.Kind.PEEK) {
+ shard.recordedSlots().noteSlowLeader();
+ }
+ // Callers stay with whoever answers, so a node that has handed over must send them on.
     NodeId leader =
         node.groups().isFit(node.env().self()) ? null : shard.replica().status().leader();
     if (leader != null

@@ -35,6 +35,7 @@ final class RecordedSlots {
   private final int shard;
   private final AtomicLong nextSlot = new AtomicLong();
   private final AtomicBoolean resting = new AtomicBoolean();
+ private final AtomicBoolean leaderIsSlow = new AtomicBoolean();
 
   // Of the loop that calls catchUp.
   private CompletableFuture<?> asking = Futures.done();
@@ -92,15 +93,21 @@ final class RecordedSlots {
     node.env().threads().raftLoop().after(NEWS_GAP, rested);
   }
 
+  /** News may then never come, so {@link #catchUp} doesn't wait for it. */
+  void noteSlowLeader() {
+    leaderIsSlow.set(true);
+  }
+
   /**
    * Makes up for news that was missed, or that waits behind a record. Called often, on one loop.
    */
   void catchUp(ShardTable table, long nowNanos) {
-    boolean whole = include(table.nextSlot() - 1);
+    boolean due = leaderIsSlow.getAndSet(false) || nowNanos - askAtNanos >= 0;
+ boolean whole = include(table.nextSlot() - 1);
     if (nextSlot.get() != lastSeen || (whole && lastSeen > 0)) {
       lastSeen = nextSlot.get();
       askAtNanos = nowNanos + PATIENCE_NANOS;
-    } else if (!whole && asking.isDone() && nowNanos - askAtNanos >= 0) {
+    } else if (!whole && asking.isDone() && due) {
       askAtNanos = nowNanos + PATIENCE_NANOS;
       asking =
           view.ledger()
