@@ -31,8 +31,7 @@ final class ExtentRecorder {
 
   /** Commits a record, on the leader. */
   CompletableFuture<Outcome> record(
-      Replica<CompletableFuture<Outcome>> replica,
-      String cluster,
+      Replica<CompletableFuture<Outcome>> replica, RecordPace pace, String cluster,
       Command.Witness witness,
       long nowMillis) {
     if (!replica.status().leading()) {
@@ -50,8 +49,8 @@ final class ExtentRecorder {
                       .alreadyRecorded(cluster, witness)
                       .orElseThrow(LedgerCalls::notTheOwner));
     }
-    return replica
-        .propose(Command.FORMAT.encode(new Command.Asked(cluster, nowMillis, witness)))
+    byte[] command = Command.FORMAT.encode(new Command.Asked(cluster, nowMillis, witness));
+    return pace.inTurn(() -> replica.propose(command))
         .thenCompose(applied -> applied);
   }
 
