@@ -31,7 +31,9 @@ final class ExtentRecorder {
 
   /** Commits a record, on the leader. */
   CompletableFuture<Outcome> record(
-      Replica<CompletableFuture<Outcome>> replica, RecordPace pace, String cluster,
+      Replica<CompletableFuture<Outcome>> replica,
+      RecordPace pace,
+      String cluster,
       Command.Witness witness,
       long nowMillis) {
     if (!replica.status().leading()) {
@@ -50,8 +52,7 @@ final class ExtentRecorder {
                       .orElseThrow(LedgerCalls::notTheOwner));
     }
     byte[] command = Command.FORMAT.encode(new Command.Asked(cluster, nowMillis, witness));
-    return pace.inTurn(() -> replica.propose(command))
-        .thenCompose(applied -> applied);
+    return pace.inTurn(() -> replica.propose(command)).thenCompose(applied -> applied);
   }
 
   /** Takes each committed command that may concern it, and gives the outcome of a record. */

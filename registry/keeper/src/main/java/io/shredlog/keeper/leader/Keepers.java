@@ -2,6 +2,7 @@ package io.shredlog.keeper.leader;
 
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.DiskId;
+import io.shredlog.env.Env;
 import io.shredlog.env.NodeId;
 import io.shredlog.keeper.custody.CustodyCalls;
 import io.shredlog.keeper.custody.CustodyCalls.Settled;
@@ -199,8 +200,14 @@ final class Keepers {
   private void deposit(CandidateRoot candidate, Keeper keeper, Peer peer) {
     peer.depositing = true;
     var deposit = candidate.depositFor(keeper);
+    Env env = term.env();
+    // Encoding a storm's pages would keep the ledger's loop from renewing leases.
     term.when(
-        term.env().rpc().call(keeper.node(), CustodyCalls.DEPOSIT, deposit, DEPOSIT_TIMEOUT),
+        env.threads()
+            .live()
+            .compose(
+                () ->
+                    env.rpc().call(keeper.node(), CustodyCalls.DEPOSIT, deposit, DEPOSIT_TIMEOUT)),
         _ -> {
           peer.depositing = false;
           deposit.share().wipe();

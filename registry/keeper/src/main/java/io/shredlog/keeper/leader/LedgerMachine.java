@@ -42,7 +42,7 @@ public final class LedgerMachine implements StateMachine<CompletableFuture<Outco
 
   private final KeeperSetup setup;
   private final StepQueue steps;
- private final RecordPace recordPace;
+  private final RecordPace recordPace;
   private final LeaseSuccession succession = new LeaseSuccession();
   private volatile @Nullable Replica<CompletableFuture<Outcome>> replica;
 
@@ -59,7 +59,7 @@ public final class LedgerMachine implements StateMachine<CompletableFuture<Outco
   public LedgerMachine(KeeperSetup setup) {
     this.setup = setup;
     steps = new StepQueue(setup.loop());
- recordPace = new RecordPace(setup.env().clock(), setup.env().threads().raftLoop());
+    recordPace = new RecordPace(setup.env().clock(), setup.env().threads().raftLoop());
   }
 
   /** Starts answering. Until the replica is open and leads, every call is refused retriably. */
@@ -113,7 +113,8 @@ public final class LedgerMachine implements StateMachine<CompletableFuture<Outco
       long now = setup.env().clock().epochMillis();
       return replica()
           .loop()
-          .compose(() -> recorder.record(replica(), recordPace, submission.cluster(), witness, now));
+          .compose(
+              () -> recorder.record(replica(), recordPace, submission.cluster(), witness, now));
     }
     return setup.loop().compose(() -> leader().submit(submission));
   }

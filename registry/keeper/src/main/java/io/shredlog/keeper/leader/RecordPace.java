@@ -4,10 +4,10 @@ import io.shredlog.env.Clock;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Has records of new keys share commits. Each commit costs every keeper a sync and several wake-ups
@@ -54,9 +54,10 @@ final class RecordPace {
 
   private <T> CompletableFuture<T> timed(CompletableFuture<T> commit) {
     long began = begunNanos;
-    return commit.whenComplete((_, _) -> {
-      long took = Math.min(clock.nanos() - began, LONGEST_GAP_NANOS);
-      usualCommitNanos += (took - usualCommitNanos) / 8;
-    });
+    return commit.whenComplete(
+        (_, _) -> {
+          long took = Math.min(clock.nanos() - began, LONGEST_GAP_NANOS);
+          usualCommitNanos += (took - usualCommitNanos) / 8;
+        });
   }
 }

@@ -23,10 +23,13 @@ class RecordPaceTest {
 
   private CompletableFuture<Start> record(Duration commit) {
     long asked = world.nanos();
-    return loop.compose(() -> pace.inTurn(() -> {
-      var start = new Start(world.nanos(), (world.nanos() - asked) / 1_000_000);
-      return loop.sleep(commit).thenApply(_ -> start);
-    }));
+    return loop.compose(
+        () ->
+            pace.inTurn(
+                () -> {
+                  var start = new Start(world.nanos(), (world.nanos() - asked) / 1_000_000);
+                  return loop.sleep(commit).thenApply(_ -> start);
+                }));
   }
 
   private List<Start> oneEachMillisecond(Duration commit) {
@@ -40,7 +43,8 @@ class RecordPaceTest {
 
   @Test
   void frequentRecordsShareCommits() {
-    assertThat(oneEachMillisecond(ofMillis(4)).stream().map(Start::atNanos).distinct()).hasSizeBetween(95, 115);
+    assertThat(oneEachMillisecond(ofMillis(4)).stream().map(Start::atNanos).distinct())
+        .hasSizeBetween(95, 115);
   }
 
   @Test

@@ -122,9 +122,9 @@ final class LookupHandler {
       Keys.Urgency urgency) {
     ShardMachine shard = hosted.require(question.shard());
     if (question.kind() == LookupRequest.Kind.PEEK) {
- shard.recordedSlots().noteSlowLeader();
- }
- // Callers stay with whoever answers, so a node that has handed over must send them on.
+      shard.recordedSlots().noteSlowLeader();
+    }
+    // Callers stay with whoever answers, so a node that has handed over must send them on.
     NodeId leader =
         node.groups().isFit(node.env().self()) ? null : shard.replica().status().leader();
     if (leader != null

@@ -35,7 +35,7 @@ final class RecordedSlots {
   private final int shard;
   private final AtomicLong nextSlot = new AtomicLong();
   private final AtomicBoolean resting = new AtomicBoolean();
- private final AtomicBoolean leaderIsSlow = new AtomicBoolean();
+  private final AtomicBoolean leaderIsSlow = new AtomicBoolean();
 
   // Of the loop that calls catchUp.
   private CompletableFuture<?> asking = Futures.done();
@@ -103,7 +103,7 @@ final class RecordedSlots {
    */
   void catchUp(ShardTable table, long nowNanos) {
     boolean due = leaderIsSlow.getAndSet(false) || nowNanos - askAtNanos >= 0;
- boolean whole = include(table.nextSlot() - 1);
+    boolean whole = include(table.nextSlot() - 1);
     if (nextSlot.get() != lastSeen || (whole && lastSeen > 0)) {
       lastSeen = nextSlot.get();
       askAtNanos = nowNanos + PATIENCE_NANOS;
