@@ -18,6 +18,7 @@ The logs of the runs at 99 showed that such a machine gave its background work 2
 | Where two of three replicas were slow, the third sealed everything, and so could audit nothing. | A lender can audit, from pages that the replica reads for it. |
 
 A lender can only pass a range. A difference may have causes that only a replica knows, such as an amendment, so the replica then audits it again. Ranges with quarantined events, and later generations, are not lent.
+At first a lender gave a range back at its first difference, before asking whether an erasure explained it. The tests erased nobody, and passed. On twelve machines with ten erasures a second, 20 lent audits came back, and some then took a minute.
 
 We didn't let a sealer audit its own range, which would have been simplest, since one machine's fault could then pass itself. We also didn't raise the background threads' priority on a full machine, whose appends are already slow enough for it to lose its leaderships.
 

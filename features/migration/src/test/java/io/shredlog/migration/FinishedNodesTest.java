@@ -9,6 +9,7 @@ import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.env.NodeId;
+import io.shredlog.keeper.ErasureState;
 import io.shredlog.planted.InsecurePlantedFault;
 import io.shredlog.records.Event;
 import java.time.Duration;
@@ -79,13 +80,28 @@ class FinishedNodesTest {
     LOG_NODES.forEach(id -> quayside.slowBackfill(id, Duration.ofSeconds(60)));
     quayside.beginBackfill(0);
 
-    quayside.eventually(
-        "the audit",
-        Duration.ofSeconds(50),
-        () -> quayside.status().eventsVerified() == 2000L * history.size());
+    awaitAudit();
     LOG_NODES.forEach(id -> quayside.slowBackfill(id, Duration.ZERO));
     quayside.backfill().cutover().retire();
     assertHistoryIsWhole();
+  }
+
+  @Test
+  void anErasureDuringItsAuditDoesNotSendTheRangeBack() {
+    LOG_NODES.forEach(id -> quayside.slowBackfill(id, Duration.ofSeconds(120)));
+    quayside
+        .world
+        .network()
+        .intercept(
+            (_, _, method, _) ->
+                Duration.ofMillis(method.equals("migration.audit-page") ? 500 : 0));
+    quayside.beginBackfill(0);
+    for (int person = 1; person <= 40; person++) {
+      quayside.erase(ErasureState.KEY_DESTROYED, Integer.toString(person));
+      quayside.world.runFor(Duration.ofMillis(700));
+    }
+
+    awaitAudit();
   }
 
   @Test
@@ -121,6 +137,13 @@ class FinishedNodesTest {
 
     assertThat(quayside.status().mismatches()).isPositive();
     assertThat(quayside.status().eventsVerified()).isZero();
+  }
+
+  private void awaitAudit() {
+    quayside.eventually(
+        "the audit",
+        Duration.ofSeconds(50),
+        () -> quayside.status().eventsVerified() == 2000L * history.size());
   }
 
   private void assertHistoryIsWhole() {

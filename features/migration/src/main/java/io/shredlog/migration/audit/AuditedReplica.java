@@ -6,7 +6,6 @@ import io.shredlog.migration.lending.Wanted;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
-import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.View;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +15,8 @@ import java.util.function.IntFunction;
 interface AuditedReplica {
   PartitionId id();
 
-  PartitionState state();
+  /** Whether an amendment of the policy is known, which may excuse a difference. */
+  boolean isAmended(int generation);
 
   CompletableFuture<StoredPage> readStored(
       int generation, long offset, int maxBytes, int largestEventBytes);
@@ -35,8 +35,8 @@ interface AuditedReplica {
     }
 
     @Override
-    public PartitionState state() {
-      return partition.state();
+    public boolean isAmended(int generation) {
+      return partition.state().versionsOf(generation).size() > 1;
     }
 
     @Override

@@ -21,7 +21,6 @@ import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
-import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.View;
@@ -188,8 +187,8 @@ public final class RangeAudits {
     }
 
     @Override
-    public PartitionState state() {
-      throw leftToReplica();
+    public boolean isAmended(int generation) {
+      return false;
     }
 
     @Override

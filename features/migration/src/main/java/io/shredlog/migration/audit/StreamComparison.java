@@ -95,7 +95,8 @@ final class StreamComparison {
     // And a replica may have been sent its plaintext as an earlier version of the policy scrubbed
     // it.
     EventBatch sealedEarlier =
-        flaw == SealCheck.Flaw.CHANGED && (extent.generation() > 1 || isAmended())
+        flaw == SealCheck.Flaw.CHANGED
+                && (extent.generation() > 1 || extent.partition().isAmended(extent.generation()))
             ? check.unlessErasedSince(extent.generation() == 1)
             : null;
     if (sealedEarlier != null) {
@@ -133,10 +134,6 @@ final class StreamComparison {
     return old.type().equals(fresh.type())
         || extent.generation() > 1
         || fresh.type().equals(Policy.UNKNOWN_TYPE);
-  }
-
-  private boolean isAmended() {
-    return extent.partition().state().versionsOf(extent.generation()).size() > 1;
   }
 
   private void takeSame(long offset) {
