@@ -6,6 +6,7 @@ import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.GeneralPath;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Misplacement;
@@ -40,8 +41,9 @@ final class FramedStream {
   final Map<SchemaId, Schema> schemas = new HashMap<>();
   final StreamRules rules;
 
-  private final Set<KeyId> erased = new HashSet<>();
-  private final Opening opening = new Opening();
+  final Set<KeyId> erased = new HashSet<>();
+  final Opening opening = new Opening();
+  final Opening general = GeneralPath.opening();
 
   FramedStream(String policy) {
     rules =
@@ -172,7 +174,14 @@ final class FramedStream {
     return open(List.of(sealed)).getFirst();
   }
 
+  /** Also holds the result against the general path's. */
   List<Event> open(List<Event> sealed) {
+    List<Event> opened = openBy(opening, sealed);
+    assertThat(opened).isEqualTo(openBy(general, sealed));
+    return opened;
+  }
+
+  List<Event> openBy(Opening opening, List<Event> sealed) {
     var keys = new KeyBatch();
     opening.collect(EventBatch.of(sealed), keys);
     lookUp(keys);

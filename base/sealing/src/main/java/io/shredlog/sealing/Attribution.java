@@ -202,13 +202,12 @@ final class Attribution {
             && headers + (erasedMark < 0 ? 0 : 1) == events.headerCount(event)
             && (!isMasked || classifier.hasJsonValue(events, event));
     Entity entity = classifier.classify(events, event, headers, isMasked && !mayHaveProgram);
-    SkeletonPlan shape =
+    ProgramShelf shape =
         mayHaveProgram && entity.json() && classifier.unknownSchema == null
-            ? classifier.shape
+            ? shapeOf(entity)
             : null;
     boolean isFrequent = shape != null && shape.meet(skeletonsLately);
-    EventProgram known =
-        shape == null ? null : shape.programFor(events, event, isMasked, classifier.fit);
+    EventProgram known = programFor(shape, events, event, isMasked);
     if (known != null && follow(known, entity, events, event, holes)) {
       return;
     }
@@ -228,8 +227,31 @@ final class Attribution {
     walk.finish(events, event, headers);
     conclude(events, event, form, isMasked, holes);
     if (shape != null && known == null && reason == null && shape.isDueForRecording(isFrequent)) {
-      shape.add(new ProgramRecorder(this, shape, events, event, holes, first).record(headers));
+      shape.add(new ProgramRecorder(this, events, event, holes, first).record(shape, headers));
     }
+  }
+
+  /** The shape of the value just classified, if it is known and may have programs. */
+  private @Nullable ProgramShelf shapeOf(Entity entity) {
+    if (classifier.value.encoding() != Payload.Encoding.BINARY) {
+      return classifier.shape;
+    }
+    BinaryTape tape = classifier.value.binaryTape();
+    if (!tape.isOutlined() || tape.isReordered() || !tape.overrides().isEmpty()) {
+      return null;
+    }
+    BinaryShape shape = rules.policy().binaryShapes().find(entity, classifier.typeIn(false), tape);
+    return shape != null && shape.spots().length <= BinaryShape.MOST_PROGRAM_SPOTS ? shape : null;
+  }
+
+  private @Nullable EventProgram programFor(
+      @Nullable ProgramShelf shape, EventBatch events, int event, boolean isMasked) {
+    if (shape instanceof BinaryShape binary) {
+      return binary.programFor(events, event, classifier.value.binaryTape());
+    }
+    return shape instanceof SkeletonPlan json
+        ? json.programFor(events, event, isMasked, classifier.fit)
+        : null;
   }
 
   private void beginMasked(
@@ -252,13 +274,16 @@ final class Attribution {
     IdReader ids = walk.ids;
     idsAreVerbatim = true;
     for (int person = 0; person < known.ids().length; person++) {
-      if (!EventProgram.hash(known.ids()[person], events, event, classifier.fit, ids)
+      if (!EventProgram.hash(known.ids()[person], events, event, classifier, ids)
           || cast.people.add(ids.hash.hi, ids.hash.lo) != person) {
         return false;
       }
       idsAreVerbatim &= ids.isVerbatim;
     }
-    known.addHoles(events, event, classifier.fit, holes);
+    if (!known.addHoles(events, event, classifier, walk.found.binary, holes)) {
+      return false;
+    }
+    walk.found.pathBytes = known.pathBytes();
     // Storing a reference costs a memory fence under some collectors.
     if (program != known) {
       program = known;

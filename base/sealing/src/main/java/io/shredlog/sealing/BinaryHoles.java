@@ -28,7 +28,6 @@ final class BinaryHoles {
   private static final byte[] KEY_ROOT = JsonText.bytesOf(FieldPath.KEY_ROOT);
   private static final byte[] INSIDE = JsonText.bytesOf(FieldPath.INSIDE);
 
-  private final PersonalSpans found;
   private final Tape[] tapes;
   private final int[] trail;
   private final boolean[] namesSealed;
@@ -41,8 +40,7 @@ final class BinaryHoles {
   private final int[] around = new int[PersonalSpans.MOST_LEVELS];
 
   /** The arrays are the walk's, and say where it is. */
-  BinaryHoles(PersonalSpans found, Tape[] tapes, int[] trail, boolean[] namesSealed) {
-    this.found = found;
+  BinaryHoles(Tape[] tapes, int[] trail, boolean[] namesSealed) {
     this.tapes = tapes;
     this.trail = trail;
     this.namesSealed = namesSealed;
@@ -123,7 +121,7 @@ final class BinaryHoles {
   }
 
   /** Adds the lengths around a hole that no hole before it has, and returns how many there are. */
-  int enclose(BinaryTape tape, Site site, boolean inKey) {
+  int enclose(BinaryTape tape, Site site, boolean inKey, PersonalSpans found) {
     int level = 0;
     for (int code : site.around()) {
       int at = (code & 1) == 0 ? tape.outerLength(code >> 1) : tape.knownLength(code >> 1);

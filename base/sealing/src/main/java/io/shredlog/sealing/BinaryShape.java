@@ -1,24 +1,31 @@
 package io.shredlog.sealing;
 
+import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.Rule;
 import io.shredlog.sealing.schema.BinaryTape;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What an entity's rules make of every Avro or Protobuf document of one outline: where to look.
- *
- * @param typeValue the value that gave the entity type, or -1
- */
-record BinaryShape(Entity entity, int typeValue, BinaryTape.Outline outline, Spot[] spots) {
+/** What an entity's rules make of every Avro or Protobuf document of one outline: where to look. */
+final class BinaryShape extends ProgramShelf {
+  /** A program has a bit for each. */
+  static final int MOST_PROGRAM_SPOTS = Long.SIZE;
+
   /**
    * A value that is an id, or personal, or both, unless it turns out null or a placeholder.
    *
    * @param slots see {@link Walk#slotsOf}
    * @param site null if the value is clear
    */
-  record Spot(int value, Place place, Rule rule, int[] slots, BinaryHoles.@Nullable Site site) {}
+  record Spot(int value, Place place, Rule rule, int[] slots, BinaryHoles.@Nullable Site site) {
+    /** Whether it is neither an id nor a hole in that document, being null or left out. */
+    boolean isVacant(BinaryTape tape) {
+      return tape.isNull(value)
+          || (tape.isAbsent(value) && (place.valueIds().length > 0 || rule.isUndeclared()));
+    }
+  }
 
   /** The shapes that one policy has met lately. Threads share it, and may lose each other's. */
   static final class Cache {
@@ -46,6 +53,47 @@ record BinaryShape(Entity entity, int typeValue, BinaryTape.Outline outline, Spo
       return ((tape.outlineHash() + entity.name().hashCode()) * 0x9e3779b9)
           >>> (Integer.SIZE - SLOT_BITS);
     }
+  }
+
+  private final Entity entity;
+  private final int typeValue;
+  private final BinaryTape.Outline outline;
+  private final Spot[] spots;
+
+  /** The value that gave the entity type is -1 if none did. */
+  BinaryShape(Entity entity, int typeValue, BinaryTape.Outline outline, Spot[] spots) {
+    super(Arrays.hashCode(outline.codes()) + entity.name().hashCode());
+    this.entity = entity;
+    this.typeValue = typeValue;
+    this.outline = outline;
+    this.spots = spots;
+  }
+
+  Entity entity() {
+    return entity;
+  }
+
+  Spot[] spots() {
+    return spots;
+  }
+
+  /** A bit for each spot that is vacant in the document. */
+  long vacancies(BinaryTape tape) {
+    long vacant = 0;
+    for (Spot spot : spots) {
+      vacant = vacant << 1 | (spot.isVacant(tape) ? 1 : 0);
+    }
+    return vacant;
+  }
+
+  @Nullable EventProgram programFor(EventBatch events, int event, BinaryTape tape) {
+    long vacant = vacancies(tape);
+    for (EventProgram program : programs) {
+      if (program == null || (program.vacancies() == vacant && program.fitsAround(events, event))) {
+        return program;
+      }
+    }
+    return null;
   }
 
   @SuppressWarnings("ReferenceEquality")

@@ -14,7 +14,10 @@ import java.util.Map;
  * order, then {@link #write}.
  */
 final class EnvelopeWriter {
-  /** The format of an event with a hole in its key's JSON or inside a string. Most have 1. */
+  /** The format of most events. */
+  static final int PLAIN_FORMAT = 1;
+
+  /** The format of an event with a hole in its key's JSON or inside a string. */
   static final int NESTED_FORMAT = 2;
 
   /** The format of an event with a hole in Avro or Protobuf. */
@@ -44,8 +47,7 @@ final class EnvelopeWriter {
   private final List<Move> moves = new ArrayList<>();
   private final Bytes directory = new Bytes();
   private final Bytes places = new Bytes();
-  private final Bytes layout = new Bytes();
-  private final Bytes paths = new Bytes();
+  private final BinaryNotes notes = new BinaryNotes();
   private final Map<String, byte[]> typeNames = new HashMap<>();
   private int firstPerson;
   private int people;
@@ -73,8 +75,7 @@ final class EnvelopeWriter {
       moves.clear();
     }
     places.clear();
-    layout.clear();
-    paths.clear();
+    notes.clear();
     lengths = 0;
     lastEnvelope = 0;
     lastValuePlace = 0;
@@ -118,13 +119,11 @@ final class EnvelopeWriter {
   }
 
   private void note(int hole, int blankLength) {
-    layout.putVarint(holes.position(hole));
     if (holes.isLength(hole)) {
       lengths++;
+      notes.addLength(holes.position(hole));
     } else {
-      byte[] path = holes.note(hole).path();
-      layout.putVarint(blankLength);
-      paths.putField(path, 0, path.length);
+      notes.add(holes.position(hole), blankLength, holes.note(hole).path());
     }
   }
 
@@ -220,9 +219,7 @@ final class EnvelopeWriter {
       directory.putVarint((long) contents.size() + lengths);
       directory.put(places.array(), 0, places.size());
       if (format == BINARY_FORMAT) {
-        directory.putVarint((long) layout.size() + paths.size());
-        directory.put(layout.array(), 0, layout.size());
-        directory.put(paths.array(), 0, paths.size());
+        notes.writeTo(directory);
       }
     }
     return sealedBytes;

@@ -5,14 +5,19 @@ import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.json.Skeletons;
 import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.policy.PersonRule;
+import io.shredlog.sealing.schema.BinaryTape;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What {@link Attribution} found in one event, in a form that holds for any other of its skeleton
- * that passes some checks. It knows no rules: see {@link ProgramRecorder}. Threads share it.
+ * or outline that passes some checks. It knows no rules: see {@link ProgramRecorder}. Threads share
+ * it.
  *
  * @param isMasked whether its last header is our list of what is erased, and not a producer's
  * @param nulls the landmarks of the spots that must be null, and {@code filled} of the others
+ * @param vacancies in place of those, for Avro and Protobuf: see {@link BinaryShape#vacancies}
+ * @param pathBytes the size of the paths of its holes in Avro or Protobuf
  * @param ids one for each person, in their order
  */
 record EventProgram(
@@ -21,12 +26,17 @@ record EventProgram(
     Header[] headers,
     int[] nulls,
     int[] filled,
+    long vacancies,
+    int pathBytes,
     IdPlace[] ids,
     Hole[] holes,
     SealedLayout.Cache layouts) {
 
   /** Stands for the landmarks of an id that is the record key. */
   static final int IN_KEY = -1;
+
+  /** Stands for the end of an id in Avro or Protobuf, whose start is its number on the tape. */
+  static final int ON_TAPE = -2;
 
   /** What a record key or a header's value must be. */
   enum Presence {
@@ -51,14 +61,19 @@ record EventProgram(
       PersonRule.@Nullable Binary as,
       boolean wasHexadecimal) {}
 
-  /** A hole. The start and end of one in the value are landmarks, and a header's are its number. */
-  record Hole(Kind kind, int start, int end, int owner) {}
+  /**
+   * A hole. The start and end of one in JSON are landmarks. A header's are its number, and so are
+   * those of a value in Avro or Protobuf, which alone has a site.
+   */
+  record Hole(
+      Kind kind, int start, int end, int position, int owner, BinaryHoles.@Nullable Site site) {
+    PersonalSpans.Note note() {
+      return Objects.requireNonNull(site).note();
+    }
+  }
 
   /** Whether an event of its skeleton has the same headers, and its nulls in the same places. */
   boolean fits(EventBatch events, int event, Skeletons.Fit fit) {
-    if (events.headerCount(event) != headers.length || !key.allows(events.keyLength(event))) {
-      return false;
-    }
     byte[] bytes = events.bytes();
     boolean fits = true;
     for (int spot : nulls) {
@@ -67,6 +82,14 @@ record EventProgram(
     for (int spot : filled) {
       fits &= bytes[fit.position(spot)] != 'n';
     }
+    return fits && fitsAround(events, event);
+  }
+
+  /** Whether an event's key and headers suit it. */
+  boolean fitsAround(EventBatch events, int event) {
+    byte[] bytes = events.bytes();
+    boolean fits =
+        events.headerCount(event) == headers.length && key.allows(events.keyLength(event));
     for (int nth = 0; fits && nth < headers.length; nth++) {
       Header header = headers[nth];
       int length = events.headerValueLength(event, nth);
@@ -89,14 +112,16 @@ record EventProgram(
    * that bring a second id with them.
    */
   static boolean hash(
-      IdPlace id, EventBatch events, int event, Skeletons.Fit fit, IdReader reader) {
+      IdPlace id, EventBatch events, int event, Classifier classifier, IdReader reader) {
     boolean read;
     if (id.start == IN_KEY) {
       read =
           reader.readBytes(events.bytes(), events.keyStart(event), events.keyLength(event), id.as);
+    } else if (id.end == ON_TAPE) {
+      read = reader.readValue(classifier.value.binaryTape(), id.start, id.as);
     } else {
-      int start = fit.position(id.start);
-      read = reader.readValue(events.bytes(), start, fit.position(id.end) - start);
+      int start = classifier.fit.position(id.start);
+      read = reader.readValue(events.bytes(), start, classifier.fit.position(id.end) - start);
     }
     if (!read || reader.namesNobody()) {
       return false;
@@ -105,15 +130,31 @@ record EventProgram(
     return reader.former == null && reader.alias == null;
   }
 
-  /** Appends the holes of an event that fits. */
-  void addHoles(EventBatch events, int event, Skeletons.Fit fit, PersonalSpans to) {
-    for (Hole hole : holes) {
+  /**
+   * Appends the holes of an event that fits. False, having added none, if it has other lengths
+   * around them: an outline does not say how a list is cut into blocks.
+   */
+  boolean addHoles(
+      EventBatch events, int event, Classifier classifier, BinaryHoles lengths, PersonalSpans to) {
+    Skeletons.Fit fit = classifier.fit;
+    int first = to.size();
+    for (int nth = 0; nth < holes.length; nth++) {
+      Hole hole = holes[nth];
       if (hole.kind == Kind.JSON_VALUE) {
         int start = fit.position(hole.start);
         to.add(Kind.JSON_VALUE, start, fit.position(hole.end) - start, 0, hole.owner);
+      } else if (hole.site != null) {
+        BinaryTape tape = classifier.value.binaryTape();
+        int level = lengths.enclose(tape, hole.site, false, to);
+        if (level != hole.position || to.size() != first + nth) {
+          to.truncate(first);
+          return false;
+        }
+        to.setNote(first + nth, hole.site.note());
+        to.add(Kind.BINARY, tape.start(hole.start), tape.length(hole.start), level, hole.owner);
       } else if (hole.kind == Kind.KEY) {
         to.add(Kind.KEY, events.keyStart(event), events.keyLength(event), 0, hole.owner);
-      } else {
+      } else if (hole.kind == Kind.HEADER_VALUE) {
         int start = events.headerValueStart(event, hole.start);
         to.add(
             Kind.HEADER_VALUE,
@@ -123,5 +164,6 @@ record EventProgram(
             hole.owner);
       }
     }
+    return true;
   }
 }

@@ -4,7 +4,6 @@ import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.json.JsonDocument;
-import io.shredlog.sealing.schema.Wire;
 import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -37,8 +36,7 @@ final class EventRewriter {
   private final BitSet lost = new BitSet();
   private final JsonDocument spare = new JsonDocument();
 
-  // At each level, how much the holes since the last length have grown. Between calls it is zero.
-  private final int[] growth = new int[PersonalSpans.MOST_LEVELS + 1];
+  private final EnclosingLengths lengths = new EnclosingLengths();
 
   /** By edit, the holes that are not listed where they lie. */
   private final Map<Integer, Move> moves = new HashMap<>();
@@ -334,31 +332,22 @@ final class EventRewriter {
     put(events.bytes(), copied, from + oldLength - copied, out);
   }
 
-  /** Gives each length that encloses a hole its new value. It keeps any padding that it had. */
   private void fillLengths(int first, int end) {
     for (int edit = end - 1; edit >= first; edit--) {
       int hole = firstHole + edit;
-      int level = holes.level(hole);
+      int size = holes.length(hole);
       if (holes.isLength(hole)) {
-        int inside = growth[level + 1];
-        growth[level + 1] = 0;
-        growth[level] += inside;
-        changeLength(edit, holes.isZigzag(hole) ? 2L * inside : inside);
+        int fill = fills.size();
+        byte[] room = fills.reserve(EnclosingLengths.MOST_BYTES);
+        fills.setSize(
+            lengths.rewrite(
+                events.bytes(), holes.start(hole), size, holes.position(hole), room, fill));
+        edits.set(edit, FILL_START, fill);
+        edits.set(edit, FILL_LENGTH, fills.size() - fill);
+      } else if (fillLength(edit) != KEEP) {
+        lengths.grow(holes.position(hole), fillLength(edit) - size);
       }
-      int fillLength = edits.get(edit, FILL_LENGTH);
-      growth[level] += fillLength == KEEP ? 0 : fillLength - holes.length(hole);
     }
-    growth[0] = 0;
-  }
-
-  private void changeLength(int edit, long change) {
-    int start = holes.start(firstHole + edit);
-    int size = holes.length(firstHole + edit);
-    long old = Wire.read(events.bytes(), start, start + size);
-    int fill = fills.size();
-    Wire.put(old + change, size == 1 ? 0 : size - Wire.size(old), fills);
-    edits.set(edit, FILL_START, fill);
-    edits.set(edit, FILL_LENGTH, fills.size() - fill);
   }
 
   private void writeProducerHeaders(int first, Bytes out) {

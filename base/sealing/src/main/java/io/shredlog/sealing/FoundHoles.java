@@ -30,7 +30,7 @@ final class FoundHoles {
 
   // A sealed event lists the paths of its binary holes, and they can be far longer than the event.
   private static final int MOST_PATH_BYTES = 8 << 20;
-  private static final int FREE_PATH_BYTES = 64 << 10;
+  static final int FREE_PATH_BYTES = 64 << 10;
   private static final int MOST_PATH_BYTES_A_BYTE = 256;
 
   private static final byte[] NULL = JsonText.bytesOf("null");
@@ -63,7 +63,7 @@ final class FoundHoles {
 
   private final EventPeople cast;
   private final Tape[] tapes;
-  private final BinaryHoles binary;
+  final BinaryHoles binary;
   private long mostPathBytes;
   private int innerHoles;
   private boolean isRebuilt;
@@ -72,7 +72,7 @@ final class FoundHoles {
   FoundHoles(EventPeople cast, Tape[] tapes, int[] trail, boolean[] namesSealed) {
     this.cast = cast;
     this.tapes = tapes;
-    this.binary = new BinaryHoles(holes, tapes, trail, namesSealed);
+    this.binary = new BinaryHoles(tapes, trail, namesSealed);
   }
 
   /**
@@ -203,7 +203,7 @@ final class FoundHoles {
       return false;
     }
     pathBytes += path;
-    int level = binary.enclose(tape, site, inKey);
+    int level = binary.enclose(tape, site, inKey, holes);
     while (paths != null && paths.size() < holes.size()) {
       paths.add("");
     }

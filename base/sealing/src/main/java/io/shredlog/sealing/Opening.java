@@ -358,7 +358,7 @@ public final class Opening {
 
   /** Appends an event's body if {@link #onePass} can, and otherwise returns false. */
   boolean openInOnePass(int event, Bytes body) {
-    if (!usesOnePass || starts.get(event, FORMAT) != ProgramWriter.FORMAT) {
+    if (!usesOnePass) {
       return false;
     }
     int first = starts.get(event, FIRST_ENVELOPE);
@@ -371,14 +371,30 @@ public final class Opening {
       }
       envelopes.set(envelope, NEXT_FILL, 0);
     }
-    return onePass.open(events, event, first, end - first, starts.get(event, NONCE_START), body);
+    return onePass.open(
+        events,
+        event,
+        first,
+        end - first,
+        starts.get(event, NONCE_START),
+        starts.get(event, FORMAT),
+        body);
   }
 
   /** Leaves the holes of the event just opened in one pass, and their fills' lengths. */
   void listHoles(int event) {
-    holes.clear();
+    forgetHoles();
+    notes.reset(events.bytes(), onePass.pathsStart, onePass.pathsEnd);
     editor.beginListing(events, event);
-    onePass.list(events.valueStart(event), holes, editor);
+    onePass.list(holes, editor);
+  }
+
+  private void forgetHoles() {
+    holes.clear();
+    paths.truncate(0);
+    if (!enclosedPaths.isEmpty()) {
+      enclosedPaths.clear();
+    }
   }
 
   /** Readies the cipher for an envelope, and returns the size of its plaintext. */
@@ -409,12 +425,8 @@ public final class Opening {
   }
 
   private void unsealEnvelopes(int event, boolean withhold) {
-    holes.clear();
+    forgetHoles();
     notes.reset(events.bytes(), 0, 0);
-    paths.truncate(0);
-    if (!enclosedPaths.isEmpty()) {
-      enclosedPaths.clear();
-    }
     editor.begin(events, event, Form.SEALED, 0);
     int first = starts.get(event, FIRST_ENVELOPE);
     int count = starts.get(event + 1, FIRST_ENVELOPE) - first;
@@ -465,11 +477,7 @@ public final class Opening {
     int afterNotes = notes.position() + notes.remaining();
     for (int left = total; left > 0; left--) {
       int tag = cursor.varint(0, count * kinds - 1);
-      // Dividing by a constant is several times quicker.
-      int nth =
-          kinds == Kind.countIn(1)
-              ? tag / Kind.countIn(1)
-              : kinds == Kind.ALL.length ? tag / Kind.ALL.length : tag / Kind.countIn(2);
+      int nth = Kind.envelopeOf(tag, kinds);
       Kind kind = Kind.ALL[tag - nth * kinds];
       int envelope = firstEnvelope + nth;
       if (kind.isBinary() && kind.isInKey()) {
@@ -504,7 +512,7 @@ public final class Opening {
   /** Returns the hole's place. A key that the reader library was not given ends at -1. */
   private int readBinaryHole(Kind kind, int before, int end, int envelope) {
     int place = before + cursor.varint(0, end < 0 ? Integer.MAX_VALUE : end - before);
-    int position = notes.varint(0, PersonalSpans.ofLength(PersonalSpans.MOST_LEVELS - 1, true));
+    int position = notes.varint(0, PersonalSpans.LAST_BINARY_POSITION);
     int length;
     if (kind.isLength()) {
       length = end < 0 ? 0 : Wire.end(events.bytes(), place, end) - place;
@@ -586,9 +594,14 @@ public final class Opening {
   /** Returns the hole's place, which is given from that of the one before. */
   private int readJsonHole(Kind kind, int before, int end, int envelope) {
     int place = before + cursor.varint(0, end - before - "null".length());
-    int length = kind.isName() ? afterQuote(afterQuote(place, end), end) - place : "null".length();
+    int length = kind.isName() ? nameLength(place, end) : "null".length();
     holes.add(kind, place, length, 0, envelope);
     return place;
+  }
+
+  /** The size of the placeholder that a JSON name has there. */
+  int nameLength(int place, int end) {
+    return afterQuote(afterQuote(place, end), end) - place;
   }
 
   private int afterQuote(int start, int end) {

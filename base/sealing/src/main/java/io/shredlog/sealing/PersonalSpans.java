@@ -72,6 +72,14 @@ final class PersonalSpans {
       return this == JSON_NAME || this == KEY_JSON_NAME || this == HEADER_NAME;
     }
 
+    /** The envelope that a hole's tag names, where there are that many kinds. */
+    static int envelopeOf(int tag, int kinds) {
+      // Dividing by a constant is several times quicker.
+      return kinds == IN_FORMAT_ONE
+          ? tag / IN_FORMAT_ONE
+          : kinds == ALL.length ? tag / ALL.length : tag / countIn(2);
+    }
+
     /** How many kinds a version of the stored format has. */
     static int countIn(int format) {
       return format == 1 ? IN_FORMAT_ONE : format == 2 ? BINARY.ordinal() : ALL.length;
@@ -89,6 +97,8 @@ final class PersonalSpans {
 
   /** More lengths than can be around one hole: two for each step of a path. */
   static final int MOST_LEVELS = 256;
+
+  static final int LAST_BINARY_POSITION = ofLength(MOST_LEVELS - 1, true);
 
   /**
    * A binary hole's path, in UTF-8. The rest is known only in plaintext.
@@ -250,12 +260,16 @@ final class PersonalSpans {
 
   /** How many lengths are around a binary hole. */
   int level(int hole) {
-    return cells[hole * COLUMNS + POSITION] & (MOST_LEVELS - 1);
+    return levelOf(cells[hole * COLUMNS + POSITION]);
   }
 
-  /** Whether a length is a zigzag varint, as Avro's are. */
-  boolean isZigzag(int hole) {
-    return (cells[hole * COLUMNS + POSITION] & MOST_LEVELS) != 0;
+  static int levelOf(int position) {
+    return position & (MOST_LEVELS - 1);
+  }
+
+  /** Whether a length of that position is a zigzag varint, as Avro's are. */
+  static boolean marksZigzag(int position) {
+    return (position & MOST_LEVELS) != 0;
   }
 
   /** How many strings the hole is inside. Known only in plaintext. */

@@ -10,6 +10,7 @@ import io.shredlog.sealing.json.Utf8;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.Rule;
+import io.shredlog.sealing.schema.BinaryTape;
 import io.shredlog.sealing.schema.Framing;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,7 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class ProgramRecorder {
   private final Policy policy;
   private final Classifier classifier;
-  private final SkeletonPlan shape;
   private final Entity entity;
   private final IdReader reader;
   private final KeyBatch people;
@@ -37,19 +37,17 @@ final class ProgramRecorder {
   private final int firstHole;
   private final IdPlace[] ids;
   private final List<Hole> holes = new ArrayList<>();
+  private final IntStream.Builder nulls = IntStream.builder();
+  private final IntStream.Builder filled = IntStream.builder();
+  private long vacancies;
+  private int pathBytes;
   private boolean isRegular;
 
   ProgramRecorder(
-      Attribution result,
-      SkeletonPlan shape,
-      EventBatch events,
-      int event,
-      PersonalSpans found,
-      int firstHole) {
+      Attribution result, EventBatch events, int event, PersonalSpans found, int firstHole) {
     this.policy = result.rules().policy();
     this.classifier = result.classifier;
-    this.shape = shape;
-    this.entity = shape.entity();
+    this.entity = result.walk.entity;
     this.reader = result.walk.ids;
     this.people = result.people();
     this.events = events;
@@ -61,7 +59,7 @@ final class ProgramRecorder {
   }
 
   /** Any header after the producer's is the list of what is erased. */
-  @Nullable EventProgram record(int producerHeaders) {
+  @Nullable EventProgram record(ProgramShelf shape, int producerHeaders) {
     Place key = entity.key();
     if (entity.keyIsJson() || (policy.compiled().typedBySchema() && key.valueIds().length > 0)) {
       return null;
@@ -70,17 +68,9 @@ final class ProgramRecorder {
     if (ofKey == Presence.FILLED) {
       takeIds(key, EventProgram.IN_KEY, EventProgram.IN_KEY);
     }
-    var nulls = IntStream.builder();
-    var filled = IntStream.builder();
-    for (SkeletonPlan.Spot spot : shape.spots()) {
-      int start = classifier.fit.position(spot.start());
-      if (events.bytes()[start] == 'n') {
-        nulls.add(spot.start());
-      } else {
-        filled.add(spot.start());
-        takeIds(spot.place(), spot.start(), spot.end());
-        takeHole(spot.rule(), Kind.JSON_VALUE, start, spot.start(), spot.end());
-      }
+    switch (shape) {
+      case SkeletonPlan json -> takeJson(json);
+      case BinaryShape binary -> takeBinary(binary);
     }
     Header[] headers = new Header[events.headerCount(event)];
     Arrays.setAll(headers, header -> takeHeader(header, header >= producerHeaders));
@@ -95,9 +85,51 @@ final class ProgramRecorder {
         headers,
         nulls.build().toArray(),
         filled.build().toArray(),
+        vacancies,
+        pathBytes,
         ids,
         holes.toArray(Hole[]::new),
-        new SealedLayout.Cache(entity.name(), shape.gaps()));
+        new SealedLayout.Cache(
+            entity.name(), shape instanceof SkeletonPlan json ? json.gaps() : new int[0]));
+  }
+
+  private void takeJson(SkeletonPlan shape) {
+    for (SkeletonPlan.Spot spot : shape.spots()) {
+      int start = classifier.fit.position(spot.start());
+      if (events.bytes()[start] == 'n') {
+        nulls.add(spot.start());
+      } else {
+        filled.add(spot.start());
+        takeIds(spot.place(), spot.start(), spot.end());
+        takeHole(spot.rule(), Kind.JSON_VALUE, start, spot.start(), spot.end(), null);
+      }
+    }
+  }
+
+  private void takeBinary(BinaryShape shape) {
+    BinaryTape tape = classifier.value.binaryTape();
+    vacancies = shape.vacancies(tape);
+    for (BinaryShape.Spot spot : shape.spots()) {
+      if (spot.isVacant(tape)) {
+        continue;
+      }
+      int value = spot.value();
+      takeIds(spot.place(), value, EventProgram.ON_TAPE);
+      BinaryHoles.Site site = spot.site();
+      if (site != null) {
+        takeLengths();
+        takeHole(spot.rule(), Kind.BINARY, tape.start(value), value, value, site);
+        pathBytes += site.note().path().length;
+      }
+    }
+    // Past this, the event's size decides whether it may have so many.
+    isRegular &= pathBytes <= FoundHoles.FREE_PATH_BYTES;
+  }
+
+  private void takeLengths() {
+    for (int hole = firstHole + holes.size(); hole < found.size() && found.isLength(hole); hole++) {
+      holes.add(new Hole(Kind.LENGTH, 0, 0, found.position(hole), PersonalSpans.NOBODY, null));
+    }
   }
 
   private Header takeHeader(int header, boolean isOurs) {
@@ -117,6 +149,9 @@ final class ProgramRecorder {
       isRegular &= policy.compiled().byName().get(type, 0, type.length) != null;
       return new Header(name, Presence.FILLED, type);
     }
+    if (policy.readsFraming() && Framing.isHeader(events, event, header)) {
+      return new Header(name, Presence.FILLED, copy(start, length));
+    }
     Place place = entity.headers().named().get(name, 0, name.length);
     place = place != null ? place : entity.headers().other();
     isRegular &=
@@ -135,11 +170,12 @@ final class ProgramRecorder {
       return Presence.NULL;
     }
     isRegular &= length > 0;
-    takeHole(place.value(), kind, start, number, number);
+    takeHole(place.value(), kind, start, number, number, null);
     return Presence.FILLED;
   }
 
-  private void takeHole(Rule rule, Kind kind, int position, int start, int end) {
+  private void takeHole(
+      Rule rule, Kind kind, int position, int start, int end, BinaryHoles.@Nullable Site site) {
     int hole = firstHole + holes.size();
     if (rule.isClear()) {
       return;
@@ -150,22 +186,24 @@ final class ProgramRecorder {
             && found.start(hole) == position
             && found.owner(hole) >= 0;
     if (isRegular) {
-      holes.add(new Hole(kind, start, end, found.owner(hole)));
+      holes.add(new Hole(kind, start, end, found.position(hole), found.owner(hole), site));
     }
   }
 
   private void takeIds(Place place, int start, int end) {
     for (Place.IdSource source : place.valueIds()) {
+      // A binary value is read once, for all of its roles.
+      Place.IdSource reading = end == EventProgram.ON_TAPE ? place.valueIds()[0] : source;
       var id =
           new IdPlace(
               start,
               end,
               entity.idPrefixes().get(source.role()),
               entity.roles().get(source.role()).purpose(),
-              entity.roles().get(source.role()).as(),
+              entity.roles().get(reading.role()).as(),
               policy.wasHexadecimal(entity, source));
       int person =
-          EventProgram.hash(id, events, event, classifier.fit, reader)
+          EventProgram.hash(id, events, event, classifier, reader)
               ? people.indexOf(reader.hash.hi, reader.hash.lo)
               : -1;
       isRegular &=

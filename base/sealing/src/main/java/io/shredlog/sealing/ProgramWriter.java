@@ -14,8 +14,6 @@ import java.util.Arrays;
  * EnvelopeWriter} would, which {@code ProgramsTest} holds it to.
  */
 final class ProgramWriter {
-  static final int FORMAT = 1;
-
   private static final int NULL_BYTES = 4;
   private static final long NULL = 0x6e756c6c_00000000L;
 
@@ -37,6 +35,11 @@ final class ProgramWriter {
   private int placesSize;
   private int leadingEnd;
   private int trailingStart;
+
+  // The new values of the lengths that enclose holes: by hole, a slot of bytes and where it ends.
+  private final EnclosingLengths enclosing = new EnclosingLengths();
+  private byte[] resized = {};
+  private int[] resizedEnds = {};
 
   private int firstHole;
   private int firstPerson;
@@ -65,6 +68,8 @@ final class ProgramWriter {
                 + MOST_BYTES_A_HOLE * program.length
                 + layout.erasedHeader().length
                 + layout.opening().length
+                + layout.notes().length
+                + valueLength
                 + MOST_OTHER_BYTES);
     boolean keyIsSealed = program.length > 0 && program[0].kind() == Kind.KEY;
     int keyLength = keyIsSealed ? -1 : events.keyLength(event);
@@ -106,6 +111,9 @@ final class ProgramWriter {
       places = new byte[20 * program.length];
     }
     Arrays.fill(lengths, 0, layout.owners().length, 0);
+    if (layout.notes().length > 0) {
+      resize(program, events.bytes());
+    }
     int shift = -events.valueStart(event);
     int lastPlace = 0;
     int at = 0;
@@ -117,8 +125,10 @@ final class ProgramWriter {
       int envelope = layout.envelopes()[nth];
       if (envelope >= 0) {
         lengths[envelope] += Bytes.varintSize(length) + length;
-        at = Bytes.writeVarint(places, at, (long) envelope * Kind.countIn(FORMAT) + kind.ordinal());
-        if (kind == Kind.JSON_VALUE) {
+      }
+      if (layout.tags()[nth] >= 0) {
+        at = Bytes.writeVarint(places, at, layout.tags()[nth]);
+        if (isInValue(kind)) {
           int place = holes.start(firstHole + nth) + shift;
           at = Bytes.writeVarint(places, at, (long) place - lastPlace);
           lastPlace = place;
@@ -128,10 +138,53 @@ final class ProgramWriter {
         leadingEnd = kind == Kind.KEY ? at : leadingEnd;
         trailingStart = kind == Kind.HEADER_VALUE ? trailingStart : at;
       }
-      shift += kind == Kind.JSON_VALUE ? NULL_BYTES - length : 0;
+      shift += isInValue(kind) ? blankBytes(program[nth], nth) - length : 0;
     }
     placesSize = at;
     valueLength = events.valueStart(event) + events.valueLength(event) + shift;
+  }
+
+  private static boolean isInValue(Kind kind) {
+    return kind != Kind.KEY && kind != Kind.HEADER_VALUE;
+  }
+
+  private void resize(Hole[] program, byte[] bytes) {
+    if (resizedEnds.length < program.length) {
+      resizedEnds = new int[2 * program.length];
+      resized = new byte[slotOf(resizedEnds.length)];
+    }
+    for (int nth = program.length - 1; nth >= 0; nth--) {
+      Hole hole = program[nth];
+      int size = holes.length(firstHole + nth);
+      if (hole.kind() == Kind.LENGTH) {
+        int start = holes.start(firstHole + nth);
+        resizedEnds[nth] =
+            enclosing.rewrite(bytes, start, size, hole.position(), resized, slotOf(nth));
+      } else if (hole.kind() == Kind.BINARY) {
+        enclosing.grow(hole.position(), hole.note().blank().length - size);
+      }
+    }
+  }
+
+  private static int slotOf(int nth) {
+    return nth * EnclosingLengths.MOST_BYTES;
+  }
+
+  private int blankBytes(Hole hole, int nth) {
+    if (hole.kind() == Kind.JSON_VALUE) {
+      return NULL_BYTES;
+    }
+    return hole.kind() == Kind.LENGTH ? resizedEnds[nth] - slotOf(nth) : hole.note().blank().length;
+  }
+
+  private int putBlank(Hole hole, int nth, byte[] out, int at) {
+    if (hole.kind() == Kind.JSON_VALUE) {
+      EnvelopeCipher.LONG.set(out, at, NULL);
+      return at + NULL_BYTES;
+    }
+    return hole.kind() == Kind.LENGTH
+        ? put(resized, slotOf(nth), resizedEnds[nth] - slotOf(nth), out, at)
+        : put(hole.note().blank(), 0, hole.note().blank().length, out, at);
   }
 
   private int writeValueAndHeaders(
@@ -140,11 +193,10 @@ final class ProgramWriter {
     int at = Bytes.writeVarint(out, start, valueLength);
     int copied = events.valueStart(event);
     int nth = program.length > 0 && program[0].kind() == Kind.KEY ? 1 : 0;
-    for (; nth < program.length && program[nth].kind() == Kind.JSON_VALUE; nth++) {
+    for (; nth < program.length && isInValue(program[nth].kind()); nth++) {
       int hole = holes.start(firstHole + nth);
       at = put(bytes, copied, hole - copied, out, at);
-      EnvelopeCipher.LONG.set(out, at, NULL);
-      at += NULL_BYTES;
+      at = putBlank(program[nth], nth, out, at);
       copied = hole + holes.length(firstHole + nth);
     }
     int valueEnd = events.valueStart(event) + events.valueLength(event);
@@ -172,7 +224,11 @@ final class ProgramWriter {
           Bytes.varintSize(lengths[envelope]) + 1 + KeyId.SIZE + lengths[envelope] + Gcm.TAG_SIZE;
     }
     if (owners.length > 0) {
-      size += Gcm.NONCE_SIZE + Bytes.varintSize(layout.storedHoles()) + placesSize;
+      size +=
+          Gcm.NONCE_SIZE
+              + Bytes.varintSize(layout.storedHoles())
+              + placesSize
+              + layout.notes().length;
     }
     int at = putField(OwnHeaders.SEALED, 0, OwnHeaders.SEALED.length, out, start);
     at = put(layout.opening(), 0, layout.opening().length, out, Bytes.writeVarint(out, at, size));
@@ -188,7 +244,8 @@ final class ProgramWriter {
       return at;
     }
     at = put(cipher.nonce, 0, Gcm.NONCE_SIZE, out, at);
-    return put(places, 0, placesSize, out, Bytes.writeVarint(out, at, layout.storedHoles()));
+    at = put(places, 0, placesSize, out, Bytes.writeVarint(out, at, layout.storedHoles()));
+    return put(layout.notes(), 0, layout.notes().length, out, at);
   }
 
   /** Copies each hole's bytes to its envelope, and returns the end of the last tag. */
@@ -214,7 +271,9 @@ final class ProgramWriter {
   }
 
   static int put(byte[] from, int start, int length, byte[] out, int at) {
-    if (length > 0) {
+    if (length == 1) {
+      out[at] = from[start];
+    } else if (length > 0) {
       System.arraycopy(from, start, out, at, length);
     }
     return at + length;

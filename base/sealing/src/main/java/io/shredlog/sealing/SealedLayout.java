@@ -21,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param erasedHeader the whole {@code shredlog-erased} header, or no bytes
  * @param opening the first bytes of {@code shredlog-sealed}'s value, up to its first envelope
  * @param owners each envelope's person
- * @param envelopes each hole's, or -1 if its owner is erased
+ * @param envelopes each hole's, or -1 if it is a length or its owner is erased
+ * @param tags what each hole is listed as, or -1 if it is not
+ * @param notes those of its holes in Avro or Protobuf, after their length, or no bytes
  */
 record SealedLayout(
     Hole[] holes,
@@ -30,6 +32,8 @@ record SealedLayout(
     byte[] opening,
     int[] owners,
     int[] envelopes,
+    int[] tags,
+    byte[] notes,
     int storedHoles,
     Stencil stencil) {
 
@@ -63,11 +67,20 @@ record SealedLayout(
       }
       List<Hole> stored =
           Arrays.stream(program.holes())
-              .filter(hole -> hole.owner() >= Long.SIZE || (erased >>> hole.owner() & 1) == 0)
+              .filter(
+                  hole ->
+                      hole.kind().isLength()
+                          || hole.owner() >= Long.SIZE
+                          || (erased >>> hole.owner() & 1) == 0)
               .toList();
-      List<Integer> owners = stored.stream().map(Hole::owner).distinct().toList();
+      List<Integer> owners =
+          stored.stream().map(Hole::owner).filter(owner -> owner >= 0).distinct().toList();
+      boolean isBinary = Arrays.stream(program.holes()).anyMatch(hole -> hole.kind().isBinary());
+      int format = isBinary ? EnvelopeWriter.BINARY_FORMAT : EnvelopeWriter.PLAIN_FORMAT;
+      int[] envelopes =
+          Arrays.stream(program.holes()).mapToInt(hole -> owners.indexOf(hole.owner())).toArray();
       var opening = new Bytes();
-      opening.put(ProgramWriter.FORMAT);
+      opening.put(format);
       opening.putField(type, 0, type.length);
       opening.putVarint(owners.size());
       var layout =
@@ -77,13 +90,39 @@ record SealedLayout(
               header.toArray(),
               opening.toArray(),
               owners.stream().mapToInt(Integer::intValue).toArray(),
-              Arrays.stream(program.holes())
-                  .mapToInt(hole -> owners.indexOf(hole.owner()))
-                  .toArray(),
+              envelopes,
+              tags(program.holes(), envelopes, format),
+              isBinary ? notes(stored) : new byte[0],
               stored.size(),
               stencil(program, owners, stored));
       slots[slotOf(erased)] = layout;
       return layout;
+    }
+
+    /** A length repeats the envelope of the hole that is listed before it. */
+    private static int[] tags(Hole[] holes, int[] envelopes, int format) {
+      int[] tags = new int[holes.length];
+      for (int nth = 0, envelope = 0; nth < holes.length; nth++) {
+        Kind kind = holes[nth].kind();
+        envelope = envelopes[nth] < 0 ? envelope : envelopes[nth];
+        boolean isListed = envelopes[nth] >= 0 || kind.isLength();
+        tags[nth] = isListed ? envelope * Kind.countIn(format) + kind.ordinal() : -1;
+      }
+      return tags;
+    }
+
+    private static byte[] notes(List<Hole> stored) {
+      var notes = new BinaryNotes();
+      for (Hole hole : stored) {
+        if (hole.kind().isLength()) {
+          notes.addLength(hole.position());
+        } else if (hole.kind().isBinary()) {
+          notes.add(hole.position(), hole.note().blank().length, hole.note().path());
+        }
+      }
+      var written = new Bytes();
+      notes.writeTo(written);
+      return written.toArray();
     }
 
     private static int slotOf(long erased) {

@@ -8,18 +8,8 @@ import io.shredlog.sealing.policy.Rule;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/**
- * What a policy makes of every document of one skeleton: its entity, and where to look. Threads
- * share it, and may lose each other's programs and counts, which costs only time.
- */
-final class SkeletonPlan {
-  private static final int MOST_PROGRAMS = 16;
-
-  /** A program and its layout cost about as much to make as they save on this many events. */
-  private static final int MISSES_BEFORE_RECORDING = 24;
-
-  private static final int MOST_MISSES_BETWEEN_RECORDINGS = 4096;
-
+/** What a policy makes of every document of one skeleton: its entity, and where to look. */
+final class SkeletonPlan extends ProgramShelf {
   /**
    * A value that is an id, or personal, or both, unless it turns out null or a placeholder.
    *
@@ -31,20 +21,12 @@ final class SkeletonPlan {
   private final Entity entity;
   private final Spot[] spots;
   private final int[] gaps;
-  private final @Nullable EventProgram[] programs = new EventProgram[MOST_PROGRAMS];
-
-  /** Tells it from most others, and is the same in every run of a simulation. */
-  private final int number;
-
-  private int misses;
-  private int missesDue = MISSES_BEFORE_RECORDING;
 
   SkeletonPlan(Entity entity, Spot[] spots, int[] gaps, int lesson) {
+    super(Arrays.hashCode(gaps) + entity.name().hashCode() + lesson);
     this.entity = entity;
     this.spots = spots;
     this.gaps = gaps;
-    this.number =
-        Integer.reverse(0x9e3779b9 * (Arrays.hashCode(gaps) + entity.name().hashCode() + lesson));
   }
 
   Entity entity() {
@@ -68,43 +50,5 @@ final class SkeletonPlan {
       }
     }
     return null;
-  }
-
-  /**
-   * Counts a sound event that had no program, and says whether to record one now. A skeleton that
-   * is one of very many gets none, since it would have left the processor's cache before each use.
-   */
-  boolean isDueForRecording(boolean wasMetLately) {
-    misses = wasMetLately ? misses + 1 : Math.max(0, misses - 2);
-    return programs[MOST_PROGRAMS - 1] == null && misses >= missesDue;
-  }
-
-  /**
-   * Puts it in the caller's table of those last met, and returns whether it was still there. Two
-   * share each pair of places, and one with a program needs none, so a few never shut each other
-   * out.
-   */
-  boolean meet(int[] lately) {
-    int place = number & (lately.length - 2);
-    if (programs[0] != null || lately[place] == number) {
-      return true;
-    }
-    boolean wasThere = lately[place + 1] == number;
-    lately[place + 1] = lately[place];
-    lately[place] = number;
-    return wasThere;
-  }
-
-  /** Takes what a recording gave. Some skeletons' events never allow a program. */
-  void add(@Nullable EventProgram program) {
-    misses = 0;
-    missesDue =
-        program == null
-            ? Math.min(2 * missesDue, MOST_MISSES_BETWEEN_RECORDINGS)
-            : MISSES_BEFORE_RECORDING;
-    int free = Arrays.asList(programs).indexOf(null);
-    if (program != null && free >= 0) {
-      programs[free] = program;
-    }
   }
 }

@@ -539,8 +539,7 @@ final class Walk {
     int value = spot.value();
     IdSource[] sources = spot.place().valueIds();
     boolean harmless =
-        tape.isNull(value)
-            || (tape.isAbsent(value) && (sources.length > 0 || spot.rule().isUndeclared()))
+        spot.isVacant(tape)
             || (sources.length > 0
                 && ids.readValue(tape, value, as(sources[0]))
                 && !offer(sources, spot.slots()));
