@@ -152,8 +152,9 @@ public final class TaskWorker {
   }
 
   private void pace() {
-    throttle.observe(histories.partitions().recentAppendNanos(), hasTasks());
     Threads threads = node.env().threads();
+    throttle.observeIdle(assignments.isEmpty() ? 1 : threads.idleShare());
+    throttle.observe(histories.partitions().recentAppendNanos(), hasTasks());
     threads.limitBulk(assignments.isEmpty() || allChecking ? threads.cores() : throttle.cores());
   }
 

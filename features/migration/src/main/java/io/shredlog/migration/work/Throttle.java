@@ -19,6 +19,14 @@ public final class Throttle {
 
   private static final double LIMIT_NANOS = Duration.ofMillis(150).toNanos();
 
+  /** Beside idle cores, appends are mostly slow for another reason, and only consumers' lag is held. */
+  private static final double IDLE_LIMIT_NANOS = Duration.ofMillis(250).toNanos();
+
+  /** Linux leaves this share of the cores idle even while threads queue for the others. */
+  private static final double NO_IDLE = 0.03;
+
+  private static final double MUCH_IDLE = 0.12;
+
   /** On so few cores, appends pass the usual limit with no migration, which would then crawl. */
   private static final int SMALL_NODE_CORES = 2;
 
@@ -74,6 +82,7 @@ public final class Throttle {
   private int openSlots;
   private double share = 1;
   private double typical;
+ private double idleShare;
 
   /** How slow appends are with next to no migration. That much is not the migration's to cure. */
   private double quietNanos;
@@ -120,8 +129,13 @@ public final class Throttle {
 
   @Override
   public String toString() {
-    return "share %.2f, slowest appends %.0f ms, and %.0f when quiet"
-        .formatted(share, typical / 1e6, quietNanos / 1e6);
+    return "share %.2f, slowest appends %.0f ms, and %.0f when quiet, %.0f%% of the cores idle"
+.formatted(share, typical / 1e6, quietNanos / 1e6, 100 * idleShare);
+  }
+
+  /** Takes the share of the node's cores that stands idle. Call it before each {@link #observe}. */
+  void observeIdle(double latest) {
+    idleShare += (latest - idleShare) / 4;
   }
 
   /** Takes the longest that an append has lately taken. Call it ten times a second. */
@@ -144,6 +158,8 @@ public final class Throttle {
         quiet ? typical : Math.clamp(typical, quietNanos * UNLEARNING, quietNanos * FORGETTING);
     double limit = cores <= SMALL_NODE_CORES ? SMALL_NODE_LIMIT_NANOS : LIMIT_NANOS;
     double held = Math.clamp(ALLOWANCE * quietNanos, HELD_NANOS, limit);
+    double slack = Math.clamp((idleShare - NO_IDLE) / (MUCH_IDLE - NO_IDLE), 0, 1);
+    held += slack * Math.max(0, IDLE_LIMIT_NANOS - held);
     double change = Math.clamp(StrictMath.pow(held / typical, GAIN), SHARPEST_FALL, SHARPEST_RISE);
     share = Math.clamp(share * change, LEAST_SHARE, 1);
   }

@@ -56,6 +56,25 @@ class ThrottleTest {
   }
 
   @Test
+  void leavesFewCoresIdleForAppendsThatAreOnlySomewhatSlow() {
+    cores(10, false, _ -> 10);
+    IntToDoubleFunction millis = _ -> {
+      throttle.observeIdle(Math.max(0, 6 - throttle.cores()) / 8);
+      return 20 + 20 * throttle.cores();
+    };
+    assertEquals(5.5, cores(20, true, millis), 0.2);
+  }
+
+  @Test
+  void stillGivesWayBesideIdleCoresBeforeConsumersLag() {
+    IntToDoubleFunction millis = _ -> {
+      throttle.observeIdle(0.5);
+      return 50 + 100 * throttle.cores();
+    };
+    assertEquals(2, cores(20, true, millis), 0.1);
+  }
+
+  @Test
   void neverStopsAndTakesEverythingBackInSeconds() {
     assertEquals(0.5, cores(4, true, _ -> 750));
     assertEquals(2, throttle.slots());
