@@ -29,7 +29,7 @@ public final class Journal {
   private final Env env;
   private final JournalFolder folder;
   private final Deletions deletions;
-  private final CheckpointTimes times;
+  private final PatchChoice choice = new PatchChoice();
   private final Pages pages = new Pages();
   private final Object checkpointing = new Object();
   private final Object writing = new Object();
@@ -51,7 +51,7 @@ public final class Journal {
   private Journal(Env env, JournalFolder folder) {
     this.env = env;
     this.folder = folder;
-    times = new CheckpointTimes(env.clock().nanos());
+    
     deletions = new Deletions(env);
   }
 
@@ -65,7 +65,7 @@ public final class Journal {
     var replay = new Replay(env.disk(), logFolders);
     SegmentedJournal.replayAndDelete(env, folder, replay);
     var journal = new Journal(env, JournalFolder.open(env.disk(), folder, replay));
-    env.threads().sharedLoop().every(CHECKPOINT_PERIOD, () -> journal.checkpointSoon(0));
+    env.threads().sharedLoop().every(CHECKPOINT_PERIOD, journal::checkpointSoon);
     return journal;
   }
 
@@ -76,6 +76,11 @@ public final class Journal {
   /** The memory for bytes that the logs have yet to write to their own files. */
   Pages pages() {
     return pages;
+  }
+
+  /** See {@link PatchChoice#prefersJournal}. */
+  boolean wants(long bytes, long backlogBytes) {
+    return choice.prefersJournal(bytes, backlogBytes, env.clock().nanos());
   }
 
   /** Completes once the patch would survive a power cut. */
@@ -114,7 +119,7 @@ public final class Journal {
   private void writeOnce(long beganNanos, Workers disk) {
     writeQueued();
     long tookNanos = env.clock().nanos() - beganNanos;
-    times.synced(tookNanos);
+    choice.synced(tookNanos, beganNanos + tookNanos);
     deletions.synced(tookNanos);
     if (!becomeIdle()) {
       startWriter(disk);
@@ -152,14 +157,13 @@ public final class Journal {
       env.threads().raftLoop().execute(() -> requests.forEach(one -> one.durable().complete(null)));
       folder.mark();
       if (folder.usedBytes() >= CHECKPOINT_BYTES) {
-        checkpointSoon(folder.usedBytes());
+        checkpointSoon();
       }
     }
   }
 
-  private void checkpointSoon(long usedBytes) {
-    if (times.allow(usedBytes, env.clock().nanos())
-        && checkpointQueued.compareAndSet(false, true)) {
+  private void checkpointSoon() {
+ if (checkpointQueued.compareAndSet(false, true)) {
       env.threads()
           .disk()
           .execute(

@@ -60,6 +60,9 @@ public final class SegmentLog implements LogStore {
   private Unsynced sinceAsked = new Unsynced();
   private long revision;
 
+ /** What the journal has taken since the last sync of the files began. */
+ private long journaledBytes;
+
   /** Whether the journal may hold patches of this revision. */
   private boolean patched;
 
@@ -303,6 +306,10 @@ public final class SegmentLog implements LogStore {
 
   private synchronized Optional<Patch> takePatch() {
     List<Segment> segments = shape.segments();
+    if (journal != null && !journal.wants(sinceAsked.bytes(), journaledBytes)) {
+      sinceAsked.requireOwnSync();
+    }
+    journaledBytes += sinceAsked.bytes();
     Optional<Patch> patch =
         segments.isEmpty() ? Optional.empty() : sinceAsked.toPatch(segments.getLast(), revision);
     sinceAsked = new Unsynced();
@@ -322,6 +329,7 @@ public final class SegmentLog implements LogStore {
         newFiles = folderUnsynced;
         through = lastIndex();
         unsynced.clear();
+ journaledBytes = 0;
         folderUnsynced = false;
       }
       if (closed || written.isEmpty()) {

@@ -7,8 +7,7 @@ import java.util.Optional;
 
 /** What a log has written since its replica last asked for a sync, if the journal can take it. */
 final class Unsynced {
-  /** Past this size, writing the bytes twice costs more than a sync of their own. */
-  private static final int MAX_PATCH_BYTES = 256 << 10;
+  private static final int MAX_PATCH_BYTES = 4 << 20;
 
   private final List<ByteBuffer> parts = new ArrayList<>();
   private long position;
@@ -29,7 +28,11 @@ final class Unsynced {
     }
   }
 
-  void requireOwnSync() {
+  long bytes() {
+ return bytes;
+ }
+
+ void requireOwnSync() {
     needsOwnSync = true;
   }
 

@@ -98,13 +98,13 @@ class JournalTest {
   }
 
   @Test
-  void aSlowDiskPutsRoutineCheckpointsOffForAWhileButNotOnesThatAreAskedFor() {
+  void aSlowDiskIsCheckpointedTooBothInTimeAndWhenAsked() {
     Node node = started();
     machine.slowDisk(Duration.ofMillis(400));
     node.append(0, "early");
-    appendFor(node, 11);
-    assertThat(journalFilesWith("early")).isNotEmpty();
-    appendFor(node, 11);
+    appendFor(node, 4);
+assertThat(journalFilesWith("early")).isNotEmpty();
+appendFor(node, 2);
     assertThat(journalFilesWith("early")).isEmpty();
 
     node.append(0, "later");
