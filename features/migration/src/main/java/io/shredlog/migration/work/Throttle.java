@@ -33,7 +33,7 @@ public final class Throttle {
   private static final double SMALL_NODE_LIMIT_NANOS = Duration.ofMillis(300).toNanos();
   private static final double LEAST_SHARE = 1.0 / 16;
 
-  /** After this long with no work a small node starts low, since compiling takes its cores too. */
+  /** After this long with no work a small or busy node starts low, since compiling takes its cores too. */
   private static final int COLD_TICKS = 30;
 
   /** That ceiling is gone in three seconds. */
@@ -146,8 +146,8 @@ public final class Throttle {
     if (!working && openSlots > firstSlots()) {
       openSlots--;
     }
-    if (working && idleTicks == COLD_TICKS && cores <= SMALL_NODE_CORES) {
-      ceiling = LEAST_SHARE;
+    if (working && idleTicks == COLD_TICKS) {
+      startCold();
     }
     ceiling = Math.min(1, ceiling * WARMING);
     idleTicks = working ? 0 : Math.min(idleTicks + 1, COLD_TICKS);
@@ -161,6 +161,15 @@ public final class Throttle {
     double slack = Math.clamp((idleShare - NO_IDLE) / (MUCH_IDLE - NO_IDLE), 0, 1);
     held += slack * Math.max(0, IDLE_LIMIT_NANOS - held);
     double change = Math.clamp(StrictMath.pow(held / typical, GAIN), SHARPEST_FALL, SHARPEST_RISE);
-    share = Math.clamp(share * change, LEAST_SHARE, 1);
+    share = Math.clamp(share * change, LEAST_SHARE, 1); }
+
+  /** Slow appends would show only after a second, by when consumers would lag. */
+  private void startCold() {
+    if (cores <= SMALL_NODE_CORES) {
+      ceiling = LEAST_SHARE;
+    } else if (typical > HELD_NANOS / 2) {
+      ceiling = Math.max(LEAST_SHARE, idleShare / 2);
+      share = Math.min(share, ceiling);
+    }
   }
 }

@@ -22,7 +22,7 @@ class ThrottleTest {
   }
 
   @Test
-  void onlyASmallNodeStartsLowAfterARestAndItSoonHasEverything() {
+  void besideQuickAppendsOnlyASmallNodeStartsLowAfterARestAndItSoonHasEverything() {
     for (int cores : new int[] {2, 8}) {
       var rested = new Throttle(cores, 4L << 30);
       for (int tick = 0; tick < 50; tick++) {
@@ -35,6 +35,19 @@ class ThrottleTest {
       }
       assertEquals(cores, rested.cores());
     }
+  }
+
+  @Test
+  void aBusyNodeStartsWithHalfOfItsIdleCores() {
+    IntToDoubleFunction millis = _ -> {
+      throttle.observeIdle(0.5);
+      return 60;
+    };
+    cores(5, false, millis);
+    throttle.observe(60_000_000, true);
+
+    assertEquals(2, throttle.cores(), 0.3);
+    assertEquals(8, cores(4, true, millis));
   }
 
   @Test
