@@ -28,8 +28,10 @@ final class IdleCores {
     if (Libc.LINUX && now - readAtNanos >= 0) {
       readAtNanos = now + READ_EVERY_NANOS;
       try {
-        share = shareSinceLast(
-            Files.readAllLines(Path.of("/proc/self/status")), Files.readAllLines(Path.of("/proc/stat")));
+        share =
+            shareSinceLast(
+                Files.readAllLines(Path.of("/proc/self/status")),
+                Files.readAllLines(Path.of("/proc/stat")));
       } catch (IOException _) {
         share = 0;
       }
@@ -44,8 +46,10 @@ final class IdleCores {
     idleTicks = 0;
     allTicks = 0;
     for (String line : stat) {
-      String[] columns = line.startsWith("cpu") && !line.startsWith("cpu ") ? line.split(" ", -1) : new String[0];
-      if (columns.length > STOLEN && allowed.get(Integer.parseInt(columns[0].substring("cpu".length())))) {
+      String[] columns =
+          line.startsWith("cpu") && !line.startsWith("cpu ") ? line.split(" ", -1) : new String[0];
+      if (columns.length > STOLEN
+          && allowed.get(Integer.parseInt(columns[0].substring("cpu".length())))) {
         for (int column = 1; column <= STOLEN; column++) {
           long ticks = Long.parseLong(columns[column]);
           allTicks += ticks;
@@ -53,7 +57,8 @@ final class IdleCores {
         }
       }
     }
-    return Math.clamp((double) (idleTicks - idleBefore) / (double) Math.max(1, allTicks - allBefore), 0, 1);
+    return Math.clamp(
+        (double) (idleTicks - idleBefore) / (double) Math.max(1, allTicks - allBefore), 0, 1);
   }
 
   private static BitSet allowedCores(List<String> status) {

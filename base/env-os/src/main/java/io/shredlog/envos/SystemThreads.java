@@ -46,7 +46,7 @@ public final class SystemThreads implements Threads {
   private final BulkPool bulkPool;
   private final AtomicInteger bulkTasks = new AtomicInteger();
   private final IdleCores idleCores = new IdleCores();
- private final Workers bulk;
+  private final Workers bulk;
   private final Workers disk;
 
   public SystemThreads(int cores, Env.Halt halt) {
@@ -185,7 +185,8 @@ public final class SystemThreads implements Threads {
 
   @Override
   public void limitBulk(double most) {
-    bulkPool.limit(most); }
+    bulkPool.limit(most);
+  }
 
   @Override
   public double idleShare() {

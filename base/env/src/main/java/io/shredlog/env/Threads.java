@@ -48,7 +48,10 @@ public interface Threads {
    */
   default void limitBulk(double cores) {}
 
-  /** The share of this node's cores that no program has used since this was last asked, or 0 if unknown. */
+  /**
+   * The share of this node's cores that no program has used since this was last asked, or 0 if
+   * unknown.
+   */
   default double idleShare() {
     return 0;
   }

@@ -51,7 +51,7 @@ public final class Journal {
   private Journal(Env env, JournalFolder folder) {
     this.env = env;
     this.folder = folder;
-    
+
     deletions = new Deletions(env);
   }
 
@@ -163,7 +163,7 @@ public final class Journal {
   }
 
   private void checkpointSoon() {
- if (checkpointQueued.compareAndSet(false, true)) {
+    if (checkpointQueued.compareAndSet(false, true)) {
       env.threads()
           .disk()
           .execute(

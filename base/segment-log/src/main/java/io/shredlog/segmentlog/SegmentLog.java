@@ -60,8 +60,8 @@ public final class SegmentLog implements LogStore {
   private Unsynced sinceAsked = new Unsynced();
   private long revision;
 
- /** What the journal has taken since the last sync of the files began. */
- private long journaledBytes;
+  /** What the journal has taken since the last sync of the files began. */
+  private long journaledBytes;
 
   /** Whether the journal may hold patches of this revision. */
   private boolean patched;
@@ -329,7 +329,7 @@ public final class SegmentLog implements LogStore {
         newFiles = folderUnsynced;
         through = lastIndex();
         unsynced.clear();
- journaledBytes = 0;
+        journaledBytes = 0;
         folderUnsynced = false;
       }
       if (closed || written.isEmpty()) {

@@ -29,10 +29,10 @@ final class Unsynced {
   }
 
   long bytes() {
- return bytes;
- }
+    return bytes;
+  }
 
- void requireOwnSync() {
+  void requireOwnSync() {
     needsOwnSync = true;
   }
 

@@ -103,8 +103,8 @@ class JournalTest {
     machine.slowDisk(Duration.ofMillis(400));
     node.append(0, "early");
     appendFor(node, 4);
-assertThat(journalFilesWith("early")).isNotEmpty();
-appendFor(node, 2);
+    assertThat(journalFilesWith("early")).isNotEmpty();
+    appendFor(node, 2);
     assertThat(journalFilesWith("early")).isEmpty();
 
     node.append(0, "later");

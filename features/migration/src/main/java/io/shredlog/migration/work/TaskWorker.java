@@ -153,7 +153,9 @@ public final class TaskWorker {
 
   private void pace() {
     Threads threads = node.env().threads();
-    throttle.observeIdle(assignments.isEmpty() ? 1 : threads.idleShare());
+    throttle.observeIdle(
+        assignments.isEmpty() ? 1 : threads.idleShare(),
+        node.groups().syncTimes().usual().orElse(0));
     throttle.observe(histories.partitions().recentAppendNanos(), hasTasks());
     threads.limitBulk(assignments.isEmpty() || allChecking ? threads.cores() : throttle.cores());
   }

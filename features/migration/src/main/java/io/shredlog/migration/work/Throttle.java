@@ -19,13 +19,27 @@ public final class Throttle {
 
   private static final double LIMIT_NANOS = Duration.ofMillis(150).toNanos();
 
-  /** Beside idle cores, appends are mostly slow for another reason, and only consumers' lag is held. */
+  /**
+   * Beside idle cores, appends are mostly slow for another reason, and only consumers' lag is held.
+   */
   private static final double IDLE_LIMIT_NANOS = Duration.ofMillis(250).toNanos();
+
+  /**
+   * Lets appends reach that limit while cores are idle. At half of {@code machine} size it sealed
+   * in 37 s against 45, in one run each. It is off because at full size, on a machine whose disk
+   * was the limit, an earlier form doubled the median append and gained nothing. Turn it on where
+   * the nodes' logs show a low share beside idle cores. See {@code
+   * journal/leaving-room-for-appends.md}.
+   */
+  private static final String TAKES_IDLE_CORES = "shredlog.take-idle-cores";
 
   /** Linux leaves this share of the cores idle even while threads queue for the others. */
   private static final double NO_IDLE = 0.03;
 
   private static final double MUCH_IDLE = 0.12;
+
+  /** Cores that idle while the disk is this slow are of no use. */
+  private static final double SLOW_SYNC_NANOS = Duration.ofMillis(15).toNanos();
 
   /** On so few cores, appends pass the usual limit with no migration, which would then crawl. */
   private static final int SMALL_NODE_CORES = 2;
@@ -33,7 +47,10 @@ public final class Throttle {
   private static final double SMALL_NODE_LIMIT_NANOS = Duration.ofMillis(300).toNanos();
   private static final double LEAST_SHARE = 1.0 / 16;
 
-  /** After this long with no work a small or busy node starts low, since compiling takes its cores too. */
+  /**
+   * After this long with no work a small or busy node starts low, since compiling takes its cores
+   * too.
+   */
   private static final int COLD_TICKS = 30;
 
   /** That ceiling is gone in three seconds. */
@@ -73,6 +90,7 @@ public final class Throttle {
   private static final int STARVED_SLOTS = 2;
 
   private final int cores;
+  private final boolean takesIdleCores;
   private final int mostSlots;
   private final long[] samples = new long[SAMPLES];
   private int nextSample;
@@ -82,12 +100,17 @@ public final class Throttle {
   private int openSlots;
   private double share = 1;
   private double typical;
- private double idleShare;
+  private double idleShare;
 
   /** How slow appends are with next to no migration. That much is not the migration's to cure. */
   private double quietNanos;
 
   public Throttle(int cores, long memoryBytes) {
+    this(cores, memoryBytes, Boolean.getBoolean(TAKES_IDLE_CORES));
+  }
+
+  Throttle(int cores, long memoryBytes, boolean takesIdleCores) {
+    this.takesIdleCores = takesIdleCores;
     long wanted = Math.max((long) SLOTS_PER_CORE * cores, SLOTS_TO_FILL_WAITS);
     this.cores = cores;
     this.mostSlots =
@@ -130,12 +153,15 @@ public final class Throttle {
   @Override
   public String toString() {
     return "share %.2f, slowest appends %.0f ms, and %.0f when quiet, %.0f%% of the cores idle"
-.formatted(share, typical / 1e6, quietNanos / 1e6, 100 * idleShare);
+        .formatted(share, typical / 1e6, quietNanos / 1e6, 100 * idleShare);
   }
 
-  /** Takes the share of the node's cores that stands idle. Call it before each {@link #observe}. */
-  void observeIdle(double latest) {
-    idleShare += (latest - idleShare) / 4;
+  /**
+   * Takes the share of the node's cores that stands idle, and the time of its logs' syncs. Call it
+   * before each {@link #observe}.
+   */
+  void observeIdle(double latest, double syncNanos) {
+    idleShare += ((syncNanos > SLOW_SYNC_NANOS ? 0 : latest) - idleShare) / 4;
   }
 
   /** Takes the longest that an append has lately taken. Call it ten times a second. */
@@ -159,9 +185,10 @@ public final class Throttle {
     double limit = cores <= SMALL_NODE_CORES ? SMALL_NODE_LIMIT_NANOS : LIMIT_NANOS;
     double held = Math.clamp(ALLOWANCE * quietNanos, HELD_NANOS, limit);
     double slack = Math.clamp((idleShare - NO_IDLE) / (MUCH_IDLE - NO_IDLE), 0, 1);
-    held += slack * Math.max(0, IDLE_LIMIT_NANOS - held);
+    held += takesIdleCores ? slack * Math.max(0, IDLE_LIMIT_NANOS - held) : 0;
     double change = Math.clamp(StrictMath.pow(held / typical, GAIN), SHARPEST_FALL, SHARPEST_RISE);
-    share = Math.clamp(share * change, LEAST_SHARE, 1); }
+    share = Math.clamp(share * change, LEAST_SHARE, 1);
+  }
 
   /** Slow appends would show only after a second, by when consumers would lag. */
   private void startCold() {

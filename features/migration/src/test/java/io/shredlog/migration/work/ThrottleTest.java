@@ -39,10 +39,11 @@ class ThrottleTest {
 
   @Test
   void aBusyNodeStartsWithHalfOfItsIdleCores() {
-    IntToDoubleFunction millis = _ -> {
-      throttle.observeIdle(0.5);
-      return 60;
-    };
+    IntToDoubleFunction millis =
+        _ -> {
+          throttle.observeIdle(0.5, 0);
+          return 60;
+        };
     cores(5, false, millis);
     throttle.observe(60_000_000, true);
 
@@ -70,20 +71,35 @@ class ThrottleTest {
 
   @Test
   void leavesFewCoresIdleForAppendsThatAreOnlySomewhatSlow() {
+    throttle = new Throttle(8, 8L << 30, true);
     cores(10, false, _ -> 10);
-    IntToDoubleFunction millis = _ -> {
-      throttle.observeIdle(Math.max(0, 6 - throttle.cores()) / 8);
-      return 20 + 20 * throttle.cores();
-    };
+    IntToDoubleFunction millis =
+        _ -> {
+          throttle.observeIdle(Math.max(0, 6 - throttle.cores()) / 8, 0);
+          return 20 + 20 * throttle.cores();
+        };
     assertEquals(5.5, cores(20, true, millis), 0.2);
   }
 
   @Test
+  void coresThatIdleBesideASlowDiskDoNotCount() {
+    throttle = new Throttle(8, 8L << 30, true);
+    IntToDoubleFunction millis =
+        _ -> {
+          throttle.observeIdle(0.5, 40e6);
+          return 20 + 20 * throttle.cores();
+        };
+    assertEquals(3, cores(20, true, millis), 0.1);
+  }
+
+  @Test
   void stillGivesWayBesideIdleCoresBeforeConsumersLag() {
-    IntToDoubleFunction millis = _ -> {
-      throttle.observeIdle(0.5);
-      return 50 + 100 * throttle.cores();
-    };
+    throttle = new Throttle(8, 8L << 30, true);
+    IntToDoubleFunction millis =
+        _ -> {
+          throttle.observeIdle(0.5, 0);
+          return 50 + 100 * throttle.cores();
+        };
     assertEquals(2, cores(20, true, millis), 0.1);
   }
 
