@@ -1,5 +1,6 @@
 package io.shredlog.formats;
 
+import io.shredlog.sealing.Finding;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,23 +43,27 @@ class BinaryProgramsTest {
   private final SealPlan general = GeneralPath.plan().refusingNothing();
   private int followed;
   private int followedWithErasures;
+  private int followedMasked;
+  private int followedDrifting;
   private int openedInOnePass;
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void underAnySchemaThroughErasuresAndAmendments(boolean avro) {
-    for (int seed = 0; seed < 30; seed++) {
+    for (int seed = 0; seed < 24; seed++) {
       var random = new Random(seed);
       GeneratedSchema schema = avro ? new GeneratedAvro(random) : new GeneratedProtobuf(random);
       FramedStream first =
           new FramedStream(schema.policy()).with(ID, schema.format(), schema.text());
       List<byte[]> taught = lessons(first, schema, random);
-      for (FramedStream stream : List.of(first, amended(first, random))) {
+      for (FramedStream stream : List.of(first, amended(first, random), narrowed(first, random))) {
         assertAgree(stream, schema, taught, random);
       }
     }
     assertThat(followed).isGreaterThan(1_000);
     assertThat(followedWithErasures).isGreaterThan(200);
+    assertThat(followedMasked).isGreaterThan(100);
+    assertThat(followedDrifting).isGreaterThan(100);
     assertThat(openedInOnePass).isGreaterThan(500);
   }
 
@@ -86,12 +91,51 @@ class BinaryProgramsTest {
             .map(BinaryProgramsTest::ofHex)
             .toList();
     for (Event way : ways) {
-      var fresh = new FramedStream(BIDS);
-      fresh.schemas.putAll(stream.schemas);
+      FramedStream fresh = under(BIDS, stream);
       teach(fresh, way);
       assertThat(GeneralPath.scanned(compiled, COPIES_THAT_TEACH - 1)).isFalse();
-      assertAgree(fresh, FramedStream.numbered(ways));
+      assertAgree(fresh, FramedStream.numbered(ways), Form.PRODUCED);
     }
+  }
+
+  @Test
+  void aMapHasAProgramOnlyIfNoKeyCouldMatter() {
+    String policy =
+        "{version: 2, entities: {e: {clear: [$.id, '$.m[*]', '$.m[*]~'], people: [{id: $.id, owns: [%s]}]}}}";
+    var clear =
+        new FramedStream(policy.formatted("key"))
+            .with(
+                ID,
+                Schema.Format.AVRO,
+                """
+                {"type": "record", "name": "Tagged", "fields": [{"name": "id", "type": "long"},
+                  {"name": "m", "type": {"type": "map", "values": "string"}}]}
+                """);
+    FramedStream partlyOwned = under(policy.formatted("$.m.y"), clear);
+    List<Event> xThenY = List.of(ofHex("02 02 0278 027a 00"), ofHex("02 02 0279 027a 00"));
+    for (FramedStream stream : List.of(clear, partlyOwned)) {
+      teach(stream, xThenY.getFirst());
+      assertAgree(stream, FramedStream.numbered(xThenY), Form.PRODUCED);
+      assertThat(GeneralPath.scanned(compiled, 1)).isEqualTo(stream.equals(partlyOwned));
+      assertThat(compiled.hasValues(1)).isEqualTo(stream.equals(partlyOwned));
+    }
+  }
+
+  @Test
+  void anEmptyUndeclaredFieldTeachesNothingWhereAFullOneIsRefused() {
+    var stream =
+        new FramedStream(
+                "{version: 2, entities: {e: {clear: [$.id], people: [{id: $.id, owns: [key]}, {id: $.renamed, owns: [$.theirs]}]}}}")
+            .with(
+                ID,
+                Schema.Format.AVRO,
+                """
+                {"type": "record", "name": "Later", "fields": [
+                  {"name": "id", "type": "long"}, {"name": "added", "type": "string"}]}
+                """);
+    teach(stream, ofHex("02 00"));
+    assertThat(compiled.drifted(0)).isTrue();
+    assertThat(stream.flaw(ofHex("02 0278"))).isEqualTo(Finding.Reason.UNDECLARED_FIELD);
   }
 
   @Test
@@ -135,6 +179,22 @@ class BinaryProgramsTest {
         FramedStream.framed(ID, HexFormat.of().parseHex(hex.replace(" ", ""))));
   }
 
+  private static FramedStream under(String policy, FramedStream before) {
+    var stream = new FramedStream(policy);
+    stream.schemas.putAll(before.schemas);
+    return stream;
+  }
+
+  /** Under a policy that leaves most fields undeclared. */
+  private static FramedStream narrowed(FramedStream before, Random random) {
+    return under(
+        "{version: 2, entities: {e: {clear: [$.a, %s], people: [{id: $.a, owns: [$.bids]}, %s]}}}"
+            .formatted(
+                pick(random, "", "'$.votes[*]', '$.votes[*]~'"),
+                pick(random, "", "", "{id: $.renamed, owns: [$.theirs]}")),
+        before);
+  }
+
   /** The very same schema, under a policy with purposes, kinds, a key and a header. */
   private static FramedStream amended(FramedStream before, Random random) {
     while (true) {
@@ -154,9 +214,7 @@ class BinaryProgramsTest {
                   .replace("id: '$.b', owns: [", second + ", owns: ['header:h', ")
                   .replace("id: '$.a', owns: [", "id: $.a, owns: [key, ");
       try {
-        var stream = new FramedStream(policy);
-        stream.schemas.putAll(before.schemas);
-        return stream;
+        return under(policy, before);
       } catch (Refusal refusal) {
         assertThat(refusal).hasMessageContaining("purpose");
       }
@@ -172,16 +230,31 @@ class BinaryProgramsTest {
           Stream.generate(() -> event(schema, varied(schema, taught, random), style, random))
               .limit(50)
               .toList();
-      assertAgree(stream, FramedStream.numbered(events));
+      assertAgree(stream, FramedStream.numbered(events), Form.PRODUCED);
+      if (round > 0) {
+        assertAgreeOnceScrubbed(stream, events, random);
+      }
       KeyId person = FramedStream.id(pick(random, "1", "2", "3", "4"));
       stream.erased.add(random.nextInt(4) == 0 ? new Purpose("tax").idOf(person) : person);
     }
   }
 
-  private void assertAgree(FramedStream stream, List<Event> events) {
+  /** Some keep the list of what is erased, and get their values back. */
+  private void assertAgreeOnceScrubbed(FramedStream stream, List<Event> originals, Random random) {
+    var scrubbed = new ArrayList<>(masked(general));
+    scrubbed.subList(0, 10).forEach(event -> teach(stream, event));
+    scrubbed.replaceAll(
+        event ->
+            random.nextInt(5) > 0
+                ? event
+                : new Event(event.offset(), 0, event.key(), originals.get((int) event.offset()).value(), event.headers()));
+    assertAgree(stream, scrubbed, random.nextInt(8) > 0 ? Form.MASKED : Form.PRODUCED);
+  }
+
+  private void assertAgree(FramedStream stream, List<Event> events, Form form) {
     String policy = stream.rules.policy().text();
-    EventBatch sealed = seal(compiled, stream, events);
-    assertThat(sealed.events()).as(policy).isEqualTo(seal(general, stream, events).events());
+    EventBatch sealed = seal(compiled, stream, events, form);
+    assertThat(sealed.events()).as(policy).isEqualTo(seal(general, stream, events, form).events());
     assertThat(throughABlock(stream, sealed)).as(policy).isEqualTo(sealed.events());
     assertThat(masked(compiled)).as(policy).isEqualTo(masked(general));
     assertThat(stream.open(sealed.events())).as(policy).isEqualTo(masked(general));
@@ -191,6 +264,8 @@ class BinaryProgramsTest {
       assertThat(factsOf(compiled, event)).as(policy).isEqualTo(factsOf(general, event));
       if (!GeneralPath.scanned(compiled, event)) {
         followed++;
+        followedDrifting += compiled.drifted(event) ? 1 : 0;
+        followedMasked += events.get(event).headers().stream().anyMatch(header -> header.name().equals("shredlog-erased")) ? 1 : 0;
         followedWithErasures += compiled.losesValues(event) ? 1 : 0;
         openedInOnePass += GeneralPath.opens(stream.opening, event) ? 0 : 1;
       }
@@ -212,7 +287,7 @@ class BinaryProgramsTest {
 
   private void teach(FramedStream stream, Event event) {
     var copies = EventBatch.of(Collections.nCopies(COPIES_THAT_TEACH, event));
-    compiled.scan(stream.rules, copies, Form.PRODUCED, new KeyBatch());
+    compiled.scan(stream.rules, copies, Form.MASKED, new KeyBatch());
   }
 
   /** A new payload, or one that was taught with a few bytes changed, which may damage it. */
@@ -250,9 +325,9 @@ class BinaryProgramsTest {
     return List.of(plan.type(event), plan.named(event), plan.drifted(event), plan.hasValues(event));
   }
 
-  private static EventBatch seal(SealPlan plan, FramedStream stream, List<Event> events) {
+  private static EventBatch seal(SealPlan plan, FramedStream stream, List<Event> events, Form form) {
     var keys = new KeyBatch();
-    plan.scan(stream.rules, EventBatch.of(events), Form.PRODUCED, keys);
+    plan.scan(stream.rules, EventBatch.of(events), form, keys);
     stream.lookUp(keys);
     var sealed = new EventBatch();
     plan.seal(new Random(1), sealed);

@@ -199,8 +199,7 @@ final class Attribution {
     boolean isMasked = erasedMark >= 0 || lostMark >= 0;
     boolean mayHaveProgram =
         usesPrograms
-            && headers + (erasedMark < 0 ? 0 : 1) == events.headerCount(event)
-            && (!isMasked || classifier.hasJsonValue(events, event));
+            && headers + (erasedMark < 0 ? 0 : 1) == events.headerCount(event);
     Entity entity = classifier.classify(events, event, headers, isMasked && !mayHaveProgram);
     ProgramShelf shape =
         mayHaveProgram && entity.json() && classifier.unknownSchema == null
@@ -247,7 +246,7 @@ final class Attribution {
   private @Nullable EventProgram programFor(
       @Nullable ProgramShelf shape, EventBatch events, int event, boolean isMasked) {
     if (shape instanceof BinaryShape binary) {
-      return binary.programFor(events, event, classifier.value.binaryTape());
+      return binary.programFor(events, event, isMasked, classifier.value.binaryTape());
     }
     return shape instanceof SkeletonPlan json
         ? json.programFor(events, event, isMasked, classifier.fit)
@@ -284,6 +283,7 @@ final class Attribution {
       return false;
     }
     walk.found.pathBytes = known.pathBytes();
+    drifted = known.drifts();
     // Storing a reference costs a memory fence under some collectors.
     if (program != known) {
       program = known;
@@ -541,7 +541,7 @@ final class Attribution {
    * renamed them, so a field that is undeclared need not be that of the person who is left. A JSON
    * event may have an id that its schema doesn't list, and that person is not missing.
    */
-  private boolean schemaLacksRole() {
+  boolean schemaLacksRole() {
     Payload value = classifier.value;
     List<PersonRule> roles = walk.entity.roles();
     return IntStream.range(0, roles.size())

@@ -22,8 +22,7 @@ final class BinaryShape extends ProgramShelf {
   record Spot(int value, Place place, Rule rule, int[] slots, BinaryHoles.@Nullable Site site) {
     /** Whether it is neither an id nor a hole in that document, being null or left out. */
     boolean isVacant(BinaryTape tape) {
-      return tape.isNull(value)
-          || (tape.isAbsent(value) && (place.valueIds().length > 0 || rule.isUndeclared()));
+      return (tape.isAbsent(value) && (place.valueIds().length > 0 || rule.isUndeclared())) || tape.isNull(value);
     }
   }
 
@@ -86,10 +85,10 @@ final class BinaryShape extends ProgramShelf {
     return vacant;
   }
 
-  @Nullable EventProgram programFor(EventBatch events, int event, BinaryTape tape) {
+  @Nullable EventProgram programFor(EventBatch events, int event, boolean isMasked, BinaryTape tape) {
     long vacant = vacancies(tape);
     for (EventProgram program : programs) {
-      if (program == null || (program.vacancies() == vacant && program.fitsAround(events, event))) {
+      if (program == null || (program.vacancies() == vacant && program.isMasked() == isMasked && program.fits(events, event, tape))) {
         return program;
       }
     }

@@ -112,12 +112,6 @@ final class Classifier {
             .toArray(Source[]::new);
   }
 
-  /** Whether an event's value is to be read as JSON, if it is read. */
-  boolean hasJsonValue(EventBatch events, int event) {
-    value.locate(events, event);
-    return value.isJson();
-  }
-
   /** With {@code needsTape}, even a known shape is scanned. */
   Entity classify(EventBatch events, int event, int producerHeaders, boolean needsTape) {
     result = null;

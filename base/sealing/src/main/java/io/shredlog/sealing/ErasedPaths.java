@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import java.util.function.IntConsumer;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.json.Document;
 import io.shredlog.sealing.json.JsonTape;
@@ -165,15 +166,26 @@ final class ErasedPaths {
    * erased id would name the person 0.
    */
   void markGone(BinaryTape tape, int value, String path) {
+    visit(tape, value, path, tape::markGone, tape::markNameGone);
+  }
+
+  /** The listed values of a record's value, in order. */
+  int[] listedIn(BinaryTape tape) {
+    IntStream.Builder listed = IntStream.builder();
+    visit(tape, 0, "$", listed, _ -> {});
+    return listed.build().sorted().toArray();
+  }
+
+  private void visit(BinaryTape tape, int value, String path, IntConsumer values, IntConsumer names) {
     if (contains(path)) {
-      tape.markGone(value);
+      values.accept(value);
     }
     for (int child = value + 1; child < tape.after(value); child = tape.after(child)) {
       for (String below : steps(path, tape, child).distinct().filter(this::startsAny).toList()) {
         if (tape.hasOwnName(child) && contains(below + "~")) {
-          tape.markNameGone(child);
+          names.accept(child);
         }
-        markGone(tape, child, below);
+        visit(tape, child, below, values, names);
       }
     }
   }

@@ -15,18 +15,22 @@ import org.jspecify.annotations.Nullable;
  * it.
  *
  * @param isMasked whether its last header is our list of what is erased, and not a producer's
+ * @param drifts whether it has undeclared fields, which go to its one person
  * @param nulls the landmarks of the spots that must be null, and {@code filled} of the others
  * @param vacancies in place of those, for Avro and Protobuf: see {@link BinaryShape#vacancies}
+ * @param blanks the values on such a tape that are listed as erased, and must be blank
  * @param pathBytes the size of the paths of its holes in Avro or Protobuf
  * @param ids one for each person, in their order
  */
 record EventProgram(
     boolean isMasked,
+    boolean drifts,
     Presence key,
     Header[] headers,
     int[] nulls,
     int[] filled,
     long vacancies,
+    int[] blanks,
     int pathBytes,
     IdPlace[] ids,
     Hole[] holes,
@@ -67,6 +71,11 @@ record EventProgram(
    */
   record Hole(
       Kind kind, int start, int end, int position, int owner, BinaryHoles.@Nullable Site site) {
+    /** Whose envelope it goes in. Only an event of one person has holes that are everyone's. */
+    int person() {
+      return owner == PersonalSpans.EVERYONE ? 0 : owner;
+    }
+
     PersonalSpans.Note note() {
       return Objects.requireNonNull(site).note();
     }
@@ -85,8 +94,16 @@ record EventProgram(
     return fits && fitsAround(events, event);
   }
 
-  /** Whether an event's key and headers suit it. */
-  boolean fitsAround(EventBatch events, int event) {
+  /** The same, for an event of its outline that has its vacancies. */
+  boolean fits(EventBatch events, int event, BinaryTape tape) {
+    boolean fits = true;
+    for (int value : blanks) {
+      fits &= tape.isBlank(value);
+    }
+    return fits && fitsAround(events, event);
+  }
+
+  private boolean fitsAround(EventBatch events, int event) {
     byte[] bytes = events.bytes();
     boolean fits =
         events.headerCount(event) == headers.length && key.allows(events.keyLength(event));

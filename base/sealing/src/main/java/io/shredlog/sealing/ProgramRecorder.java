@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.EventProgram.Header;
 import io.shredlog.sealing.EventProgram.Hole;
@@ -35,11 +36,13 @@ final class ProgramRecorder {
   private final int event;
   private final PersonalSpans found;
   private final int firstHole;
+  private final boolean drifts;
   private final IdPlace[] ids;
   private final List<Hole> holes = new ArrayList<>();
   private final IntStream.Builder nulls = IntStream.builder();
   private final IntStream.Builder filled = IntStream.builder();
   private long vacancies;
+  private int[] blanks = {};
   private int pathBytes;
   private boolean isRegular;
 
@@ -54,7 +57,9 @@ final class ProgramRecorder {
     this.event = event;
     this.found = found;
     this.firstHole = firstHole;
-    this.isRegular = !result.drifted;
+    this.drifts = result.drifted;
+    // With a role missing, an undeclared field is taken only while it is empty.
+    this.isRegular = !drifts || (people.size() == 1 && !result.schemaLacksRole());
     this.ids = new IdPlace[people.size()];
   }
 
@@ -70,7 +75,7 @@ final class ProgramRecorder {
     }
     switch (shape) {
       case SkeletonPlan json -> takeJson(json);
-      case BinaryShape binary -> takeBinary(binary);
+      case BinaryShape binary -> takeBinary(binary, producerHeaders);
     }
     Header[] headers = new Header[events.headerCount(event)];
     Arrays.setAll(headers, header -> takeHeader(header, header >= producerHeaders));
@@ -81,11 +86,13 @@ final class ProgramRecorder {
     }
     return new EventProgram(
         producerHeaders < headers.length,
+        drifts,
         ofKey,
         headers,
         nulls.build().toArray(),
         filled.build().toArray(),
         vacancies,
+        blanks,
         pathBytes,
         ids,
         holes.toArray(Hole[]::new),
@@ -106,14 +113,20 @@ final class ProgramRecorder {
     }
   }
 
-  private void takeBinary(BinaryShape shape) {
+  private void takeBinary(BinaryShape shape, int producerHeaders) {
     BinaryTape tape = classifier.value.binaryTape();
+    if (producerHeaders < events.headerCount(event)) {
+      // A masked event is walked on a tape that has more rows than its outline.
+      classifier.value.scan(events.bytes(), false);
+      blanks = new ErasedPaths(events, event, producerHeaders, new JsonTape()).listedIn(tape);
+      isRegular &= Arrays.stream(blanks).allMatch(tape::isBlank);
+    }
     vacancies = shape.vacancies(tape);
     for (BinaryShape.Spot spot : shape.spots()) {
-      if (spot.isVacant(tape)) {
+      int value = spot.value();
+      if (spot.isVacant(tape) || Arrays.stream(blanks).anyMatch(gone -> gone <= value && value < tape.after(gone))) {
         continue;
       }
-      int value = spot.value();
       takeIds(spot.place(), value, EventProgram.ON_TAPE);
       BinaryHoles.Site site = spot.site();
       if (site != null) {
@@ -184,7 +197,7 @@ final class ProgramRecorder {
         hole < found.size()
             && found.kind(hole) == kind
             && found.start(hole) == position
-            && found.owner(hole) >= 0;
+            && (found.owner(hole) >= 0 || (drifts && site != null && found.owner(hole) == PersonalSpans.EVERYONE));
     if (isRegular) {
       holes.add(new Hole(kind, start, end, found.position(hole), found.owner(hole), site));
     }

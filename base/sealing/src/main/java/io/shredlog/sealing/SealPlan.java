@@ -265,6 +265,9 @@ public final class SealPlan {
     found.isAssigned = !owners.isEmpty();
     found.attribute(events, event, form, holes);
     types.add(found.type());
+    if (owners.isEmpty() && found.drifted) {
+      drifted.set(event);
+    }
     if (found.program != null && owners.isEmpty() && verdicts.quarantinedUnder.isEmpty()) {
       programs.set(event, found.program, keepsFits ? found.plainFit() : null);
       addPeople(found, event, null);
@@ -283,9 +286,6 @@ public final class SealPlan {
     if (found.keyGuess() != null) {
       keyGuesses.add(found.keyGuess());
       guessedKeyIsFramed |= found.keyGuess() == Walk.KeyGuess.FRAMED;
-    }
-    if (owners.isEmpty() && found.drifted) {
-      drifted.set(event);
     }
     KeyId alsoUnder = verdicts.judge(found, event, events.offset(event), owners, isHistory);
     if (found.reason != null || verdicts.isAssigned(event)) {

@@ -70,15 +70,15 @@ record SealedLayout(
               .filter(
                   hole ->
                       hole.kind().isLength()
-                          || hole.owner() >= Long.SIZE
-                          || (erased >>> hole.owner() & 1) == 0)
+                          || hole.person() >= Long.SIZE
+                          || (erased >>> hole.person() & 1) == 0)
               .toList();
       List<Integer> owners =
-          stored.stream().map(Hole::owner).filter(owner -> owner >= 0).distinct().toList();
+          stored.stream().map(Hole::person).filter(owner -> owner >= 0).distinct().toList();
       boolean isBinary = Arrays.stream(program.holes()).anyMatch(hole -> hole.kind().isBinary());
       int format = isBinary ? EnvelopeWriter.BINARY_FORMAT : EnvelopeWriter.PLAIN_FORMAT;
       int[] envelopes =
-          Arrays.stream(program.holes()).mapToInt(hole -> owners.indexOf(hole.owner())).toArray();
+          Arrays.stream(program.holes()).mapToInt(hole -> owners.indexOf(hole.person())).toArray();
       var opening = new Bytes();
       opening.put(format);
       opening.putField(type, 0, type.length);

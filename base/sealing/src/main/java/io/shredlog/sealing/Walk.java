@@ -395,8 +395,8 @@ final class Walk {
       tapes[depth] = tape;
     }
     namesSealed[depth] = false;
-    if (binaryLesson != null && (place.inside() != null || tape.hasOwnName(value))) {
-      // An outline says nothing of a map's keys, or of what a string holds.
+    if (binaryLesson != null && place.inside() != null) {
+      // An outline says nothing of what a string holds.
       binaryLesson = null;
     }
     if (isListedName(blanked, document, value)) {
@@ -478,11 +478,24 @@ final class Walk {
     boolean scalarsAreClear =
         place.scalarsOnly() && !tape.isObject(value) && children.other().value().isUndeclared();
     for (int child = value + 1, end = tape.after(value); child < end; child = tape.after(child)) {
+      if (binaryLesson != null && tape.hasOwnName(child) && !isClearByAnyName(tape, child, children)) {
+        // An outline says nothing of a map's keys.
+        binaryLesson = null;
+      }
       Place named = tape.isMember(child) ? tape.byName(child, children.named()) : null;
       if (!scalarsAreClear || tape.isContainer(child) || children.other().inside() != null) {
         walk(document, child, named == null ? children.other() : named, depth + 1);
       }
     }
+  }
+
+  private static boolean isClearByAnyName(Tape tape, int member, Place.Children children) {
+    Place any = children.other();
+    return children.named().names().isEmpty()
+        && !tape.isContainer(member)
+        && any.name().isClear()
+        && any.value().isClear()
+        && any.nameIds().length + any.valueIds().length == 0;
   }
 
   /** A scalar where the policy expects JSON in a string. */
