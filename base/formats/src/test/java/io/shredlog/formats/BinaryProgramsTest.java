@@ -1,12 +1,12 @@
 package io.shredlog.formats;
 
-import io.shredlog.sealing.Finding;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.GeneralPath;
 import io.shredlog.sealing.KeyBatch;
@@ -247,7 +247,12 @@ class BinaryProgramsTest {
         event ->
             random.nextInt(5) > 0
                 ? event
-                : new Event(event.offset(), 0, event.key(), originals.get((int) event.offset()).value(), event.headers()));
+                : new Event(
+                    event.offset(),
+                    0,
+                    event.key(),
+                    originals.get((int) event.offset()).value(),
+                    event.headers()));
     assertAgree(stream, scrubbed, random.nextInt(8) > 0 ? Form.MASKED : Form.PRODUCED);
   }
 
@@ -265,7 +270,11 @@ class BinaryProgramsTest {
       if (!GeneralPath.scanned(compiled, event)) {
         followed++;
         followedDrifting += compiled.drifted(event) ? 1 : 0;
-        followedMasked += events.get(event).headers().stream().anyMatch(header -> header.name().equals("shredlog-erased")) ? 1 : 0;
+        followedMasked +=
+            events.get(event).headers().stream()
+                    .anyMatch(header -> header.name().equals("shredlog-erased"))
+                ? 1
+                : 0;
         followedWithErasures += compiled.losesValues(event) ? 1 : 0;
         openedInOnePass += GeneralPath.opens(stream.opening, event) ? 0 : 1;
       }
@@ -325,7 +334,8 @@ class BinaryProgramsTest {
     return List.of(plan.type(event), plan.named(event), plan.drifted(event), plan.hasValues(event));
   }
 
-  private static EventBatch seal(SealPlan plan, FramedStream stream, List<Event> events, Form form) {
+  private static EventBatch seal(
+      SealPlan plan, FramedStream stream, List<Event> events, Form form) {
     var keys = new KeyBatch();
     plan.scan(stream.rules, EventBatch.of(events), form, keys);
     stream.lookUp(keys);

@@ -198,8 +198,7 @@ final class Attribution {
     }
     boolean isMasked = erasedMark >= 0 || lostMark >= 0;
     boolean mayHaveProgram =
-        usesPrograms
-            && headers + (erasedMark < 0 ? 0 : 1) == events.headerCount(event);
+        usesPrograms && headers + (erasedMark < 0 ? 0 : 1) == events.headerCount(event);
     Entity entity = classifier.classify(events, event, headers, isMasked && !mayHaveProgram);
     ProgramShelf shape =
         mayHaveProgram && entity.json() && classifier.unknownSchema == null

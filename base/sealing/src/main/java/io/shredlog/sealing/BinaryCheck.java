@@ -3,6 +3,7 @@ package io.shredlog.sealing;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.SealCheck.Flaw;
+import io.shredlog.sealing.json.Utf8Names;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -62,7 +63,7 @@ final class BinaryCheck {
       boolean right =
           kind.isLength()
               ? length <= MOST_LENGTH_BYTES
-              : isAt(due.note(hole).blank(), sealed.bytes(), start, length)
+              : Utf8Names.is(due.note(hole).blank(), sealed.bytes(), start, length)
                   && opening.hasPath(filled, due.note(hole).path())
                   && keys.are(hole, found.owner(filled));
       if (!right) {
@@ -80,11 +81,6 @@ final class BinaryCheck {
     int keyLength = sealed.keyLength(event);
     return sealed.valueStart(event) - sealed.bodyStart(event) - Math.max(0, keyLength)
         == Bytes.varintSize(keyLength) + Bytes.varintSize(sealed.valueLength(event));
-  }
-
-  private static boolean isAt(byte[] blank, byte[] bytes, int start, int length) {
-    return length == blank.length
-        && (length == 0 || Arrays.equals(blank, 0, length, bytes, start, start + length));
   }
 
   private @Nullable Flaw flawByBytes(

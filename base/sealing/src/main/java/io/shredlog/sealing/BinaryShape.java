@@ -22,7 +22,8 @@ final class BinaryShape extends ProgramShelf {
   record Spot(int value, Place place, Rule rule, int[] slots, BinaryHoles.@Nullable Site site) {
     /** Whether it is neither an id nor a hole in that document, being null or left out. */
     boolean isVacant(BinaryTape tape) {
-      return (tape.isAbsent(value) && (place.valueIds().length > 0 || rule.isUndeclared())) || tape.isNull(value);
+      return (tape.isAbsent(value) && (place.valueIds().length > 0 || rule.isUndeclared()))
+          || tape.isNull(value);
     }
   }
 
@@ -85,10 +86,14 @@ final class BinaryShape extends ProgramShelf {
     return vacant;
   }
 
-  @Nullable EventProgram programFor(EventBatch events, int event, boolean isMasked, BinaryTape tape) {
+  @Nullable EventProgram programFor(
+      EventBatch events, int event, boolean isMasked, BinaryTape tape) {
     long vacant = vacancies(tape);
     for (EventProgram program : programs) {
-      if (program == null || (program.vacancies() == vacant && program.isMasked() == isMasked && program.fits(events, event, tape))) {
+      if (program == null
+          || (program.vacancies() == vacant
+              && program.isMasked() == isMasked
+              && program.fits(events, event, tape))) {
         return program;
       }
     }

@@ -1,6 +1,5 @@
 package io.shredlog.sealing;
 
-import java.util.function.IntConsumer;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.json.Document;
 import io.shredlog.sealing.json.JsonTape;
@@ -10,6 +9,7 @@ import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.schema.BinaryTape;
 import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -176,7 +176,8 @@ final class ErasedPaths {
     return listed.build().sorted().toArray();
   }
 
-  private void visit(BinaryTape tape, int value, String path, IntConsumer values, IntConsumer names) {
+  private void visit(
+      BinaryTape tape, int value, String path, IntConsumer values, IntConsumer names) {
     if (contains(path)) {
       values.accept(value);
     }

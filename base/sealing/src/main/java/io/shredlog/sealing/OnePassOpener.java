@@ -46,6 +46,7 @@ final class OnePassOpener {
   private final Bytes plaintext;
   private int[] holes = new int[16 * COLUMNS];
   private int holeCount;
+  private boolean hasLengths;
   private int firstEnvelope;
   private final EnclosingLengths lengths = new EnclosingLengths();
   private int binaryEventsToLeave;
@@ -80,6 +81,7 @@ final class OnePassOpener {
     }
     int end = events.bodyStart(event) + events.bodyLength(event);
     holeCount = 0;
+    hasLengths = false;
     firstEnvelope = first;
     if (count == 0) {
       return nonce == end && write(events, event, 0, body);
@@ -97,7 +99,7 @@ final class OnePassOpener {
         binaryEventsToLeave = EVENTS_LEFT_AFTER_MOVES;
         return false;
       }
-      return write(events, event, isBinary ? growth + fillLengths(events.bytes()) : growth, body);
+      return write(events, event, hasLengths ? growth + fillLengths(events.bytes()) : growth, body);
     } catch (BadBatchException _) {
       return false;
     }
@@ -231,6 +233,7 @@ final class OnePassOpener {
     int growth = 0;
     for (int row = 0; row < holeCount * COLUMNS; row += COLUMNS) {
       if (rows[row + KIND] == LENGTH) {
+        hasLengths = true;
         continue;
       }
       var fill =

@@ -552,13 +552,8 @@ public final class Opening {
   /** Whether a binary hole of the event last unsealed has that path. */
   boolean hasPath(int hole, byte[] path) {
     findPaths();
-    return Arrays.equals(
-        events.bytes(),
-        paths.get(hole, PATH_START),
-        paths.get(hole, PATH_END),
-        path,
-        0,
-        path.length);
+    int start = paths.get(hole, PATH_START);
+    return Utf8Names.is(path, events.bytes(), start, paths.get(hole, PATH_END) - start);
   }
 
   /** Whether that hole has the path, or another in its envelope, which is erased with it. */

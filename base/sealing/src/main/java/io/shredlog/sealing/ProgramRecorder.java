@@ -1,12 +1,12 @@
 package io.shredlog.sealing;
 
-import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.EventProgram.Header;
 import io.shredlog.sealing.EventProgram.Hole;
 import io.shredlog.sealing.EventProgram.IdPlace;
 import io.shredlog.sealing.EventProgram.Presence;
 import io.shredlog.sealing.PersonalSpans.Kind;
+import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.Utf8;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.Place;
@@ -124,7 +124,8 @@ final class ProgramRecorder {
     vacancies = shape.vacancies(tape);
     for (BinaryShape.Spot spot : shape.spots()) {
       int value = spot.value();
-      if (spot.isVacant(tape) || Arrays.stream(blanks).anyMatch(gone -> gone <= value && value < tape.after(gone))) {
+      if (spot.isVacant(tape)
+          || Arrays.stream(blanks).anyMatch(gone -> gone <= value && value < tape.after(gone))) {
         continue;
       }
       takeIds(spot.place(), value, EventProgram.ON_TAPE);
@@ -197,7 +198,8 @@ final class ProgramRecorder {
         hole < found.size()
             && found.kind(hole) == kind
             && found.start(hole) == position
-            && (found.owner(hole) >= 0 || (drifts && site != null && found.owner(hole) == PersonalSpans.EVERYONE));
+            && (found.owner(hole) >= 0
+                || (drifts && site != null && found.owner(hole) == PersonalSpans.EVERYONE));
     if (isRegular) {
       holes.add(new Hole(kind, start, end, found.position(hole), found.owner(hole), site));
     }

@@ -111,7 +111,7 @@ final class ProgramWriter {
       places = new byte[20 * program.length];
     }
     Arrays.fill(lengths, 0, layout.owners().length, 0);
-    if (layout.notes().length > 0) {
+    if (layout.hasLengths()) {
       resize(program, events.bytes());
     }
     int shift = -events.valueStart(event);

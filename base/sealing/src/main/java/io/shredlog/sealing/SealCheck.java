@@ -51,6 +51,10 @@ public final class SealCheck {
   /** The envelope that has been found to be under all of the event's keys, which may be many. */
   private int jointEnvelope;
 
+  // The envelope last found to be under an owner's keys. One person's holes often come in a run.
+  private int rightEnvelope;
+  private int rightOwner;
+
   /**
    * @param mayBeOfFirstRelease whether release 0.1.0 may have sealed the events. It read fewer ids,
    *     so what it sealed of a damaged event or a case-blind id need only be under some of its keys
@@ -213,6 +217,7 @@ public final class SealCheck {
     boolean wrongKey = false;
     boolean hasBinary = page.opening.isBinary(event);
     jointEnvelope = NONE;
+    rightEnvelope = NONE;
     int filled = nextFilled(0);
     for (int hole = plan.editedFrom; hole < plan.editedTo; hole++) {
       Kind kind = due.kind(hole);
@@ -299,12 +304,15 @@ public final class SealCheck {
 
   private boolean hasKeysOf(int hole, int envelope) {
     int owner = plan.holes.owner(hole);
-    if (owner == PersonalSpans.EVERYONE && envelope == jointEnvelope) {
+    if ((owner == PersonalSpans.EVERYONE && envelope == jointEnvelope)
+        || (owner == rightOwner && envelope == rightEnvelope)) {
       return true;
     }
     boolean right = plan.areKeysOf(old, owner, page.opening, envelope) || isExcused();
-    if (right && owner == PersonalSpans.EVERYONE) {
-      jointEnvelope = envelope;
+    if (right) {
+      rightOwner = owner;
+      rightEnvelope = envelope;
+      jointEnvelope = owner == PersonalSpans.EVERYONE ? envelope : jointEnvelope;
     }
     return right || wasLinked(hole, envelope);
   }

@@ -34,6 +34,7 @@ record SealedLayout(
     int[] envelopes,
     int[] tags,
     byte[] notes,
+    boolean hasLengths,
     int storedHoles,
     Stencil stencil) {
 
@@ -93,6 +94,7 @@ record SealedLayout(
               envelopes,
               tags(program.holes(), envelopes, format),
               isBinary ? notes(stored) : new byte[0],
+              stored.stream().anyMatch(hole -> hole.kind().isLength()),
               stored.size(),
               stencil(program, owners, stored));
       slots[slotOf(erased)] = layout;

@@ -478,7 +478,9 @@ final class Walk {
     boolean scalarsAreClear =
         place.scalarsOnly() && !tape.isObject(value) && children.other().value().isUndeclared();
     for (int child = value + 1, end = tape.after(value); child < end; child = tape.after(child)) {
-      if (binaryLesson != null && tape.hasOwnName(child) && !isClearByAnyName(tape, child, children)) {
+      if (binaryLesson != null
+          && tape.hasOwnName(child)
+          && !isClearByAnyName(tape, child, children)) {
         // An outline says nothing of a map's keys.
         binaryLesson = null;
       }
