@@ -22,6 +22,9 @@ In a run on a busy machine, two nodes in turn handed all their groups over withi
 
 An unfit node now logs its reason.
 
+**Result.** Six runs of `small` with 400,000 events went side by side, each on two cores of a busy machine, whose disk stalled for 14 s. The old build resent 18,421 appends. Five with the fix resent none on the clock, though one was cut off during retirement.
+Three of those had their keepers at nice 0 and not 5, which made renewals four times as quick and appends no quicker. One of the three, which also spaced its rounds out, had 12 batches refused as `NOT_LEADER` in its warm-up, for a reason that we did not find.
+
 **Wrong guess.** An append whose clock check takes over a second is also told `NOT_LEADER`. But the longest check that we timed took 0.93 s, on servers that had a third of their cores.
 
 **Tests.** `LeaseTest.keepersThatTakeASecondToAnswerCostNoNodeItsLease`, `PausedMachineTest.witnessesThatAreAlwaysSlowAreNotAllAskedInEachRound` and `SyncTimesTest`.

@@ -15,7 +15,7 @@ Each round woke the control loop for two timers, and a network thread for each p
 | Ask the same keepers, in the Raft loop's own packets | **Chosen.** The rule is unchanged, and `PausedMachineTest` with it. |
 
 The question goes to the Raft loop with the turn's other tasks, and leaves on the append connections. The keepers' Raft loops answer, which they can now that [the ledger has left them](bug-gates-3-long-list-of-held-people.md).
-The answer arrives on the thread that admits the appends. One timer watches all rounds. A round that is 20 ms late is repeated on the control connections, since a disk can block a Raft loop. Fetches share these rounds, and start their own as before.
+The answer arrives on the thread that admits the appends. One timer watches all rounds. A round that is [late](bug-haste-2-slow-keepers-move-leaders.md) is repeated on the control connections, since a disk can block a Raft loop. Fetches share these rounds, and start their own as before.
 
 ## What it gave
 

@@ -69,6 +69,43 @@ The compilers were short of cores throughout, which is the worst case for it. Ce
 
 So it is off until it has been timed at `machine` size. If only the cold start suffers there, rank the threads when heavy background work first begins. The throttle is unchanged.
 
+## What an append waits for at the peak
+
+We put timers on each stage at half of `machine` size: eight server cores, 70,000 appends a second and 200 consumers. While history was being sealed, the median append took 80 ms in the server, and its keys 71 if it asked a shard.
+A shard's commit took 19 ms, the keepers' 10 and the partition's 18, around syncs of 2. Raft loops waited for a core 3.5 times as long as they ran, even with the throttle at its floor.
+
+We then switched four things at a time on and off, each second, in three backfills with the throttle open, and fitted their effects over 49 to 67 seconds. Standard errors are 7 to 12% for times, and 0.1 cores for background work.
+
+| change | median append: in the server; at the client | cores for background work |
+|---|---|---|
+| Rounds of 16 ms for large requests too | +1%; 0% | 0.00 |
+| 16 questions in flight to a shard, not 4 | 0%; -3% | -0.10 |
+| 6 ms between batches of proposals and syncs | -1%; -5% | +0.01 |
+| Up to 20 ms between readings of the keepers' clocks | 0%; +8% | +0.10 |
+| Shorter turns for the Raft loop; ordinary ones; ordinary ones for sealing appends | 0%, +2% and 0% in the server | -0.05, 0.00 and +0.01 |
+| All but the Raft, disk, control and collector's threads nicer by 5 | -28%; -4% | -0.03 |
+| The same, sparing those that seal appends | -15%; +8% | -0.15 |
+| Background work in the idle class | -29% in the server | **-0.75 of 2.3** |
+| The optimising compiler at nice 8 | -14% in the server | +0.19, by compiling later |
+
+None was kept. We had expected rounds to save CPU, and priorities to reach the client. Quicker commits only become more frequent: in the sixth row, Raft loops and keepers took 0.23 cores more.
+The idle class explains why ranked threads lowered the rate. A second is too short to price the last row.
+
+## Idle cores, and the start
+
+On the stand-in, throttled machines were 27 to 30% idle. So we let the latency that is held rise to 250 ms as the idle share of a node's cores goes from 3 to 12%.
+
+| half size, 4 million events, one run each | seconds to seal | the median second's p50; p99, ms | worst lag in the first 3 s |
+|---|---|---|---|
+| The throttle as it was | 45 | 143; 301 | 750, from its floor |
+| Wide open | 33 | 140; 365 | 1,171 |
+| With that rule, in a later build | 37 | 130; 313 | 1,196 |
+
+At full size, in turn with a build that lacked it and [shared records](recording-new-keys.md#sharing-commits), it scored 8,325, 8,975 and 9,383 against 10,540, 7,572 and 11,806. Its median appends were 319, 254 and 274 ms against 132, 221 and 120.
+That machine's disk was the limit, which leaves cores idle too. Idle cores now count only while syncs take under 15 ms. That has not been timed, so the rule is off, behind `-Dshredlog.take-idle-cores=true`.
+
+A throttle that stood open when the backfill began let lag pass 1 s before it could react. A node whose appends already take over 40 ms now starts with half of its idle cores, under the ceiling that small nodes have.
+
 ## Wrong guesses
 
 - We thought the throttle was starving `small`. Its log showed the whole share in every line that we read, before and after. `small` took 49 s before and 52 s after on one pair of cores, and 59 and 69 s after on another pair.

@@ -41,6 +41,15 @@ Seven servers on five cores compile less, so every figure is high. Each row has 
 
 Over 4 s of each run, the keepers used 0.76 to 0.89 cores with records and 0.26 to 0.39 with reservations. That, and 4 to 6 ms at the median in the quieter runs, is the price of the promise.
 
+## Sharing commits
+
+At half of `machine` size the keepers took 0.97 of 8 cores with their compilers, for about 150 commits a second. Records now begin three commits' time apart, and 16 ms at most (`RecordPace`).
+Switched on and off each second through one backfill, that saved the keepers 0.10 cores (standard error 0.04). A record took 46% longer, the other two commits 12 and 19% less, and the append the same: -2%, with a standard error of 7.
+
+We looked again for a safe way to take the record off the path, and found none but the one that gives keepers the shard's entry. It would save about 15 ms of 120 there, and was not built.
+
+A test then showed that a follower could miss the news of a paused leader's last record for a second, and so not hand that key out. It now asks the keepers as soon as a node turns to it for want of the leader.
+
 ## Wrong guesses
 
 - We expected step 2 to save CPU. It saved latency, and the producers spent that on smaller batches.

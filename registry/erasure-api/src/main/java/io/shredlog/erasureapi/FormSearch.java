@@ -33,7 +33,10 @@ record FormSearch(NodeContext node, People people, KeyInspector keys) {
   /** Each slice costs a call to every key shard. */
   private static final int IDS_A_SLICE_AND_SHARD = 64;
 
-  private static final int SLICES_AT_ONCE = 4;
+  /** A slice spends most of its time waiting for the shards. */
+  private static final int SLICES_A_CORE = 2;
+
+  private static final int MOST_SLICES_AT_ONCE = 16;
 
   /** The other forms that aren't listed. It is partial if a key shard did not answer. */
   record Forms(List<OtherCase> found, boolean partial) {}
@@ -47,7 +50,7 @@ record FormSearch(NodeContext node, People people, KeyInspector keys) {
     var partial = new AtomicBoolean();
     return Repeat.forEach(
             node.env().threads().live(),
-            SLICES_AT_ONCE,
+            Math.min(MOST_SLICES_AT_ONCE, SLICES_A_CORE * node.env().threads().cores()),
             starts,
             start -> {
               if (partial.get()) {
