@@ -63,7 +63,7 @@ public interface Metadata {
 
   /**
    * Completes once no node that {@link #isInformed} can lack this node's image, even one that is
-   * cut off from the controller. That takes some seconds while a log node is silent.
+   * cut off from the controller. That takes some seconds when a log node is first found silent.
    */
   CompletableFuture<Void> awaitEnforced();
 

@@ -63,6 +63,9 @@ public final class ControllerCalls {
     }
   }
 
+  /** Nodes that have an {@link Absence} in the image with that stamp. */
+  record Absentees(String cluster, Stamp stamp, List<NodeId> nodes) implements Addressed {}
+
   /** An image that the receiver lacks. */
   record Offer(String cluster, StoredImage.Whole image) implements Addressed {}
 
@@ -136,6 +139,10 @@ public final class ControllerCalls {
   /** Has a keeper write its image to disk now. It refuses while that lacks the caller's. */
   static final Method<Rumour, Nothing> SAVE =
       Method.of("metadata.save", Lane.CONTROL, Rumour.class, Nothing.class);
+
+  /** The same, and gives those of the nodes that it has not answered for a lease's length. */
+  static final Method<Absentees, NodeId[]> LAPSED =
+      Method.of("metadata.lapsed", Lane.CONTROL, Absentees.class, NodeId[].class);
 
   /** Gives a node that has no image the controller's. */
   static final Method<Offer, Nothing> SEED =

@@ -43,6 +43,9 @@ final class ImageFeed {
   /** As long as a lease from the keepers, without which no append is taken either. */
   static final Duration INFORMED_FOR = Duration.ofSeconds(5);
 
+  /** The margin covers the holder's clock running slower. */
+  static final Duration LAPSES_WITHIN = INFORMED_FOR.plus(INFORMED_FOR.dividedBy(10));
+
   /** A relay that refuses costs nothing to try again. A silent one costs a watch's time limit. */
   private static final Duration SHUN_REFUSING = Duration.ofSeconds(2);
 
@@ -95,6 +98,7 @@ final class ImageFeed {
 
   void start() {
     var rpc = env.rpc();
+    var given = new KeeperLeases(env.clock(), cache);
     rpc.serve(
         ControllerCalls.HEARSAY,
         (_, since) ->
@@ -102,7 +106,15 @@ final class ImageFeed {
                 .thenApplyAsync(copy -> copy.chronicle().since(since.stamp()), loop));
     rpc.serve(
         ControllerCalls.STAMP,
-        (_, asker) -> copyOf(asker.cluster()).thenApply(copy -> copy.stored().stamp()));
+        (from, asker) ->
+            copyOf(asker.cluster())
+                .thenApply(copy -> copy.equals(cache) ? given.stampFor(from) : copy.stored().stamp()));
+    rpc.serve(
+        ControllerCalls.LAPSED,
+        (_, absentees) -> {
+          absentees.requireOf(cluster);
+          return given.lapsed(absentees);
+        });
     rpc.serve(
         ControllerCalls.SAVE,
         (_, wanted) ->
@@ -230,7 +242,11 @@ final class ImageFeed {
     lastWasController = from == null;
     if (cache.image().version() >= update.version()) {
       cache.heard();
-      informedAt(asOfNanos);
+      if (Absence.isMarked(cache.image(), env.self())) {
+        askKeepers();
+      } else {
+        informedAt(asOfNanos);
+      }
       toldAtNanos = asOfNanos;
       follow();
     } else {
@@ -338,6 +354,9 @@ final class ImageFeed {
   }
 
   private CompletableFuture<Boolean> reach(NodeId peer, Stamp stamp) {
+    if (stamp.version() == 0 && cache.image().version() > 0) {
+      return CompletableFuture.completedFuture(false); // An empty folder can tell of no change.
+    }
     return (Lineage.covers(cache.stored(), stamp) ? Futures.done() : hearFrom(peer, WATCH_TRY))
         .thenApply(_ -> Lineage.covers(cache.stored(), stamp));
   }

@@ -9,6 +9,7 @@ import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -22,6 +23,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * What the keepers have seen of the metadata. They are never restored from images, so they can tell
@@ -46,17 +50,7 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
 
   /** The stamps of those of an image's keepers that answer. */
   CompletableFuture<Map<NodeId, Stamp>> stamps(Image image) {
-    var stamps = new ConcurrentSkipListMap<NodeId, Stamp>();
-
-    return Futures.all(
-            holdersIn(image).stream()
-                .map(
-                    keeper ->
-                        stampOf(keeper)
-                            .thenAccept(stamp -> stamps.put(keeper, stamp))
-                            .exceptionally(_ -> null))
-                .toList())
-        .thenApply(_ -> stamps);
+    return stampsOf(holdersIn(image));
   }
 
   /** The same, if half of them answer. */
@@ -111,6 +105,67 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
                 throw Refusal.unavailable("Start the keepers that this cluster uses.");
               }
             });
+  }
+
+  /** The stamps of those of the nodes that answer. */
+  CompletableFuture<Map<NodeId, Stamp>> stampsOf(List<NodeId> nodes) {
+    var stamps = new ConcurrentSkipListMap<NodeId, Stamp>();
+    return Futures.all(
+            nodes.stream()
+                .map(
+                    node ->
+                        stampOf(node)
+                            .thenAccept(stamp -> stamps.put(node, stamp))
+                            .exceptionally(_ -> null))
+                .toList())
+        .thenApply(_ -> stamps);
+  }
+
+  /** Whether most of an image's keepers have it: on their disks, once all can be asked to save. */
+  CompletableFuture<Boolean> mostHave(StoredImage image) {
+    if (Releases.allows(image, Release.V0_4)) {
+      var wanted = new ControllerCalls.Rumour(cluster, image.version(), image.stamp().leader());
+      return mostAgree(askKeepers(image, ControllerCalls.SAVE, wanted), _ -> true);
+    }
+    return mostAgree(
+        keepersIn(image).stream().map(this::stampOf).toList(),
+        stamp -> stamp.version() >= image.version());
+  }
+
+  /** Those of the nodes that have no lease from half of the keepers, and can get no older one. */
+  CompletableFuture<List<NodeId>> lapsedAmong(List<NodeId> nodes, StoredImage image) {
+    var asked = new ControllerCalls.Absentees(cluster, image.stamp(), nodes);
+    var answers = askKeepers(image, ControllerCalls.LAPSED, asked);
+    return Futures.all(
+            nodes.stream()
+                .map(
+                    node ->
+                        mostAgree(answers, lapsed -> List.of(lapsed).contains(node))
+                            .thenApply(most -> Optional.of(node).filter(_ -> most)))
+                .toList())
+        .thenApply(found -> found.stream().flatMap(Optional::stream).toList());
+  }
+
+  private <Q, R> List<CompletableFuture<R>> askKeepers(Rows rows, Method<Q, R> method, Q request) {
+    return keepersIn(rows).stream()
+        .map(keeper -> env.rpc().call(keeper, method, request, ASK_LIMIT))
+        .toList();
+  }
+
+  /** Does not wait for the rest once most have agreed. */
+  private static <T> CompletableFuture<Boolean> mostAgree(
+      List<CompletableFuture<T>> answers, Predicate<T> agrees) {
+    var most = new CompletableFuture<Boolean>();
+    var agreeing = new AtomicInteger();
+    Consumer<T> count =
+        answer -> {
+          if (agrees.test(answer) && 2 * agreeing.incrementAndGet() > answers.size()) {
+            most.complete(true);
+          }
+        };
+    Futures.all(answers.stream().map(one -> one.thenAccept(count).exceptionally(_ -> null)).toList())
+        .thenRun(() -> most.complete(false));
+    return most;
   }
 
   CompletableFuture<Stamp> stampOf(NodeId keeper) {

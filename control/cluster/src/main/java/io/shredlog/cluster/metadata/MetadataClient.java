@@ -9,9 +9,7 @@ import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
-import io.shredlog.cluster.RelayTree;
 import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.metadata.ControllerCalls.Asker;
 import io.shredlog.cluster.metadata.ControllerCalls.Proposal;
@@ -31,7 +29,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
@@ -56,6 +53,7 @@ public final class MetadataClient implements Metadata {
   private final Leaders leaders;
   private final List<Shift> shifts = new ArrayList<>();
   private final ImageFeed feed;
+  private final Enforcement enforcement;
   private final LeaseGate leases;
   private final AtomicLong commitsSent = new AtomicLong();
   private volatile boolean witnessed;
@@ -79,7 +77,9 @@ public final class MetadataClient implements Metadata {
     this.cache = cache;
     this.leaders = leaders;
     this.feed = new ImageFeed(env, loop, cache, leaders, settings, leases);
+    this.enforcement = new Enforcement(env, cluster, this, cache, leaders);
     feed.start();
+    enforcement.start();
     if (!settings.borrowedKeepers().isEmpty()) {
       whileLeading(loop, () -> new Depositor(env, loop, this, cache, leaders).start());
     }
@@ -342,60 +342,7 @@ public final class MetadataClient implements Metadata {
 
   @Override
   public CompletableFuture<Void> awaitEnforced() {
-    StoredImage image = cache.stored();
-    if (KeeperMetadataQuorum.keepersIn(image).isEmpty()) {
-      return awaitSpread();
-    }
-    return awaitSpread()
-        .thenCompose(_ -> holdersOf(image))
-        .thenCompose(holders -> logNodesHave(image, holders))
-        .thenCompose(all -> all ? Futures.done() : outlastSilentNodes(image));
-  }
-
-  /** In a large cluster the relays have had nearly every node's word already. */
-  private CompletableFuture<Set<NodeId>> holdersOf(StoredImage image) {
-    if (image.sizeOf(NodeInfo.TABLE) <= RelayTree.FAN_OUT
-        || !Releases.allows(image, Release.V0_4)) {
-      return CompletableFuture.completedFuture(Set.of());
-    }
-    var since = new Since(cluster, image.version());
-    return leaders
-        .call(GROUP, ControllerCalls.HOLDERS, since, RECENT_WITHIN, RECENT_WITHIN)
-        .handle((nodes, error) -> error == null ? Set.copyOf(List.of(nodes)) : Set.of());
-  }
-
-  /** Only a node's own word will do: the wait for the spread gives up on one that is silent. */
-  private CompletableFuture<Boolean> logNodesHave(StoredImage image, Set<NodeId> holders) {
-    var word = new KeeperMetadataQuorum(env, cluster);
-    return Futures.all(
-            NodeInfo.withRole(image, Role.LOG).stream()
-                .filter(node -> node.disk() != null && !holders.contains(node.id()))
-                .map(
-                    node ->
-                        word.stampOf(node.id())
-                            .handle(
-                                (stamp, error) ->
-                                    error == null && stamp.version() >= image.version()))
-                .toList())
-        .thenApply(answers -> !answers.contains(false));
-  }
-
-  private CompletableFuture<Void> outlastSilentNodes(StoredImage image) {
-    return new KeeperMetadataQuorum(env, cluster)
-        .stamps(image)
-        .thenCompose(
-            stamps -> {
-              long knowing =
-                  stamps.values().stream()
-                      .filter(stamp -> stamp.version() >= image.version())
-                      .count();
-              if (2 * knowing <= KeeperMetadataQuorum.keepersIn(image).size()) {
-                throw Refusal.timedOut(
-                    "The change is made, but a node and the keepers are out of reach, so that node may go on as before. See `shredlog cluster status`.");
-              }
-              // The margin covers that node's clock running slower.
-              return loop.sleep(ImageFeed.INFORMED_FOR.plus(ImageFeed.INFORMED_FOR.dividedBy(10)));
-            });
+    return enforcement.await();
   }
 
   @Override
