@@ -7,6 +7,7 @@ import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.Range;
 import io.shredlog.migration.history.RangeScanner;
+import io.shredlog.migration.history.ReadBackTimes;
 import io.shredlog.raft.GroupId;
 import java.util.HashMap;
 import java.util.List;
@@ -27,17 +28,19 @@ public final class Readiness {
 
   private final Env env;
   private final Histories histories;
+  private final ReadBackTimes times;
 
   /** The passes under way. Each lists every replica's folder, so callers share one. */
   private final Map<Query, CompletableFuture<Answer>> passes = new HashMap<>();
 
-  private Readiness(Env env, Histories histories) {
+  private Readiness(Env env, Histories histories, ReadBackTimes times) {
     this.env = env;
     this.histories = histories;
+    this.times = times;
   }
 
-  public static void serve(Env env, Histories histories) {
-    var readiness = new Readiness(env, histories);
+  public static void serve(Env env, Histories histories, ReadBackTimes times) {
+    var readiness = new Readiness(env, histories, times);
     env.rpc().serve(ASK, (_, query) -> readiness.join(query));
   }
 
@@ -55,7 +58,7 @@ public final class Readiness {
     return new Answer(query.groups.size() - ready);
   }
 
-  private static boolean isReady(History history, Query query) {
+  private boolean isReady(History history, Query query) {
     BackfillState build = history.build(query.generation);
     if (build == null
         || build.round() != query.round
@@ -64,6 +67,6 @@ public final class Readiness {
     }
     history.sweep();
     long limit = RangeScanner.LONGEST_PERIOD.toNanos();
-    return build.files().allMatch(file -> history.rangeFiles().nanosSinceReadBack(file) <= limit);
+    return build.files().allMatch(file -> times.nanosSince(history, file) <= limit);
   }
 }
