@@ -136,6 +136,10 @@ public final class ControllerCalls {
   static final Method<Since, Stamp> STAMP =
       Method.of("metadata.stamp", Lane.CONTROL, Since.class, Stamp.class);
 
+  /** The same, of a keeper, for a lease. */
+  static final Method<Since, Stamp> VOUCH =
+      Method.of("metadata.vouch", Lane.CONTROL, Since.class, Stamp.class);
+
   /** Has a keeper write its image to disk now. It refuses while that lacks the caller's. */
   static final Method<Rumour, Nothing> SAVE =
       Method.of("metadata.save", Lane.CONTROL, Rumour.class, Nothing.class);

@@ -35,6 +35,7 @@ public final class ImageCache {
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
   private final ImageHistory chronicle = new ImageHistory();
   private volatile long heardAtNanos;
+  private volatile boolean mayHaveForgotten;
   private volatile StoredImage onDisk;
   private boolean saving;
   private StoredImage saved = StoredImage.EMPTY;
@@ -55,6 +56,7 @@ public final class ImageCache {
     }
     saved = chronicle.image();
     onDisk = saved;
+    mayHaveForgotten = saved.version() == 0;
     Lineage lineage = Lineage.of(saved);
     if (lineage != null && !lineage.cluster().equals(cluster)) {
       throw Refusal.conflict(
@@ -80,7 +82,13 @@ public final class ImageCache {
     return chronicle;
   }
 
+  /** Whether it started with no image, and has had at most a peer's since, which may be behind. */
+  boolean mayHaveForgotten() {
+    return mayHaveForgotten;
+  }
+
   void heard() {
+    mayHaveForgotten = false;
     heardAtNanos = env.clock().nanos();
   }
 

@@ -106,6 +106,9 @@ final class ImageFeed {
                 .thenApplyAsync(copy -> copy.chronicle().since(since.stamp()), loop));
     rpc.serve(
         ControllerCalls.STAMP,
+        (_, asker) -> copyOf(asker.cluster()).thenApply(copy -> copy.stored().stamp()));
+    rpc.serve(
+        ControllerCalls.VOUCH,
         (from, asker) ->
             copyOf(asker.cluster())
                 .thenApply(copy -> copy.equals(cache) ? given.stampFor(from) : copy.stored().stamp()));
@@ -340,7 +343,7 @@ final class ImageFeed {
     for (NodeId keeper : keepers) {
       loop.when(
           new KeeperMetadataQuorum(env, cluster)
-              .stampOf(keeper)
+              .stampForLease(keeper, cache.image())
               .thenCompose(stamp -> reach(keeper, stamp)),
           reached -> {
             if (reached && agreeing.add(keeper) && 2 * agreeing.size() >= keepers.size()) {
@@ -354,9 +357,6 @@ final class ImageFeed {
   }
 
   private CompletableFuture<Boolean> reach(NodeId peer, Stamp stamp) {
-    if (stamp.version() == 0 && cache.image().version() > 0) {
-      return CompletableFuture.completedFuture(false); // An empty folder can tell of no change.
-    }
     return (Lineage.covers(cache.stored(), stamp) ? Futures.done() : hearFrom(peer, WATCH_TRY))
         .thenApply(_ -> Lineage.covers(cache.stored(), stamp));
   }

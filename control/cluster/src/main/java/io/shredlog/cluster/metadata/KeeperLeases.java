@@ -3,6 +3,7 @@ package io.shredlog.cluster.metadata;
 import io.shredlog.cluster.metadata.ControllerCalls.Absentees;
 import io.shredlog.env.Clock;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Refusal;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -24,6 +25,9 @@ final class KeeperLeases {
 
   /** The time is noted first, so an answer that {@link #lapsed} misses has the newer stamp. */
   Stamp stampFor(NodeId asker) {
+    if (cache.mayHaveForgotten()) {
+      throw Refusal.unavailable("This keeper has yet to hear from the controller.");
+    }
     answeredAtNanos.compute(asker, (_, _) -> clock.nanos());
     return cache.stored().stamp();
   }
