@@ -2,6 +2,8 @@ package io.shredlog.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.backup.client.BackupJob;
+import io.shredlog.backup.client.Repository;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.envsim.SimDisk;
@@ -24,6 +26,26 @@ class IncrementalTest {
   private static final String QUARANTINING = Site.POLICY + "unattributed: quarantine\n";
 
   private final MemoryStore store = new MemoryStore();
+
+  @Test
+  void oneThatTrustsTheStoreReadsOnlyTheChunksThatItDoesNotVouchFor() {
+    Site owner = Site.owner(8, Site.POLICY).visit("ada");
+    owner.backUp(store);
+
+    BackupJob.Result second = backUpTrusting(owner.visit("ben"));
+
+    assertThat(store.gets).noneMatch(name -> name.startsWith("chunks/"));
+    assertThat(second.newBytes()).isLessThan(second.backup().bytes());
+
+    store.objects.replaceAll((name, bytes) -> name.startsWith("chunks/") ? new byte[1] : bytes);
+    backUpTrusting(owner);
+
+    assertThat(owner.attached().restore(store).names()).containsExactly("ADA", "BEN");
+  }
+
+  private BackupJob.Result backUpTrusting(Site owner) {
+    return new BackupJob(owner, new Repository(store, true), owner).run(List.of(), false);
+  }
 
   @Test
   void anEventThatWasAssignedSinceIsSavedAsItsOwners() {

@@ -2,6 +2,8 @@ package io.shredlog.backup;
 
 import io.shredlog.backup.objectstore.ObjectStore;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Sha256;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -10,6 +12,8 @@ import java.util.TreeMap;
 /** A destination that a test can look into, damage and fill up. */
 final class MemoryStore implements ObjectStore {
   final SortedMap<String, byte[]> objects = new TreeMap<>();
+  final List<String> gets = new ArrayList<>();
+  private final SortedMap<String, String> putDigests = new TreeMap<>();
   int room = Integer.MAX_VALUE;
   Runnable afterEachPut = () -> {};
 
@@ -24,12 +28,20 @@ final class MemoryStore implements ObjectStore {
       throw Refusal.invalid("No space left.");
     }
     objects.put(name, content);
+    putDigests.put(name, Sha256.hex(content));
     afterEachPut.run();
   }
 
   @Override
   public Optional<byte[]> get(String name) {
+    gets.add(name);
     return Optional.ofNullable(objects.get(name));
+  }
+
+  @Override
+  public boolean vouchesFor(String name) {
+    byte[] content = objects.get(name);
+    return content != null && Sha256.hex(content).equals(putDigests.get(name));
   }
 
   @Override

@@ -25,9 +25,20 @@ public final class Repository {
   public record Stored(Manifest manifest, Claim claim) {}
 
   private final ObjectStore store;
+  private final boolean trustsStore;
 
   public Repository(ObjectStore store) {
+    this(store, false);
+  }
+
+  /**
+   * @param trustsStore spares a new backup from reading the chunks that the store vouches for. It is
+   *     off by default, since only reading finds bytes that have rotted under their checksum. Turn
+   *     it on for a store that checks and repairs its own. See journal/trusting-the-store.md.
+   */
+  public Repository(ObjectStore store, boolean trustsStore) {
     this.store = store;
+    this.trustsStore = trustsStore;
   }
 
   public String location() {
@@ -87,15 +98,17 @@ public final class Repository {
     check(chunks, host, chunk -> read(chunk).length);
   }
 
-  /** The digests of those of the chunks that are here and whole. It reads them all. */
+  /** The digests of those of the chunks that are here and whole. */
   List<String> intact(List<Chunk> chunks, JobHost host) {
-    return check(
-            chunks,
-            host,
-            chunk -> store.get(nameOf(chunk)).map(Sha256::hex).filter(chunk.sha256()::equals))
-        .stream()
+    return check(chunks, host, chunk -> Optional.of(chunk).filter(this::isIntact)).stream()
         .flatMap(Optional::stream)
+        .map(Chunk::sha256)
         .toList();
+  }
+
+  private boolean isIntact(Chunk chunk) {
+    return (trustsStore && store.vouchesFor(nameOf(chunk)))
+        || store.get(nameOf(chunk)).map(Sha256::hex).filter(chunk.sha256()::equals).isPresent();
   }
 
   private static <T> List<T> check(List<Chunk> chunks, JobHost host, Function<Chunk, T> check) {

@@ -25,6 +25,11 @@ public interface ObjectStore extends AutoCloseable {
   /** An object, if there is one. */
   Optional<byte[]> get(String name);
 
+  /** Whether the store's own checksum says that an object is as it was put. False if it has none. */
+  default boolean vouchesFor(String name) {
+    return false;
+  }
+
   /** The sorted names of the files in a folder, without the folder. */
   List<String> list(String folder);
 

@@ -18,6 +18,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.utils.BinaryUtils;
 import software.amazon.awssdk.utils.Md5Utils;
 
 /**
@@ -26,6 +27,9 @@ import software.amazon.awssdk.utils.Md5Utils;
  */
 final class S3Store implements ObjectStore {
   static final String SCHEME = "s3://";
+
+  /** Metadata with the name and MD5 that an object was put with. */
+  private static final String PUT_AS = "put-as";
 
   private final String bucket;
   private final String prefix;
@@ -63,11 +67,11 @@ final class S3Store implements ObjectStore {
   @Override
   public void put(String name, byte[] content) {
     // A bucket with Object Lock refuses an upload that has no digest.
-    String md5 = Md5Utils.md5AsBase64(content);
+    byte[] md5 = Md5Utils.computeMD5Hash(content);
     call(
         () ->
             client.putObject(
-                put -> put.bucket(bucket).key(prefix + name).contentMD5(md5),
+                put -> put.bucket(bucket).key(prefix + name).contentMD5(BinaryUtils.toBase64(md5)).metadata(Map.of(PUT_AS, putAs(name, BinaryUtils.toHex(md5)))),
                 RequestBody.fromBytes(content)));
   }
 
@@ -82,6 +86,25 @@ final class S3Store implements ObjectStore {
             return Optional.empty();
           }
         });
+  }
+
+  /** The ETag is the content's MD5, unless the bucket encrypts with KMS or the customer's keys. */
+  @Override
+  public boolean vouchesFor(String name) {
+    return call(
+        () -> {
+          try {
+            var head = client.headObject(get -> get.bucket(bucket).key(prefix + name));
+            String md5 = String.valueOf(head.eTag()).replace("\"", "");
+            return putAs(name, md5).equals(head.sdkHttpResponse().firstMatchingHeader("x-amz-meta-" + PUT_AS).orElse(""));
+          } catch (NoSuchKeyException _) {
+            return false;
+          }
+        });
+  }
+
+  private static String putAs(String name, String md5) {
+    return name + ":" + md5;
   }
 
   @Override

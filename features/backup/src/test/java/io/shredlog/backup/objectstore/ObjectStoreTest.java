@@ -11,6 +11,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -49,6 +50,26 @@ class ObjectStoreTest {
         Map.of("AWS_ACCESS_KEY_ID", "a", "AWS_SECRET_ACCESS_KEY", "b", "AWS_ENDPOINT_URL", "x y");
     assertThatThrownBy(() -> new S3Store("s3://b/p", noScheme))
         .hasMessageContaining("AWS_ENDPOINT_URL");
+  }
+
+  @Test
+  void aBucketVouchesOnlyForAnObjectThatIsAsItWasPutUnderThatName() throws IOException {
+    try (var bucket = new MockBucket();
+        var store = bucket.store()) {
+      store.put("chunks/a", new byte[] {1});
+      store.put("chunks/b", new byte[] {2});
+      MockBucket.Head a = Objects.requireNonNull(bucket.heads.get("chunks/a"));
+      MockBucket.Head b = Objects.requireNonNull(bucket.heads.get("chunks/b"));
+      assertThat(store.vouchesFor("chunks/a")).isTrue();
+      assertThat(store.vouchesFor("chunks/c")).as("missing").isFalse();
+
+      bucket.heads.put("chunks/a", b);
+      assertThat(store.vouchesFor("chunks/a")).as("a copy of another").isFalse();
+      bucket.heads.put("chunks/a", new MockBucket.Head(b.etag(), a.putAs()));
+      assertThat(store.vouchesFor("chunks/a")).as("other content").isFalse();
+      bucket.heads.put("chunks/a", new MockBucket.Head(a.etag(), null));
+      assertThat(store.vouchesFor("chunks/a")).as("of an earlier release").isFalse();
+    }
   }
 
   @Test

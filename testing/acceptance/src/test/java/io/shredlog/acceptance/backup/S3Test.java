@@ -44,6 +44,8 @@ class S3Test {
         diary.write("cat");
         var second = shredlog.json("backup", "create", PLACE);
         assertThat(second.get("new_bytes").asLong()).isLessThan(second.get("bytes").asLong());
+        var third = shredlog.json("backup", "create", PLACE, "--trust-store");
+        assertThat(third.get("new_bytes").asLong()).isLessThan(third.get("bytes").asLong());
         shredlog.run("backup", "verify", PLACE);
         shredlog.run("erase", "ada", "--yes");
 
