@@ -45,7 +45,7 @@ class ReadBackTimesTest {
   @Test
   void itMustIfAnyKeeperSaysThatSixHoursHavePassed() {
     SimMachine keeper = quayside.machine(101);
-    keeper.driftClock(Duration.ofHours(6).toMillis());
+    keeper.driftClock((double) Duration.ofHours(6).toMillis());
     quayside.world.runFor(Duration.ofMillis(1));
     keeper.driftClock(1);
 

@@ -56,7 +56,9 @@ public final class BackupCommands {
     @Option(names = "--full", description = "Share nothing with earlier backups.")
     boolean full;
 
-    @Option(names = "--trust-store", description = "Check shared chunks by S3's checksums, without reading them.")
+    @Option(
+        names = "--trust-store",
+        description = "Check shared chunks by S3's checksums, without reading them.")
     boolean trustStore;
 
     @Option(names = "--skip-stream", paramLabel = "NAME", description = "Leave a stream out.")
@@ -72,7 +74,10 @@ public final class BackupCommands {
       client().call(BackupRoutes.LIST, NOTHING); // An absent cluster is reported at once.
       try (ObjectStore store = ObjectStore.at(destination)) {
         BackupJob.Result result =
-            new BackupJob(JobResources.adminOf(client().profile()), new Repository(store, trustStore), workshop)
+            new BackupJob(
+                    JobResources.adminOf(client().profile()),
+                    new Repository(store, trustStore),
+                    workshop)
                 .run(skipStreams, full);
         BackupInfo backup = result.backup();
         double seconds = (System.nanoTime() - startNanos) / 1e9;

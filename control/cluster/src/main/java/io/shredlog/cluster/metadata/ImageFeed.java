@@ -111,7 +111,8 @@ final class ImageFeed {
         ControllerCalls.VOUCH,
         (from, asker) ->
             copyOf(asker.cluster())
-                .thenApply(copy -> copy.equals(cache) ? given.stampFor(from) : copy.stored().stamp()));
+                .thenApply(
+                    copy -> copy.equals(cache) ? given.stampFor(from) : copy.stored().stamp()));
     rpc.serve(
         ControllerCalls.LAPSED,
         (_, absentees) -> {

@@ -163,13 +163,15 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
             most.complete(true);
           }
         };
-    Futures.all(answers.stream().map(one -> one.thenAccept(count).exceptionally(_ -> null)).toList())
+    Futures.all(
+            answers.stream().map(one -> one.thenAccept(count).exceptionally(_ -> null)).toList())
         .thenRun(() -> most.complete(false));
     return most;
   }
 
   CompletableFuture<Stamp> stampForLease(NodeId keeper, Rows rows) {
-    var method = Releases.allows(rows, Release.V0_4) ? ControllerCalls.VOUCH : ControllerCalls.STAMP;
+    var method =
+        Releases.allows(rows, Release.V0_4) ? ControllerCalls.VOUCH : ControllerCalls.STAMP;
     return env.rpc().call(keeper, method, new ControllerCalls.Since(cluster, 0), ASK_LIMIT);
   }
 

@@ -32,9 +32,9 @@ public final class Repository {
   }
 
   /**
-   * @param trustsStore spares a new backup from reading the chunks that the store vouches for. It is
-   *     off by default, since only reading finds bytes that have rotted under their checksum. Turn
-   *     it on for a store that checks and repairs its own. See journal/trusting-the-store.md.
+   * @param trustsStore spares a new backup from reading the chunks that the store vouches for. It
+   *     is off by default, since only reading finds bytes that have rotted under their checksum.
+   *     Turn it on for a store that checks and repairs its own. See journal/trusting-the-store.md.
    */
   public Repository(ObjectStore store, boolean trustsStore) {
     this.store = store;

@@ -25,7 +25,9 @@ public interface ObjectStore extends AutoCloseable {
   /** An object, if there is one. */
   Optional<byte[]> get(String name);
 
-  /** Whether the store's own checksum says that an object is as it was put. False if it has none. */
+  /**
+   * Whether the store's own checksum says that an object is as it was put. False if it has none.
+   */
   default boolean vouchesFor(String name) {
     return false;
   }

@@ -71,7 +71,11 @@ final class S3Store implements ObjectStore {
     call(
         () ->
             client.putObject(
-                put -> put.bucket(bucket).key(prefix + name).contentMD5(BinaryUtils.toBase64(md5)).metadata(Map.of(PUT_AS, putAs(name, BinaryUtils.toHex(md5)))),
+                put ->
+                    put.bucket(bucket)
+                        .key(prefix + name)
+                        .contentMD5(BinaryUtils.toBase64(md5))
+                        .metadata(Map.of(PUT_AS, putAs(name, BinaryUtils.toHex(md5)))),
                 RequestBody.fromBytes(content)));
   }
 
@@ -96,7 +100,9 @@ final class S3Store implements ObjectStore {
           try {
             var head = client.headObject(get -> get.bucket(bucket).key(prefix + name));
             String md5 = String.valueOf(head.eTag()).replace("\"", "");
-            return putAs(name, md5).equals(head.sdkHttpResponse().firstMatchingHeader("x-amz-meta-" + PUT_AS).orElse(""));
+            return putAs(name, md5)
+                .equals(
+                    head.sdkHttpResponse().firstMatchingHeader("x-amz-meta-" + PUT_AS).orElse(""));
           } catch (NoSuchKeyException _) {
             return false;
           }
