@@ -23,3 +23,13 @@ At first a lender gave a range back at its first difference, before asking wheth
 We didn't let a sealer audit its own range, which would have been simplest, since one machine's fault could then pass itself. We also didn't raise the background threads' priority on a full machine, whose appends are already slow enough for it to lose its leaderships.
 
 Each node used to ask every consumer group's coordinator for its commits on all partitions, every 2 s. That grew with the square of the cluster. It now asks for its own partitions. The calls are as many as before.
+
+## The first run
+
+At `abd77f0e`, 300 nodes took 93 s and 12 took 58, which is **62% of linear growth**. The last range came 18 s after the median node's, where at 99 nodes it had been 19 to 100 s.
+
+**The first 20 s sealed 4% of history.** Every node began at once, and asked every key shard for new keys. One shard's machine was slower, and its queue passed the 3 s that a try waits. It then worked on questions that were given up before their keys were made,
+and 1,946 tasks failed, all on that shard, and began again from their first event. The other shards were nearly idle meanwhile.
+
+A background question now waits 50 ms for each node of the cluster, from 3 s up to 30. So nothing changes up to 60 nodes. Above, a backfill may wait that much longer for a shard's silent leader, unless an append's look-up notices it first.
+Starting the nodes one after another would also have worked, but would idle them when the shards are quick. The second run asks whether this gives those seconds back.

@@ -4,10 +4,12 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.keyshards.Keys.Need;
+import io.shredlog.sealing.KeyBatch;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +67,35 @@ class SlowShardTest {
           .hasSize(64)
           .isEqualTo(registry.find(leader % NODES + 1, strangers.get(i)));
     }
+  }
+
+  @Test
+  void aLargeClustersBackgroundQuestionsWaitOutALongQueue() {
+    world.await(
+        registry
+            .cluster
+            .context(asker)
+            .metadata()
+            .update(
+                edit -> {
+                  for (int id = 100; id < 300; id++) {
+                    var absent =
+                        new NodeInfo(
+                            new NodeId(id), "n" + id, List.of(), "z", "h", 1, 2, 3, null, true);
+                    edit.put(NodeInfo.TABLE, absent.id().toString(), absent);
+                  }
+                }));
+    registry.advance(1);
+    world
+        .network()
+        .intercept(
+            (_, _, method, reply) -> ofMillis(reply && method.equals("keys.ask-bulk") ? 7000 : 0));
+    KeyBatch batch = registry.batchOf(strangers);
+    world.await(registry.keys(asker).resolve(batch, Need.CREATE, Keys.Urgency.BULK));
+
+    assertThat(Registry.answer(batch, 0))
+        .hasSize(64)
+        .isEqualTo(registry.find(leader, strangers.getFirst()));
   }
 
   @Test

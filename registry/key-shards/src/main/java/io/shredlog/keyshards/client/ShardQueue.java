@@ -2,6 +2,7 @@ package io.shredlog.keyshards.client;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Env;
 import io.shredlog.env.Method;
@@ -25,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 final class ShardQueue {
   private static final int MAX_IN_FLIGHT = 4;
   private static final int MAX_WAITING_IDS = 1 << 20;
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration LIVE_PATIENCE = Duration.ofSeconds(5);
+  private static final Duration AFTER_BULK_TRY = Duration.ofSeconds(2);
   private static final Duration LIVE_TRY = Duration.ofSeconds(1);
 
   private final Env env;
@@ -35,7 +37,8 @@ final class ShardQueue {
   private final GroupId group;
   private final LookupRequest.Kind kind;
   private final Method<LookupRequest, LookupResults> method;
-  private final Duration perTry;
+  private final Urgency urgency;
+  private final Metadata metadata;
   private final ArrayDeque<PendingLookup> waiting = new ArrayDeque<>();
   private final @Nullable ReplicaFallback detour;
   private int waitingIds;
@@ -51,7 +54,8 @@ final class ShardQueue {
         urgency == Urgency.LIVE
             ? LookupRequest.LIVE
             : LookupRequest.amongShards(node.settings().keyShards(), LookupRequest.BULK);
-    this.perTry = urgency == Urgency.LIVE ? LIVE_TRY : LookupRequest.BULK_TRY;
+    this.urgency = urgency;
+    this.metadata = node.metadata();
     this.detour =
         urgency == Urgency.LIVE && kind != LookupRequest.Kind.INSPECT
             ? new ReplicaFallback(node, shard, kind == LookupRequest.Kind.CREATE)
@@ -99,8 +103,13 @@ final class ShardQueue {
     return !waiting.isEmpty() && nanosLeft(waiting.getFirst(), now) <= 0 ? takeFirst() : null;
   }
 
-  private static long nanosLeft(PendingLookup ask, long now) {
-    return ask.askedNanos() + PATIENCE.toNanos() - now;
+  private Duration perTry() {
+    return urgency == Urgency.LIVE ? LIVE_TRY : LookupRequest.bulkTry(metadata.image());
+  }
+
+  private long nanosLeft(PendingLookup ask, long now) {
+    Duration patience = urgency == Urgency.LIVE ? LIVE_PATIENCE : perTry().plus(AFTER_BULK_TRY);
+    return ask.askedNanos() + patience.toNanos() - now;
   }
 
   private synchronized List<PendingLookup> takeQuestion() {
@@ -121,7 +130,7 @@ final class ShardQueue {
 
   private void send(List<PendingLookup> asks, Duration limit) {
     var question = new LookupRequest(shard, kind, PendingLookup.idsOf(asks));
-    var reply = leaders.call(group, method, question, perTry, limit);
+    var reply = leaders.call(group, method, question, perTry(), limit);
     reply.whenComplete(
         (answers, failure) -> {
           if (failure == null) {

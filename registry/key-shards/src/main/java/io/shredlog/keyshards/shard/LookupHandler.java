@@ -110,7 +110,8 @@ final class LookupHandler {
   }
 
   private void requireAwaited(LookupRequest question, long askedAtNanos) {
-    if (node.env().clock().nanos() - askedAtNanos > LookupRequest.BULK_TRY.toNanos()) {
+    if (node.env().clock().nanos() - askedAtNanos
+        > LookupRequest.bulkTry(node.metadata().image()).toNanos()) {
       throw Refusal.unavailable("Key shard %d is busy. Try again.".formatted(question.shard()));
     }
   }

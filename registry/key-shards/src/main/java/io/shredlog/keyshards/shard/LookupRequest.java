@@ -1,5 +1,7 @@
 package io.shredlog.keyshards.shard;
 
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Method;
 import io.shredlog.sealing.KeyId;
@@ -12,8 +14,9 @@ public record LookupRequest(int shard, Kind kind, KeyIds ids) {
   /** The most ids in one question, so that none holds a thread or a loop for long. */
   public static final int MAX_IDS = 2048;
 
-  /** How long one try of a background question waits. */
-  public static final Duration BULK_TRY = Duration.ofSeconds(3);
+  private static final Duration SHORTEST_BULK_TRY = Duration.ofSeconds(3);
+  private static final Duration LONGEST_BULK_TRY = Duration.ofSeconds(30);
+  private static final Duration BULK_TRY_PER_NODE = Duration.ofMillis(50);
 
   private static final Codec<LookupRequest> CODEC =
       Codec.of(LookupRequest::toBytes, LookupRequest::read);
@@ -30,6 +33,18 @@ public record LookupRequest(int shard, Kind kind, KeyIds ids) {
    * With this many shards, a node has hundreds of connections to them, and its questions are small.
    */
   private static final int MANY_SHARDS = 32;
+
+  /**
+   * How long one try of a background question waits. As a backfill starts, every node's questions
+   * are in a shard's queue at once, and giving up on them would waste what it has done.
+   */
+  public static Duration bulkTry(Image image) {
+    return Duration.ofNanos(
+        Math.clamp(
+            BULK_TRY_PER_NODE.toNanos() * image.sizeOf(NodeInfo.TABLE),
+            SHORTEST_BULK_TRY.toNanos(),
+            LONGEST_BULK_TRY.toNanos()));
+  }
 
   /** A background call to a shard, which shares the live calls' connection if there are many. */
   public static <Q, R> Method<Q, R> amongShards(int shards, Method<Q, R> background) {
