@@ -26,10 +26,7 @@ final class Classifier {
   /** Learning a shape costs several scans, and some streams never repeat one. */
   private static final int SCANS_A_LESSON = 64;
 
-  // While searches for a shape cost more than they save, only a few are made.
   private static final int MISSES_A_HIT_REPAYS = 2;
-  private static final int MOST_CREDIT = 32;
-  private static final int SCANS_A_DOUBTFUL_SEARCH = 8;
 
   /**
    * A place where the type may be.
@@ -75,7 +72,7 @@ final class Classifier {
   private @Nullable Skeletons<SkeletonPlan> shapes;
   private int typeValue;
   private int scans;
-  private int credit = MOST_CREDIT;
+  private final SearchCredit credit = new SearchCredit(MISSES_A_HIT_REPAYS);
 
   /** The key is scanned as the walk will scan it, so that its values have the same numbers. */
   private boolean listsNulls;
@@ -360,11 +357,9 @@ final class Classifier {
       return;
     }
     shape = null;
-    if (!needsTape && known != null && (credit > 0 || scans % SCANS_A_DOUBTFUL_SEARCH == 0)) {
+    if (!needsTape && known != null && credit.allows(scans)) {
       shape = known.find(events.bytes(), value.start(), value.length(), fit);
-      credit =
-          Math.clamp(
-              credit + (shape != null ? MISSES_A_HIT_REPAYS : -1L), -MOST_CREDIT, MOST_CREDIT);
+      credit.count(shape != null);
     }
     if (shape == null) {
       shapes = known;
