@@ -28,8 +28,6 @@ import org.jspecify.annotations.Nullable;
  * Applies a policy to one plaintext event at a time: finds its personal spans, and whose each is.
  */
 final class Attribution {
-  private static final int MISSES_A_BINARY_PROGRAM_REPAYS = 4;
-
   /** Why the last event could not be wholly attributed and where, if so. */
   @Nullable Reason reason;
 
@@ -82,8 +80,6 @@ final class Attribution {
   private boolean namesAnyone;
   private boolean idsAreVerbatim;
   private final int[] skeletonsLately = new int[128];
-  private final SearchCredit binaryCredit = new SearchCredit(MISSES_A_BINARY_PROGRAM_REPAYS);
-  private int binaryScans;
   private @Nullable DamagedEventSearch recovery;
   private @Nullable BothReadings readings;
 
@@ -239,7 +235,7 @@ final class Attribution {
       return classifier.shape;
     }
     BinaryTape tape = classifier.value.binaryTape();
-    if (!binaryCredit.allows(binaryScans++) || !tape.isOutlined() || tape.isReordered() || !tape.overrides().isEmpty()) {
+    if (!tape.isOutlined() || tape.isReordered() || !tape.overrides().isEmpty()) {
       return null;
     }
     BinaryShape shape = rules.policy().binaryShapes().find(entity, classifier.typeIn(false), tape);
@@ -249,11 +245,7 @@ final class Attribution {
   private @Nullable EventProgram programFor(
       @Nullable ProgramShelf shape, EventBatch events, int event, boolean isMasked) {
     if (shape instanceof BinaryShape binary) {
-      EventProgram known = binary.programFor(events, event, isMasked, classifier.value.binaryTape());
-      if (known != null || binary.isFull()) {
-        binaryCredit.count(known != null);
-      }
-      return known;
+      return binary.programFor(events, event, isMasked, classifier.value.binaryTape());
     }
     return shape instanceof SkeletonPlan json
         ? json.programFor(events, event, isMasked, classifier.fit)

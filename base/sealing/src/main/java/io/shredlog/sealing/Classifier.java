@@ -26,7 +26,10 @@ final class Classifier {
   /** Learning a shape costs several scans, and some streams never repeat one. */
   private static final int SCANS_A_LESSON = 64;
 
+  // While searches for a shape cost more than they save, only a few are made.
   private static final int MISSES_A_HIT_REPAYS = 2;
+  private static final int MOST_CREDIT = 32;
+  private static final int SCANS_A_DOUBTFUL_SEARCH = 8;
 
   /**
    * A place where the type may be.
@@ -72,7 +75,7 @@ final class Classifier {
   private @Nullable Skeletons<SkeletonPlan> shapes;
   private int typeValue;
   private int scans;
-  private final SearchCredit credit = new SearchCredit(MISSES_A_HIT_REPAYS);
+  private int credit = MOST_CREDIT;
 
   /** The key is scanned as the walk will scan it, so that its values have the same numbers. */
   private boolean listsNulls;
@@ -357,9 +360,11 @@ final class Classifier {
       return;
     }
     shape = null;
-    if (!needsTape && known != null && credit.allows(scans)) {
+    if (!needsTape && known != null && (credit > 0 || scans % SCANS_A_DOUBTFUL_SEARCH == 0)) {
       shape = known.find(events.bytes(), value.start(), value.length(), fit);
-      credit.count(shape != null);
+      credit =
+          Math.clamp(
+              credit + (shape != null ? MISSES_A_HIT_REPAYS : -1L), -MOST_CREDIT, MOST_CREDIT);
     }
     if (shape == null) {
       shapes = known;

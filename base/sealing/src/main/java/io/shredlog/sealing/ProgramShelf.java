@@ -34,11 +34,7 @@ abstract sealed class ProgramShelf permits SkeletonPlan, BinaryShape {
    */
   boolean isDueForRecording(boolean wasMetLately) {
     misses = wasMetLately ? misses + 1 : Math.max(0, misses - 2);
-    return !isFull() && misses >= missesDue;
-  }
-
-  boolean isFull() {
-    return programs[MOST_PROGRAMS - 1] != null;
+    return programs[MOST_PROGRAMS - 1] == null && misses >= missesDue;
   }
 
   /**
