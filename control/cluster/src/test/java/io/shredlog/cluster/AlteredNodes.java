@@ -1,6 +1,11 @@
 package io.shredlog.cluster;
 
+import io.shredlog.env.Env;
+import io.shredlog.env.Threads;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.util.function.BiFunction;
+import java.util.function.DoubleConsumer;
 
 /** A node as its services would see it with one thing changed. */
 public final class AlteredNodes {
@@ -43,10 +48,38 @@ public final class AlteredNodes {
     return with(node, node.memoryBytes(), access, node.consumers());
   }
 
+  /** The same node, which tells of each limit on the cores for background work. */
+  public static NodeContext tellingBulkLimits(NodeContext node, DoubleConsumer limits) {
+    Env env = node.env();
+    var threads =
+        (Threads)
+            Proxy.newProxyInstance(
+                Threads.class.getClassLoader(),
+                new Class<?>[] {Threads.class},
+                (_, method, arguments) -> {
+                  if (method.getName().equals("limitBulk")) {
+                    limits.accept((double) arguments[0]);
+                  }
+                  try {
+                    return method.invoke(env.threads(), arguments);
+                  } catch (InvocationTargetException e) {
+                    throw e.getTargetException();
+                  }
+                });
+    var telling =
+        new Env(env.self(), env.clock(), env.entropy(), threads, env.disk(), env.rpc(), env.halt());
+    return with(node, telling, node.memoryBytes(), node.access(), node.consumers());
+  }
+
   private static NodeContext with(
       NodeContext node, long memoryBytes, Access access, Consumers router) {
+    return with(node, node.env(), memoryBytes, access, router);
+  }
+
+  private static NodeContext with(
+      NodeContext node, Env env, long memoryBytes, Access access, Consumers router) {
     return new NodeContext(
-        node.env(),
+        env,
         node.self(),
         node.settings(),
         memoryBytes,

@@ -97,6 +97,9 @@ final class Quayside {
   /** Each log node's view of the key registry. */
   final Map<NodeId, Keys> keys = new HashMap<>();
 
+  /** How many cores each node last allowed its background work. */
+  final Map<NodeId, Double> bulkCores = new HashMap<>();
+
   /** The grants that a migration finds nobody to have. */
   final Set<Grant> lacking = EnumSet.noneOf(Grant.class);
 
@@ -144,7 +147,10 @@ final class Quayside {
     ErasureService.start(node, keys.inspector());
     MigrationService migration =
         MigrationService.create(
-            AlteredNodes.withAccess(node, (_, grant, _) -> !lacking.contains(grant)),
+            AlteredNodes.withAccess(
+                AlteredNodes.tellingBulkLimits(
+                    node, cores -> bulkCores.put(node.self().id(), cores)),
+                (_, grant, _) -> !lacking.contains(grant)),
             withHearsay(keys));
     Partitions partitions =
         LogService.start(
@@ -477,7 +483,7 @@ final class Quayside {
         Outcome.OK, world.await(partitions(leader(partition)).appender().load(load)).outcome());
   }
 
-  private static ByteBuffer batchOf(List<Event> events) {
+  static ByteBuffer batchOf(List<Event> events) {
     return ByteBuffer.wrap(
         new BatchWriter(Compression.ZSTD).addAll(EventBatch.of(events)).toArray());
   }

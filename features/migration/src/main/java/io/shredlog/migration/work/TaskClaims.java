@@ -23,7 +23,7 @@ final class TaskClaims {
   static final Duration CLAIM_LASTS = Duration.ofSeconds(4);
 
   /** Sealing waits while the audit is further behind, so a mismatch is never old when found. */
-  private static final Duration MAX_AUDIT_LAG = Duration.ofSeconds(30);
+  static final Duration MAX_AUDIT_LAG = Duration.ofSeconds(30);
 
   private static final Duration TAIL_PERIOD = Duration.ofSeconds(10);
   private static final Duration SEALER_PATIENCE = Duration.ofSeconds(2);

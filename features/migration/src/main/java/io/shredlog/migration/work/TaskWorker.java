@@ -49,6 +49,7 @@ public final class TaskWorker {
     final History history;
     final String streamId;
     final List<Task> tasks = new ArrayList<>();
+    final OverdueAudits overdue = new OverdueAudits();
     boolean asking;
 
     /** Whether something has happened that may have made work, since it last asked. */
@@ -76,6 +77,10 @@ public final class TaskWorker {
 
     @Nullable NodeId leader() {
       return history.partition().replica().status().leader();
+    }
+
+    boolean mayAsk(long nanos) {
+      return !asking && nanos - failedUntilNanos >= 0;
     }
 
     List<Integer> atHand() {
@@ -138,6 +143,7 @@ public final class TaskWorker {
     loop.every(TICK, this::pace);
     loop.every(TICK, this::review);
     loop.every(STRAGGLER_PERIOD, this::lookForStragglers);
+    loop.every(STRAGGLER_PERIOD, this::lookForOverdueAudits);
     loop.every(REPORT_PERIOD, this::report);
     loop.every(RENEWAL_PERIOD, () -> assignments.values().forEach(this::renew));
   }
@@ -157,7 +163,23 @@ public final class TaskWorker {
         assignments.isEmpty() ? 1 : threads.idleShare(),
         node.groups().syncTimes().usual().orElse(0));
     throttle.observe(histories.partitions().recentAppendNanos(), hasTasks());
-    threads.limitBulk(assignments.isEmpty() || allChecking ? threads.cores() : throttle.cores());
+    long overdue =
+        assignments.values().stream().mapToLong(one -> one.overdue.countAmong(one.tasks)).sum();
+    double allowed = Math.min(threads.cores(), throttle.cores() + (double) overdue);
+    threads.limitBulk(assignments.isEmpty() || allChecking ? threads.cores() : allowed);
+  }
+
+  private void lookForOverdueAudits() {
+    assignments.values().forEach(one -> one.overdue.observe(one.atHand(), now()));
+    for (Assignment assignment : List.copyOf(assignments.values())) {
+      NodeId leader = assignment.leader();
+      if (assignment.overdue.any()
+          && busy < throttle.mostSlots()
+          && leader != null
+          && assignment.mayAsk(now())) {
+        ask(assignment, leader, false);
+      }
+    }
   }
 
   private void report() {
@@ -261,7 +283,7 @@ public final class TaskWorker {
           assignment.stirred
               || now - assignment.restUntilNanos >= 0
               || (longest && assignment.passedOver);
-      if (leader != null && !assignment.asking && due && now - assignment.failedUntilNanos >= 0) {
+      if (leader != null && due && assignment.mayAsk(now)) {
         ask(assignment, leader, longest);
       }
     }
