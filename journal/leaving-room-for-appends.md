@@ -102,9 +102,11 @@ On the stand-in, throttled machines were 27 to 30% idle. So we let the latency t
 | With that rule, in a later build | 37 | 130; 313 | 1,196 |
 
 At full size, in turn with a build that lacked it and [shared records](recording-new-keys.md#sharing-commits), it scored 8,325, 8,975 and 9,383 against 10,540, 7,572 and 11,806. Its median appends were 319, 254 and 274 ms against 132, 221 and 120.
-That machine's disk was the limit, which leaves cores idle too. Idle cores now count only while syncs take under 15 ms. That has not been timed, so the rule is off, behind `-Dshredlog.take-idle-cores=true`.
+That machine's disk was the limit, which leaves cores idle too. 90e4e2b8 counted idle cores only while syncs took under 15 ms, which we did not time. The commit "Hold the same latency beside idle cores again" took the rule out.
 
 A throttle that stood open when the backfill began let lag pass 1 s before it could react. A node whose appends already take over 40 ms now starts with half of its idle cores, under the ceiling that small nodes have.
+With that and [shorter pauses](what-a-storm-stalls.md), among other changes, two runs at half size sealed in 34 and 35 s. Their worst lag in the first 3 s was 762 and 1,073 ms, and in the storm 918 and 860, where the table's runs had 1,384, 1,270 and 1,499.
+After the first of them we killed a log node under the same load, and the longest append took 1,958 ms.
 
 ## Wrong guesses
 

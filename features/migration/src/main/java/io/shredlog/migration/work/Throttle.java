@@ -19,25 +19,6 @@ public final class Throttle {
 
   private static final double LIMIT_NANOS = Duration.ofMillis(150).toNanos();
 
-  /**
-   * Beside idle cores, appends are mostly slow for another reason, and only consumers' lag is held.
-   */
-  private static final double IDLE_LIMIT_NANOS = Duration.ofMillis(250).toNanos();
-
-  /**
-   * Lets appends reach that limit while cores are idle. At half of {@code machine} size it sealed
-   * in 37 s against 45, in one run each. It is off because at full size, on a machine whose disk
-   * was the limit, an earlier form doubled the median append and gained nothing. Turn it on where
-   * the nodes' logs show a low share beside idle cores. See {@code
-   * journal/leaving-room-for-appends.md}.
-   */
-  private static final String TAKES_IDLE_CORES = "shredlog.take-idle-cores";
-
-  /** Linux leaves this share of the cores idle even while threads queue for the others. */
-  private static final double NO_IDLE = 0.03;
-
-  private static final double MUCH_IDLE = 0.12;
-
   /** Cores that idle while the disk is this slow are of no use. */
   private static final double SLOW_SYNC_NANOS = Duration.ofMillis(15).toNanos();
 
@@ -90,7 +71,6 @@ public final class Throttle {
   private static final int STARVED_SLOTS = 2;
 
   private final int cores;
-  private final boolean takesIdleCores;
   private final int mostSlots;
   private final long[] samples = new long[SAMPLES];
   private int nextSample;
@@ -106,11 +86,6 @@ public final class Throttle {
   private double quietNanos;
 
   public Throttle(int cores, long memoryBytes) {
-    this(cores, memoryBytes, Boolean.getBoolean(TAKES_IDLE_CORES));
-  }
-
-  Throttle(int cores, long memoryBytes, boolean takesIdleCores) {
-    this.takesIdleCores = takesIdleCores;
     long wanted = Math.max((long) SLOTS_PER_CORE * cores, SLOTS_TO_FILL_WAITS);
     this.cores = cores;
     this.mostSlots =
@@ -184,8 +159,6 @@ public final class Throttle {
         quiet ? typical : Math.clamp(typical, quietNanos * UNLEARNING, quietNanos * FORGETTING);
     double limit = cores <= SMALL_NODE_CORES ? SMALL_NODE_LIMIT_NANOS : LIMIT_NANOS;
     double held = Math.clamp(ALLOWANCE * quietNanos, HELD_NANOS, limit);
-    double slack = Math.clamp((idleShare - NO_IDLE) / (MUCH_IDLE - NO_IDLE), 0, 1);
-    held += takesIdleCores ? slack * Math.max(0, IDLE_LIMIT_NANOS - held) : 0;
     double change = Math.clamp(StrictMath.pow(held / typical, GAIN), SHARPEST_FALL, SHARPEST_RISE);
     share = Math.clamp(share * change, LEAST_SHARE, 1);
   }

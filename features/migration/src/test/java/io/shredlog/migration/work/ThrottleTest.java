@@ -70,37 +70,16 @@ class ThrottleTest {
   }
 
   @Test
-  void leavesFewCoresIdleForAppendsThatAreOnlySomewhatSlow() {
-    throttle = new Throttle(8, 8L << 30, true);
-    cores(10, false, _ -> 10);
-    IntToDoubleFunction millis =
-        _ -> {
-          throttle.observeIdle(Math.max(0, 6 - throttle.cores()) / 8, 0);
-          return 20 + 20 * throttle.cores();
-        };
-    assertEquals(5.5, cores(20, true, millis), 0.2);
-  }
-
-  @Test
-  void coresThatIdleBesideASlowDiskDoNotCount() {
-    throttle = new Throttle(8, 8L << 30, true);
+  void coresThatIdleBesideASlowDiskDoNotCountAtTheStart() {
     IntToDoubleFunction millis =
         _ -> {
           throttle.observeIdle(0.5, 40e6);
-          return 20 + 20 * throttle.cores();
+          return 60;
         };
-    assertEquals(3, cores(20, true, millis), 0.1);
-  }
+    cores(5, false, millis);
+    throttle.observe(60_000_000, true);
 
-  @Test
-  void stillGivesWayBesideIdleCoresBeforeConsumersLag() {
-    throttle = new Throttle(8, 8L << 30, true);
-    IntToDoubleFunction millis =
-        _ -> {
-          throttle.observeIdle(0.5, 0);
-          return 50 + 100 * throttle.cores();
-        };
-    assertEquals(2, cores(20, true, millis), 0.1);
+    assertEquals(0.5, throttle.cores(), 0.1);
   }
 
   @Test
