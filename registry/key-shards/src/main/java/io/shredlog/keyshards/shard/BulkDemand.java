@@ -39,7 +39,7 @@ final class BulkDemand {
     long firstReads = Math.max(0, rows - rowsThen) / NEW_ROWS_FOR_EACH_DISCOUNTED;
     high |= asked.sum() - firstReads > rows / ROWS_FOR_EACH_TO_BEGIN;
     if (nowNanos - sinceNanos >= PERIOD_NANOS) {
-      high &= asked.sumThenReset() - firstReads > rows / ROWS_FOR_EACH_TO_GO_ON;
+      high &= asked.sumThenReset() > rows / ROWS_FOR_EACH_TO_GO_ON;
       rowsThen = rows;
       sinceNanos = nowNanos;
     }
