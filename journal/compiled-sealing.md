@@ -11,9 +11,9 @@ The roofline is 7.2, or 6.0 unscaled: two decompressions 1.65, compressing and d
 | prototype | gain | here |
 |---|---|---|
 | A compiled sealer | 2.2 | Built |
-| A compiled reader | 1.9 | Its scan is built. Its opening is not. |
-| Shipping outside the call layer, without TLS | 1.2 | Not built |
-| One table of open keys | 1.0 estimated, and next to nothing measured | Not built |
+| A compiled reader | 1.9 | Its scan is built. Its opening [came later](a-cheaper-backfill.md). |
+| Shipping outside the call layer, without TLS | 1.2 | [Later, within that layer](a-cheaper-backfill.md#shipping) |
+| One table of open keys | 1.0 estimated, and next to nothing measured | [Later](a-cheaper-backfill.md#keys) |
 | Keepers without the optimising compiler | 0.5 | Tried, see below |
 | An ahead-of-time cache | 8% of a cold run | Not built |
 | intel-ipsec-mb; a vector lexer | 0.4; 0.3 | Not taken: x86 only, and an incubating API |

@@ -16,6 +16,7 @@ each only once or twice: even a cache with no bound would hit about half of the 
 
 Open keys are kept by slot, because an erasure names a slot. A word is either zero or right, so readers need no lock and no ordering. Their memory is closed explicitly, since a node with a steady heap may not collect its old objects for hours.
 They cost 32 bytes a person on each replica: 120 MB on a node of `rack`, and 111 bytes a person in all, which is over T9's 100 while a migration runs.
+They were [later kept by id](a-cheaper-backfill.md#keys), in about 56 bytes.
 
 The bulk cache pays with 200 events a person, and not with 7. A hit rate measured on the whole cache says which only after it has been filled. A sample of one id in sixteen gives the same rate for a sixteenth of the cost.
 
