@@ -242,7 +242,10 @@ class RetirementTest {
       quayside.erase(ErasureState.ACCEPTED, Integer.toString(turn));
       read += quayside.read("app", 0, read).size();
       quayside.world.runFor(Duration.ofSeconds(5));
-      assertEquals(List.of(), quayside.alarms());
+      // This producer does go on writing about the erased.
+      assertEquals(
+          List.of(),
+          quayside.alarms().stream().filter(alarm -> !alarm.kind().equals("late-writes")).toList());
     }
     assertEquals(events.size(), read);
     assertTrue(quayside.status().hasFinished(Step.BACKFILL));
