@@ -72,13 +72,14 @@ class EstateSpeed {
     }
   }
 
-  /** A few of the partitions get far more events than the rest. */
+  /** A few of the partitions get far more events than the rest. They are filled in turn, since each plaintext batch costs a sync. */
   private static void fill(LocalCluster cluster, int partitions) {
     var random = new Random(1);
+    int[] places = random.doubles(EVENTS).mapToInt(draw -> (int) (STREAMS * Math.pow(draw, 3))).sorted().toArray();
     var failures = new AtomicInteger();
     try (var producer = Account.on(cluster, "w").producer("linger.ms=200", "batch.size=100000")) {
       for (int n = 0; n < EVENTS; n++) {
-        int place = (int) (STREAMS * Math.pow(random.nextDouble(), 3));
+        int place = places[n];
         String value = Orders.order("w", n, "buyer-" + random.nextInt(EVENTS / 20));
         producer.send(
             new ProducerRecord<>("s" + place / partitions, place % partitions, "k" + n, value),
