@@ -122,6 +122,8 @@ record EstateSurvey(NodeContext node, Rows rows, boolean brief) {
       done += Math.max(0, run.events() - rest);
       left += rest;
     }
-    return done == 0 ? null : (long) Math.ceil((now - began) / 1000.0 * left / done);
+    // The first events bear all of the steps' fixed time, and would give a wild figure.
+    boolean early = done < left / 10 && now - began < 30_000;
+    return done == 0 || early ? null : (long) Math.ceil((now - began) / 1000.0 * left / done);
   }
 }
