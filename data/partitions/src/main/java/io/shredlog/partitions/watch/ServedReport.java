@@ -37,15 +37,13 @@ public final class ServedReport {
   private static Answer answer(Env env, Replicas replicas, FetchPath fetches, Query query) {
     long now = env.clock().nanos();
     Map<Key, Long> ages = new LinkedHashMap<>();
-    for (LocalPartition partition : replicas.all()) {
-      if (partition.streamId().equals(query.streamId())) {
+    for (LocalPartition partition : replicas.of(query.streamId())) {
         for (ConsumerProgress progress : fetches.audience(partition).all()) {
           progress
               .lastSentNanos()
               .forEach(
                   (source, at) ->
                       ages.merge(new Key(progress.consumer(), source), now - at, Math::min));
-        }
       }
     }
     return new Answer(
