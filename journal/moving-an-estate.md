@@ -16,7 +16,7 @@ Each import had, on every node, an admin client, two or more consumers and at le
 | **One set of tasks for all the imports of a source** | Chosen. A question about many topics is one request. |
 
 The price is isolation, which threads had given for nothing. `Setbacks` gives each failure to one import, which sits out for a second. The comparison used to wait for the copier without limit; it now puts the partition back, and goes on with the others.
-An error that Kafka's client gives to no topic, such as a corrupt batch, still fails the whole reader each second.
+An error that Kafka's client gives to no topic, such as a corrupt batch, at first failed the whole reader each second. The client names the partition only in prose, so `UnreadableTopics` finds it by halving.
 
 Asking each group about every partition would be 450,000 answers a second, for 300 groups and 1,500 partitions. So a pass first asks which topics each group has positions in.
 That can't see a group's first commit while its transaction is open, which is then like a first commit just after promotion: it is copied when it lands.
@@ -52,6 +52,9 @@ The readers step of all the streams is one commit, so whatever would refuse one 
 **Wrong guess.** We blamed polling and conflicting commits, and that change showed no gain by itself. The profile had 43% of the shared loop in the scrub's tick, which sorted all of a node's replicas once for each stream.
 Not done: a partition of a small stream is still cut into eight ranges, where the wide stream's has three.
 
+Later, three rounds in turn on 14 cores of their own gave 11.3, 11.6 and 11.4 s against 8.5, 8.2 and 9.0 s: **1.33, 1.41 and 1.27**. The nodes' processor time was 110 to 113 s against 77 to 88 s.
+For these the partitions were filled one after another. Filled side by side they had not finished in two minutes, since each plaintext batch costs its own sync.
+
 ## 500 topics
 
 `EstateRunbookTest -Dtopics=500` has 1,000 partitions, with Kafka on the same three cores. Through a kill of the controller in each, the import made its streams in 105 s and the migration took 248 s. Drafting took 75 s, and the plan 31 s. One node had 122 threads.
@@ -68,3 +71,40 @@ With an event every 5 s in each topic it kept up. Promotion stopped writes for *
 | 1.0 s | 2.5 s | 1.1 s | 0.9 s | 0.3 s | 0.4 s | 0.2 s |
 
 The rest is the command's start, its checks of topics and features, and the producer's retries. A node logs these parts as "Timing of promoting".
+
+### The profile
+
+We ran the refused case again: 1,000 events a second over 1,000 partitions, with Kafka and all seven processes on four cores. With no change to the readers it kept up, on 3.4 of those cores, and promotion stopped writes for **5.3 s** (one run, unmigrated streams).
+So the refusal had come from three shared cores being too few. One node's samples in 15 s were:
+
+| threads | samples | of which |
+|---|---|---|
+| `raft` | 675 | Ticks of 1,000 groups, 143 |
+| The import's, and its admin client | 592 | Working out which partitions it leads at every step, 184 |
+| `loop` | 352 | The balancer, 132; watchers of the metadata, 74 |
+| `disk` | 244 | Each partition's own sync, 162. Plaintext may not enter the shared journal. |
+| Others | 442 | |
+
+Kafka took 0.6 of a core, most of it for fetches. Three changes followed: shares are worked out four times a second, a reader that has caught up rests for half a millisecond for each partition, and the comparison saves once a second while events come.
+Together they took the import's threads from 26% of a node's samples to 23%, in a run that also drafted policies. The first took `Shares` from 36% of those threads to under 10%. The other two were not measured alone.
+The rest costs a moved consumer up to about half a second until promotion, at 500 partitions a node.
+
+**What still fails.** The whole runbook at that load, on four cores of which two were shared and with a busy disk, did not finish. It imported through the kill, drafted in 609 s and planned in 206 s.
+The backfill gives way to live work and there was no core to spare, so we ended it after two minutes, at an estimate of 1.8 h. Its profile had 12% in `ServedReport`, which sorted all of a node's replicas for each stream. That is fixed, and not timed.
+Most of the cost is for each busy partition, and not the import's own.
+
+## One topic, beside 0.3.0
+
+Two million orders in 12 partitions, with uneven buyers, were sealed on their way into a new cluster and compared, on 14 cores. The releases ran in turn.
+
+| | seconds | the nodes' processor seconds |
+|---|---|---|
+| 0.3.0 | 14.4, 10.1, 10.5 | 104, 84, 84 |
+| With shared readers, and all else since | 13.8, 12.1, 13.2 | 100, 95, 103 |
+
+The median is a quarter slower. These are cold JVMs, and we have no profile that says which change did it.
+
+## The plan's estimates
+
+The disk was first estimated from the source's bytes. In a move of 23 topics that was 1.4 to 3 times too much for most, 6 and 13 times for two compacted ones, and 15 and 46 times for Debezium's, which come uncompressed. Such a figure can fail a plan.
+The sample is now compressed as a stream would store it, and counted by the offsets that it spans. An envelope counts 35 bytes and not 48, since nonces compress. Nodes on one host count its cores once.

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 record Plan(
     List<Item> topics, long neededBytes, long freeBytes, long seconds, List<String> obstacles) {
   /** What the steps wait for leases and scrubs, however little there is to move. */
-  private static final int WAITING_SECONDS = 15;
+  private static final int WAITING_SECONDS = 5;
 
   /**
    * One topic, or a stream that is here already.
