@@ -108,3 +108,14 @@ The median is a quarter slower. These are cold JVMs, and we have no profile that
 
 The disk was first estimated from the source's bytes. In a move of 23 topics that was 1.4 to 3 times too much for most, 6 and 13 times for two compacted ones, and 15 and 46 times for Debezium's, which come uncompressed. Such a figure can fail a plan.
 The sample is now compressed as a stream would store it, and counted by the offsets that it spans. An envelope counts 35 bytes and not 48, since nonces compress. Nodes on one host count its cores once.
+In a second move the estimates were 0.3 to 2.3 times the sealed size, and 0.7 and 1.3 for Debezium's. Some still included their plaintext's copy. Those that were too low had come live, in batches too small to compress.
+
+## A whole estate
+
+We twice moved 23 topics by the manual to an open cluster, beside Debezium on distributed Connect, two exactly-once Streams jobs, an idempotent and a transactional producer, and two groups. Each changed only its address.
+The first move found [trial-1](bug-trial-1-connect-at-the-source.md) and [trial-2](bug-trial-2-streams-purged-past-the-import.md). In both, every acknowledged order, payment and row change was stored once, and a job's counts were exact.
+
+**Wrong guess.** In the first, one group missed two payments, and we suspected the copied position. It had itself committed past them at the source as it closed (librdkafka 2.0.2, storing offsets by itself). In the second it stored its own, and missed none.
+
+The second ran on overloaded cores. Its first promotion was refused, since a group's position "could not be stored here yet", and the next succeeded. We did not find why that write failed.
+The transactional producer timed out in the four minutes between.

@@ -38,12 +38,12 @@ public final class ServedReport {
     long now = env.clock().nanos();
     Map<Key, Long> ages = new LinkedHashMap<>();
     for (LocalPartition partition : replicas.of(query.streamId())) {
-        for (ConsumerProgress progress : fetches.audience(partition).all()) {
-          progress
-              .lastSentNanos()
-              .forEach(
-                  (source, at) ->
-                      ages.merge(new Key(progress.consumer(), source), now - at, Math::min));
+      for (ConsumerProgress progress : fetches.audience(partition).all()) {
+        progress
+            .lastSentNanos()
+            .forEach(
+                (source, at) ->
+                    ages.merge(new Key(progress.consumer(), source), now - at, Math::min));
       }
     }
     return new Answer(

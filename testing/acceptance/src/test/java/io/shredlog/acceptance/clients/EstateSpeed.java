@@ -72,10 +72,18 @@ class EstateSpeed {
     }
   }
 
-  /** A few of the partitions get far more events than the rest. They are filled in turn, since each plaintext batch costs a sync. */
+  /**
+   * A few of the partitions get far more events than the rest. They are filled in turn, since each
+   * plaintext batch costs a sync.
+   */
   private static void fill(LocalCluster cluster, int partitions) {
     var random = new Random(1);
-    int[] places = random.doubles(EVENTS).mapToInt(draw -> (int) (STREAMS * Math.pow(draw, 3))).sorted().toArray();
+    int[] places =
+        random
+            .doubles(EVENTS)
+            .mapToInt(draw -> (int) (STREAMS * Math.pow(draw, 3)))
+            .sorted()
+            .toArray();
     var failures = new AtomicInteger();
     try (var producer = Account.on(cluster, "w").producer("linger.ms=200", "batch.size=100000")) {
       for (int n = 0; n < EVENTS; n++) {
