@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -63,8 +64,10 @@ final class Receipts {
 
   /** Throws unless the record is the event that was acknowledged at its offset, and is new. */
   void check(ConsumerRecord<byte[], byte[]> record) {
-    int number = claim(record.partition(), record.offset());
-    if (number == NOBODY || !matches(traffic.generate(number, EXPECTED.get()), record)) {
+    int number = numberAt(record.partition(), record.offset());
+    if (number == NOBODY
+        || !matches(traffic.generate(number, EXPECTED.get()), record)
+        || !claim(record.partition(), record.offset())) {
       throw new RunFailed(
           "Offset %d of partition %d does not hold the event that was acknowledged there."
               .formatted(record.offset(), record.partition()));
@@ -72,13 +75,16 @@ final class Receipts {
     read.increment();
   }
 
-  private synchronized int claim(int partition, long offset) {
+  private synchronized int numberAt(int partition, long offset) {
     int[] numbers = numbersByOffset.getOrDefault(partition, new int[0]);
-    int number = offset < numbers.length ? numbers[(int) offset] : NOBODY;
-    if (number != NOBODY) {
-      numbers[(int) offset] = NOBODY;
-    }
-    return number;
+    return offset < numbers.length ? numbers[(int) offset] : NOBODY;
+  }
+
+  /** Uses a receipt up, and gives whether it was still there. */
+  private synchronized boolean claim(int partition, long offset) {
+    boolean unused = numberAt(partition, offset) != NOBODY;
+    Objects.requireNonNull(numbersByOffset.get(partition))[(int) offset] = NOBODY;
+    return unused;
   }
 
   long read() {
