@@ -112,10 +112,11 @@ class AccessTest {
           Set.of("none", "only-group", "no-admin");
       case OFFSET_COMMIT, OFFSET_FETCH, OFFSET_DELETE, CONSUMER_GROUP_HEARTBEAT ->
           Set.of("none", "only-group", "no-group");
-      case ADD_PARTITIONS_TO_TXN -> Set.of("none", "only-group", "no-admin", "no-write");
+      // An id that is not granted takes both admin and write on every stream.
+      case ADD_PARTITIONS_TO_TXN, END_TXN -> Set.of("none", "only-group", "no-admin", "no-write");
       case ADD_OFFSETS_TO_TXN, TXN_OFFSET_COMMIT ->
-          Set.of("none", "only-group", "no-admin", "no-group");
-      case END_TXN, DESCRIBE_TRANSACTIONS -> Set.of("none", "only-group", "no-admin");
+          Set.of("none", "only-group", "no-admin", "no-write", "no-group");
+      case DESCRIBE_TRANSACTIONS -> Set.of("none", "only-group", "no-admin");
       case DESCRIBE_PRODUCERS -> Set.of("none", "only-group");
       case INIT_PRODUCER_ID, LIST_GROUPS, LIST_TRANSACTIONS, DESCRIBE_CLUSTER, DESCRIBE_LOG_DIRS ->
           Set.of();
