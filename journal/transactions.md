@@ -26,7 +26,7 @@ The design challenged every request to the coordinator, and trusted any connecti
 - **Only an end needs the challenge,** and not in an epoch's first transaction. A delayed request to add a partition tears nothing.
 
 `TransactionModelTest` holds back 15% of requests, loses 5% of answers and cuts the power four times in each run. Its four seeds show no fault.
-With the challenge of ends defeated it finds aborted reads, torn transactions and lost writes. Without that of batches it finds aborted reads.
+With the challenge of ends defeated it finds aborted reads, torn transactions and lost writes. Without that of batches it finds aborted reads, in five of eight seeds.
 
 With real clients and a killed node, one of kafkajs's 200 transfers had only one of its two events. Both partitions had as many hidden offsets, so the other was never stored.
 That was [atoms-5](bug-atoms-5-kafkajs-skips-a-partition.md).

@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,8 +53,19 @@ class TransactionModelTest {
 
   @Test
   void withoutItADelayedBatchOutlivesItsAbort() {
-    assertThat(new Run(1, Planted.BATCHES_GO_UNCHALLENGED).faults())
-        .anyMatch(fault -> fault.startsWith("aborted read"));
+    assertThat(new Run(1, Planted.NOTHING).faultsOfOneLateBatch()).isEmpty();
+    assertThat(new Run(1, Planted.BATCHES_GO_UNCHALLENGED).faultsOfOneLateBatch())
+        .contains("aborted read [given up]");
+  }
+
+  @Test
+  void theRandomRunsReachSuchABatch() {
+    assertThat(
+            Stream.of(1, 2, 3, 4)
+                .flatMap(seed -> new Run(seed, Planted.BATCHES_GO_UNCHALLENGED).faults().stream())
+                .filter(fault -> fault.startsWith("aborted read"))
+                .findFirst())
+        .isPresent();
   }
 
   private static final class Attempt {
@@ -63,6 +75,9 @@ class TransactionModelTest {
   }
 
   private static final class Run implements SimProducer.Wire {
+    /** The least luck with which a request and its answer both arrive. */
+    private static final int CARRIED = 20;
+
     private final LogWorld log;
     private final Random random;
     private final Planted planted;
@@ -70,11 +85,13 @@ class TransactionModelTest {
     private final List<Runnable> held = new ArrayList<>();
     private final List<Attempt> attempts = new ArrayList<>();
     private final Map<SimProducer, Attempt> open = new HashMap<>();
+    private IntSupplier luck;
 
     Run(int seed, Planted planted) {
       this.planted = planted;
       log = LogWorld.plaintext(seed);
       random = new Random(seed);
+      luck = () -> random.nextInt(100);
       direct = SimProducer.direct(log);
     }
 
@@ -83,12 +100,12 @@ class TransactionModelTest {
       if (!held.isEmpty() && random.nextInt(5) == 0) {
         held.remove(random.nextInt(held.size())).run();
       }
-      int luck = random.nextInt(100);
-      if (luck < 15) {
+      int drawn = luck.getAsInt();
+      if (drawn < 15) {
         held.add(() -> deliverLate(line, request));
         return Optional.empty();
       }
-      return direct.carry(line, request).filter(_ -> luck >= 20);
+      return direct.carry(line, request).filter(_ -> drawn >= CARRIED);
     }
 
     private <T> void deliverLate(Line line, Function<Line, CompletableFuture<T>> request) {
@@ -121,6 +138,32 @@ class TransactionModelTest {
       }
       held.forEach(Runnable::run);
       log.world.runFor(TIMEOUT.plusSeconds(15));
+      assertThat(attempts)
+          .filteredOn(one -> one.commitAsked && one.acknowledged)
+          .hasSizeGreaterThan(20);
+      return check();
+    }
+
+    /** A batch is given up and aborted, and arrives in its producer's next transaction. */
+    List<String> faultsOfOneLateBatch() {
+      var producer = new SimProducer(log, "a", this);
+      producer.passesForJava = planted == Planted.BATCHES_GO_UNCHALLENGED;
+      luck = () -> CARRIED;
+      producer.init(TIMEOUT, null);
+      open.computeIfAbsent(producer, _ -> new Attempt()).values.add("given up");
+      producer.write(0, "given up");
+      luck = () -> 0;
+      assertThat(producer.send(0, "given up", 1)).isEqualTo(Outcome.TIMED_OUT);
+      Runnable late = held.removeLast();
+      luck = () -> CARRIED;
+      end(producer, false);
+      open.put(producer, new Attempt());
+      assertThat(producer.add(0)).isEqualTo(Verdict.OK);
+      late.run();
+      log.world.runFor(ofSeconds(1));
+      end(producer, true);
+      log.world.runFor(ofSeconds(3));
+      assertThat(attempts).allMatch(attempt -> attempt.acknowledged);
       return check();
     }
 
@@ -165,9 +208,6 @@ class TransactionModelTest {
         }
         read.addAll(TransactionTest.valuesIn(log, partition, partition.state().stableEnd()));
       }
-      assertThat(attempts)
-          .filteredOn(one -> one.commitAsked && one.acknowledged)
-          .hasSizeGreaterThan(20);
       attempts.addAll(open.values());
       for (Attempt one : attempts) {
         long found = read.stream().filter(one.values::contains).count();
