@@ -30,7 +30,7 @@ groups:
         labels: {severity: page, promise: P4}
         annotations: {summary: "Alarm {{ $labels.kind }}. See `shredlog alarms`."}
       - alert: ShredlogLateWrites
-        expr: max(shredlog_alarms{kind="late-writes"}) > 0
+        expr: max(shredlog_alarms{kind=~"late-writes"}) > 0
         labels: {severity: ticket}
         annotations: {summary: "Events about erased people are stored without their values. See `shredlog alarms`."}
       - alert: ShredlogSchemaMissing
