@@ -39,3 +39,16 @@ The same method, with everything on two cores.
 | The live load's cores | 1.41; 1.34; 1.45 | 1.47; 1.45; 1.51 |
 
 That build gained nothing here, and its retries were a regression (`haste-2`).
+
+With that fixed, and [a cheaper backfill](a-cheaper-backfill.md), on another such machine:
+
+| | 0.3.0 | `abd77f0e` |
+|---|---|---|
+| Events a second for each core | 4,285; 4,554; 4,891 | 4,866; 4,901; 5,660 |
+| Append p50, ms | 70; 68; 67 | 80; 81; 76 |
+| Append p99, ms | 1,352; 754; 651 | 508; 934; 502 |
+| Appends sent again | 0; 0; 0 | 0; 0; 0 |
+| Lag p99, ms | 2,146; 1,188; 1,020 | 823; 1,434; 750 |
+| The storm, s | 8.3; 5.9; 7.5 | 5.9; 6.1; 5.3 |
+
+Two runs of three passed every gate. The live load still takes three quarters of the two cores.
