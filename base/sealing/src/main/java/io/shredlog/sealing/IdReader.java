@@ -95,12 +95,12 @@ final class IdReader {
     return true;
   }
 
-  /** Reads a whole document, which has text only if it is a scalar. */
-  boolean readRoot(Document document) {
+  /** Reads a document's value, which has text only if it is a scalar. */
+  boolean read(Document document, int value) {
     Tape tape = document.tape();
     return tape instanceof BinaryTape binary
-        ? readValue(binary, 0, null)
-        : readValue(document.bytes(), tape.start(0), tape.length(0));
+        ? readValue(binary, value, null)
+        : readValue(document.bytes(), tape.start(value), tape.length(value));
   }
 
   boolean readName(Tape tape, int member) {

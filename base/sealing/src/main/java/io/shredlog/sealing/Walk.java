@@ -62,7 +62,7 @@ final class Walk {
   /** The key's schema, if it was needed and is not held. */
   @Nullable SchemaId unknownSchema;
 
-  /** Whether the place of an id has something that can't be read as one, and is no placeholder. */
+  /** Whether the place of an id, or one on the way to it, has something that may hide an id. */
   boolean hasUnreadId;
 
   /** Whether the key was read, and is framed Avro or Protobuf. */
@@ -284,6 +284,13 @@ final class Walk {
     boolean harmless =
         !inParts && isHarmless(place, start, length, decoded ? key.document() : null);
     Rule rule = ruleForUnread(place);
+    if (entity.anonymousFor() != null) {
+      if (readable) {
+        noteIfInTheWay(key.document(), 0, place);
+      } else if (length > 0 && place.valueIds().length == 0 && place.hasIdBelow()) {
+        hasUnreadId |= ids.readBytes(bytes, start, length, null) && !ids.namesNobody();
+      }
+    }
     if (!inParts && !harmless && length > 0 && !rule.isClear()) {
       found.add(Kind.KEY, start, length, 0, rule, place, slots);
     }
@@ -415,6 +422,9 @@ final class Walk {
       offerGone(place.valueIds());
       offerGoneBelow(place, place.value(), depth);
     }
+    if (entity.anonymousFor() != null && (tape.isContainer(value) || place.inside() == null)) {
+      noteIfInTheWay(document, value, place);
+    }
     if (tape.isContainer(value)) {
       container(document, value, place, depth);
     } else if (place.inside() != null) {
@@ -422,6 +432,25 @@ final class Walk {
       string(document, value, place, depth);
     } else if (!place.value().isClear() || place.valueIds().length > 0) {
       visit(document, value, place, place.value(), depth);
+    }
+  }
+
+  /** Notes a value that the path of an id can't enter, such as a number in place of an object. */
+  private void noteIfInTheWay(Document document, int value, Place place) {
+    Tape tape = document.tape();
+    Place.Children children = place.children();
+    boolean isRead =
+        tape.isContainer(value)
+            ? children != null && (tape.isObject(value) || children.other().leadsToId())
+            : place.valueIds().length > 0;
+    if (!isRead && place.hasIdBelow()) {
+      // A shape would not say so.
+      lesson = null;
+      binaryLesson = null;
+      hasUnreadId |=
+          tape.isContainer(value)
+              ? tape.isFilled(value)
+              : ids.read(document, value) && !ids.namesNobody();
     }
   }
 
@@ -512,6 +541,9 @@ final class Walk {
             && canWalk(document.inner(), document.scanInside(value))
             && !isEncodedAgain(document.inner().tape, Objects.requireNonNull(place.inside()));
     boolean unread = text || (tape instanceof BinaryTape binary && binary.isBytes(value));
+    if (!readable && entity.anonymousFor() != null) {
+      noteIfInTheWay(document, value, place);
+    }
     if (!readable || !place.structure()) {
       visit(document, value, place, unread ? ruleForUnread(place) : place.value(), depth);
     }
@@ -553,11 +585,12 @@ final class Walk {
   private void take(BinaryTape tape, BinaryShape.Spot spot) {
     int value = spot.value();
     IdSource[] sources = spot.place().valueIds();
-    boolean harmless =
-        spot.isVacant(tape)
-            || (sources.length > 0
-                && ids.readValue(tape, value, as(sources[0]))
-                && !offer(sources, spot.slots()));
+    boolean harmless = spot.isVacant(tape);
+    if (!harmless && sources.length > 0) {
+      boolean read = ids.readValue(tape, value, as(sources[0]));
+      harmless = read && !offer(sources, spot.slots());
+      hasUnreadId |= !read && tape.canBeId(value);
+    }
     if (!harmless && spot.site() != null) {
       found.addBinary(tape, spot, spot.site());
     }
@@ -718,7 +751,7 @@ final class Walk {
       int suffix = entity.roles().get(sources[n].role()).dropLast();
       boolean read =
           (decoded != null && as == null && !decoded.tape().isContainer(0))
-              ? ids.readRoot(decoded)
+              ? ids.read(decoded, 0)
               : (suffix == 0 || length > suffix)
                   && ids.readBytes(bytes, start, length - suffix, as);
       if (!read) {

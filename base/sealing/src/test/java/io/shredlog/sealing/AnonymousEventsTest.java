@@ -28,7 +28,7 @@ class AnonymousEventsTest {
       """;
   private static final AnonymousKey DAY = new AnonymousKey(0, Duration.ofDays(30).toSeconds());
 
-  private final Workbench bench = new Workbench(POLICY);
+  private Workbench bench = new Workbench(POLICY);
 
   private boolean isAnonymous(String key, String json) {
     var copies = Collections.nCopies(300, Event.of(0, key, json.replace('\'', '"')));
@@ -51,6 +51,28 @@ class AnonymousEventsTest {
                 "{'friend':8,'ip':'a'}"))
         .noneMatch(json -> isAnonymous(null, json));
     assertThat(isAnonymous("no int32", "{'ip':'a'}")).isFalse();
+  }
+
+  @Test
+  void notOneWithSomethingElseOnTheWayToAnId() {
+    bench =
+        new Workbench(
+            POLICY.replace("[$.user, key], as: int32", "[$.user.id, '$.row{}.id', 'key:$.id']"));
+    assertThat(List.of("null", "{}", "[]", "''", "false", "'guest'", "{'id':null}"))
+        .allMatch(user -> isAnonymous(null, "{'user':" + user + ",'ip':'a'}"));
+    assertThat(isAnonymous("{}", "{'row':'{}','ip':'a'}")).isTrue();
+    assertThat(
+            List.of(
+                "{'user':7,'ip':'a'}",
+                "{'user':'ada','ip':'a'}",
+                "{'user':[{'id':7}],'ip':'a'}",
+                "[{'user':{'id':7},'ip':'a'}]",
+                "'{\\'user\\':{\\'id\\':7}}'",
+                "{'row':{'id':7},'ip':'a'}",
+                "{'row':'id=7','ip':'a'}"))
+        .noneMatch(json -> isAnonymous(null, json));
+    assertThat(List.of("7", "ada", "[{\"id\":7}]"))
+        .noneMatch(key -> isAnonymous(key, "{'ip':'a'}"));
   }
 
   @Test

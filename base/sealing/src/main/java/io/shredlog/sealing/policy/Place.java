@@ -55,6 +55,18 @@ public record Place(
     return below;
   }
 
+  /** Whether an id may be here, or anywhere below. */
+  public boolean leadsToId() {
+    return valueIds.length + nameIds.length > 0 || hasIdBelow();
+  }
+
+  /** Whether an id may be in an object, a list or a string here. */
+  public boolean hasIdBelow() {
+    return (children != null && children.other().leadsToId())
+        || ((children != null || inside != null)
+            && namedBelow().stream().anyMatch(Place::leadsToId));
+  }
+
   /** A place where one of a role's ids may be. The lowest rank that is present wins. */
   public record IdSource(int role, int rank, int[] bindingDepths) {}
 
