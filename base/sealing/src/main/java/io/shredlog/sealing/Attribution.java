@@ -9,6 +9,7 @@ import io.shredlog.sealing.json.Skeletons;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.policy.PersonRule;
+import io.shredlog.sealing.policy.Succession;
 import io.shredlog.sealing.schema.BinaryTape;
 import io.shredlog.sealing.schema.Payload;
 import io.shredlog.sealing.schema.SchemaId;
@@ -487,8 +488,18 @@ final class Attribution {
    * The erased all have one entry. What was kept apart from them must not become theirs for that.
    */
   private boolean isAboutOnePerson() {
-    return (cast.people.size() == 1 || cast.onlyPerson(walk.entity.purposes()).isPresent())
+    return (cast.people.size() == 1
+            || (cast.onlyPerson(walk.entity.purposes()).isPresent() && !hasIdUnderAPurpose()))
         && !(rules.quarantinesUnowned() && (cast.hasSeveralGone() || lacksAnId()));
+  }
+
+  /** Once that purpose is erased, nothing would show that the id was not someone else's. */
+  private boolean hasIdUnderAPurpose() {
+    List<PersonRule> roles = walk.entity.roles();
+    return IntStream.range(0, roles.size())
+        .filter(cast::namesAnyone)
+        .mapToObj(roles::get)
+        .anyMatch(role -> role.purpose() != null && !Succession.hasClearIds(walk.entity, role));
   }
 
   /**

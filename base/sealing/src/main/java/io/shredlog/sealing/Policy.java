@@ -12,6 +12,7 @@ import io.shredlog.sealing.policy.FieldPath.Area;
 import io.shredlog.sealing.policy.KeyRule;
 import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.PolicyParser;
+import io.shredlog.sealing.policy.PurposeMoves;
 import io.shredlog.sealing.policy.Succession;
 import java.util.Arrays;
 import java.util.Collections;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -244,6 +246,11 @@ public final class Policy {
   /** Checks that it knows everyone by the ids that these policies, oldest first, gave them. */
   public void checkKeepsIdentities(List<Policy> earlier) {
     Succession.checkIdentities(compiledOf(earlier), compiled);
+  }
+
+  /** See {@link PurposeMoves#between}. */
+  public SortedMap<String, SortedSet<String>> purposesGainedSince(Policy earlier) {
+    return PurposeMoves.between(earlier.compiled, compiled);
   }
 
   /** What this amendment means for the events that an earlier version of it has sealed. */

@@ -63,6 +63,34 @@ class PurposesTest {
   }
 
   @Test
+  void anUndeclaredFieldIsNobodysIfErasingAPurposeWouldTakeAnId() {
+    var bench = new Workbench(POLICY.replace("$.id, purpose: ads", "$.uid, purpose: ads"));
+    assertThat(bench.scan(Event.of(0, "k", "{\"id\":17,\"x\":1}")).sealable()).isTrue();
+    assertThat(bench.scan(Event.of(0, "k", "{\"id\":17,\"uid\":17}")).sealable()).isTrue();
+
+    Event drifted = Event.of(0, "k", "{\"id\":17,\"uid\":17,\"x\":1}");
+    assertThat(bench.scan(drifted).sealable()).isFalse();
+    bench.erased.add(ADS.idOf(OWN));
+    Event scrubbed = bench.mask(drifted, Form.PRODUCED);
+    assertThat(bench.mask(scrubbed, Form.MASKED)).isEqualTo(scrubbed);
+  }
+
+  @Test
+  void aPurposeGainsWhatWasUnderAnotherKey() {
+    assertThat(gained(POLICY)).isEqualTo("{}");
+    assertThat(gained(POLICY.replace("[$.invoice]", "[$.invoice.a, '$.invoice.b.*~']")))
+        .isEqualTo("{}");
+    assertThat(List.of("$.name.last", "$.x", "'header:vat'", "'$.name{}.vat'"))
+        .map(path -> gained(POLICY.replace("[$.invoice]", "[$.invoice, " + path + "]")))
+        .containsOnly("{tax=[]}");
+    assertThat(gained(POLICY.replace("ads", "tax"))).isEqualTo("{tax=[ads]}");
+  }
+
+  private static String gained(String later) {
+    return Policy.parse(later).purposesGainedSince(Policy.parse(POLICY)).toString();
+  }
+
+  @Test
   void anAssignedEventGoesWithAnyOfItsOwnersPurposes() {
     var bench = new Workbench(POLICY + "unattributed: quarantine");
     bench.assigned = List.of(OWN);

@@ -10,6 +10,7 @@ import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.migration.api.ExportRoutes;
+import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.sealing.PersonId;
 import io.shredlog.sealing.Purpose;
@@ -82,6 +83,67 @@ class RestoredPurposesTest {
     owner.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
     owner.erase("ada", KEY_DESTROYED);
     assertThat(owner.cities()).containsExactly(true, false, true, false);
+  }
+
+  @Test
+  void norWhileAKeptPurposeIsGivenMoreValues() {
+    owner.migrate(
+        Site.STRICTER + "      - {id: $.id, purpose: tax, owns: [$.vat]}\n",
+        Step.READERS,
+        Step.RETIRE);
+    owner.migrate(POLICY, Step.READERS, Step.WRITERS);
+    assertThatThrownBy(() -> owner.erase("ada", KEY_DESTROYED))
+        .hasMessageContaining("still being given the purpose tax");
+
+    owner.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+    owner.migrate(POLICY.replace("[$.name]", "[$.name, $.age]"), Step.READERS, Step.WRITERS);
+    owner.erase("ada", KEY_DESTROYED);
+    assertThat(owner.cities()).containsExactly(true, true, true, false);
+  }
+
+  @Test
+  void norIsAPurposeWhoseValuesAreMovingToAKeptOne() {
+    owner.call(PurposeHandler.SET, new PurposeHandler.Row("ads", null, null));
+    owner.migrate(POLICY.replace("tax", "ads"), Step.READERS, Step.RETIRE);
+    owner.migrate(POLICY, Step.READERS, Step.WRITERS);
+    var ads = new ErasureRoutes.Erase(List.of("ada"), null, null, true, null, "ads", false, null);
+    assertThatThrownBy(() -> owner.call(ErasureRoutes.ERASE, ads))
+        .hasMessageContaining("still being given the purpose tax");
+    assertThatThrownBy(() -> owner.erase("ada", KEY_DESTROYED))
+        .hasMessageContaining("still being given the purpose tax");
+  }
+
+  @Test
+  void norIfAnAmendmentBroughtThePurpose() {
+    owner.migrate(Site.STRICTER.replace("$.city", "$.city, $.age"), Step.READERS, Step.WRITERS);
+    String amended =
+        Site.STRICTER.replace("$.city", "$.city, $.age")
+            + "      - {id: $.id, purpose: tax, owns: [$.vat]}\n";
+    owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(Site.STREAM, amended));
+    assertThatThrownBy(() -> owner.erase("ada", KEY_DESTROYED))
+        .hasMessageContaining("still being given the purpose tax");
+  }
+
+  @Test
+  void norByTheReleaseOfAHold() {
+    owner.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("ada", "ben"), "AUDIT"));
+    owner.call(
+        ErasureRoutes.ERASE,
+        new ErasureRoutes.Erase(List.of("ada"), null, null, true, null, null, false, null));
+    owner.migrate(POLICY, Step.READERS, Step.WRITERS);
+    release("ben");
+    assertThatThrownBy(() -> release("ada")).hasMessageContaining("no hold was released");
+
+    owner.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+    release("ada");
+    owner.awaitErasure("ada", KEY_DESTROYED);
+    assertThat(owner.names()).containsExactly("null", "BEN", "CY", "null");
+    assertThat(owner.cities()).containsExactly(true, true, true, false);
+  }
+
+  private void release(String id) {
+    owner.call(
+        ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of(id), "AUDIT", null));
   }
 
   @Test

@@ -127,7 +127,8 @@ public final class ErasureHandler {
         .nameForErasure(ids, new NamesakeKeys(node, ledger, keys))
         .thenCompose(
             named ->
-                (asker.purpose() == null ? keys.requireKeepable(people, named) : Futures.done())
+                new UnmigratedPurposes(node, ledger, people)
+                    .checkErasure(named, asker.purpose())
                     .thenCompose(_ -> commands.erase(named, asker, keys))
                     .thenCompose(done -> accepted(named, done, until, deadline)));
   }

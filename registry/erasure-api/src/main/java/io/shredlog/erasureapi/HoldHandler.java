@@ -97,7 +97,11 @@ public final class HoldHandler {
     }
     return people
         .name(request.ids())
-        .thenCompose(named -> commands.release(named, request.ref(), request.asOf()))
+        .thenCompose(
+            named ->
+                new UnmigratedPurposes(node, ledger, people)
+                    .checkRelease(named)
+                    .thenCompose(_ -> commands.release(named, request.ref(), request.asOf())))
         .thenCompose(
             done ->
                 Futures.afterCommit(

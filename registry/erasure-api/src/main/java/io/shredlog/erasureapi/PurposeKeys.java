@@ -1,15 +1,11 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.GainedPurposes;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.PurposeNames;
 import io.shredlog.cluster.Rows;
-import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
-import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
-import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeyInspector;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
@@ -52,6 +48,10 @@ record PurposeKeys(NodeContext node, LedgerClient ledger, KeyInspector keys)
 
   /** The purposes that an erasure would keep. One that has only just been set may be missing. */
   CompletableFuture<List<Purposes.Setting>> kept() {
+    return kept(node, ledger);
+  }
+
+  static CompletableFuture<List<Purposes.Setting>> kept(NodeContext node, LedgerClient ledger) {
     return node.metadata().image().sizeOf(PurposeNames.TABLE) == 0
         ? CompletableFuture.completedFuture(List.of())
         : ledger
@@ -73,42 +73,6 @@ record PurposeKeys(NodeContext node, LedgerClient ledger, KeyInspector keys)
                         .latest()
                         .handle((rows, error) -> error == null && isAllSealed(rows))
                         .thenCompose(sure -> unused(people, sure ? kept : List.of())));
-  }
-
-  /** Refuses to erase people whose own keys still have values in history that are to be kept. */
-  CompletableFuture<Void> requireKeepable(People people, People.Named named) {
-    List<GainedPurposes> underWay = GainedPurposes.underWay(node.metadata().image());
-    if (underWay.isEmpty()) {
-      return Futures.done();
-    }
-    return kept()
-        .thenAcceptBoth(
-            people.find(named),
-            (kept, found) -> {
-              for (GainedPurposes gained : underWay) {
-                kept.stream()
-                    .map(Purposes.Setting::name)
-                    .filter(gained.purposes()::contains)
-                    .filter(
-                        purpose ->
-                            named.count(person -> wouldLose(named, person, purpose, found)) > 0)
-                    .forEach(
-                        purpose -> {
-                          throw Refusal.conflict(
-                              "Stream '%s' is still being given the purpose %s, so its history would lose what is to be kept, and nobody was erased. Finish `shredlog migrate run %1$s`, or first erase that with --purpose %2$s --override-keep."
-                                  .formatted(gained.stream(), purpose));
-                        });
-              }
-            });
-  }
-
-  private static boolean wouldLose(
-      People.Named named, int person, String purpose, LedgerQueries.Found found) {
-    return !named.state(person, found).reached(ErasureState.ACCEPTED)
-        && !named
-            .askedAlone(person, found)
-            .getOrDefault(purpose, ErasureState.NONE)
-            .reached(ErasureState.ACCEPTED);
   }
 
   /** An import may go on after its source has been written off. */

@@ -136,6 +136,13 @@ public final class Succession {
                     .anyMatch(before -> before.as() == null && before.ids().contains(id)));
   }
 
+  /** Whether the entity seals none of a role's ids. */
+  public static boolean hasClearIds(Entity entity, PersonRule role) {
+    return role.ids().stream()
+        .flatMap(id -> placesAt(entity, id))
+        .allMatch(at -> at.rule().isClear());
+  }
+
   private interface IdTest {
     boolean holds(Entity after, List<Entity> forerunners, PersonRule role, FieldPath id);
   }
@@ -180,7 +187,7 @@ public final class Succession {
   }
 
   /** If the type has moved, an entity that keeps its name is still taken to keep its events. */
-  private static List<Entity> likelyForerunners(
+  static List<Entity> likelyForerunners(
       CompiledPolicy earlier, CompiledPolicy later, Entity after) {
     Entity namesake = earlier.byName().get(after.name());
     return namesake != null && !earlier.typePaths().equals(later.typePaths())

@@ -154,11 +154,6 @@ final class Steps {
     } else {
       order(migrating, present.succeededBy(migrating.newestGeneration(), policy.text()));
       Recipients.countOnceSealed(tx, stream.id());
-      List<String> had = Policy.parse(present.policy().text()).purposeNames();
-      GainedPurposes.note(
-          tx,
-          migrating,
-          policy.purposeNames().stream().filter(name -> !had.contains(name)).toList());
     }
     if (MisplacedValues.isInherited(tx, stream.id()) || GuessedKeys.areListed(tx, stream.id())) {
       Recipients.awaitPurgesOfOldGeneration(tx, stream);
@@ -543,6 +538,10 @@ final class Steps {
     // A drill masks by whatever its original has, which may be compacted no longer.
     if (changed.compacted() && Restoring.find(tx) == null) {
       policy.requireCompactable();
+    }
+    if (changed.migrating() && !ordered.earlier().isEmpty()) {
+      Policy old = Policy.parse(ordered.earlier().getLast().text());
+      GainedPurposes.note(tx, changed, policy.purposesGainedSince(old));
     }
     tx.put(OrderedPolicy.TABLE, stream.id(), ordered);
     tx.put(StreamInfo.TABLE, stream.name(), changed);

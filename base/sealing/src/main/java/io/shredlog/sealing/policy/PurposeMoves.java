@@ -1,0 +1,102 @@
+package io.shredlog.sealing.policy;
+
+import io.shredlog.sealing.Purpose;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the values that a later policy gives a purpose, and an earlier sealed under another key.
+ */
+public final class PurposeMoves {
+  private final Entity earlier;
+  private final Entity later;
+  private final SortedMap<String, SortedSet<String>> moves;
+
+  private PurposeMoves(Entity earlier, Entity later, SortedMap<String, SortedSet<String>> moves) {
+    this.earlier = earlier;
+    this.later = later;
+    this.moves = moves;
+  }
+
+  /** Each purpose that gains such values, with any other purposes that they had. */
+  public static SortedMap<String, SortedSet<String>> between(
+      CompiledPolicy earlier, CompiledPolicy later) {
+    var moves = new TreeMap<String, SortedSet<String>>();
+    for (Entity after : later.entities()) {
+      for (Entity before : Succession.likelyForerunners(earlier, later, after)) {
+        if (!after.purposes().isEmpty() && !before.roles().isEmpty()) {
+          new PurposeMoves(before, after, moves).compareEntities();
+        }
+      }
+    }
+    return moves;
+  }
+
+  private void compareEntities() {
+    compare(earlier.key(), later.key());
+    compare(earlier.value(), later.value());
+    steps(Stream.of(earlier.headers(), later.headers()))
+        .forEach(step -> compare(step.apply(earlier.headers()), step.apply(later.headers())));
+  }
+
+  private void compare(Place before, Place after) {
+    note(before.value(), after.value());
+    note(before.name(), after.name());
+    if (before.keepsContainer() || after.keepsContainer()) {
+      steps(Stream.of(before, after).flatMap(PurposeMoves::keptChildren))
+          .forEach(step -> compare(child(before, step), child(after, step)));
+    }
+    if (before.keepsString() || after.keepsString()) {
+      compare(inside(before), inside(after));
+    }
+  }
+
+  private void note(Rule before, Rule after) {
+    Purpose had = purposeOf(earlier, before);
+    Purpose has = purposeOf(later, after);
+    if (has != null && !has.equals(had) && !before.isClear()) {
+      SortedSet<String> sources = moves.computeIfAbsent(has.name(), _ -> new TreeSet<>());
+      if (had != null) {
+        sources.add(had.name());
+      }
+    }
+  }
+
+  private static @Nullable Purpose purposeOf(Entity entity, Rule rule) {
+    return rule.role() < 0 ? null : entity.roles().get(rule.role()).purpose();
+  }
+
+  /** One for each name that any of them spells out, and one for all other names. */
+  private static Stream<Function<Place.Children, Place>> steps(Stream<Place.Children> all) {
+    Stream<Function<Place.Children, Place>> named =
+        all.flatMap(children -> children.named().names().stream())
+            .distinct()
+            .map(name -> children -> children.place(name));
+    return Stream.concat(named, Stream.<Function<Place.Children, Place>>of(Place.Children::other));
+  }
+
+  private static Stream<Place.Children> keptChildren(Place place) {
+    return place.structure() ? Stream.ofNullable(place.children()) : Stream.empty();
+  }
+
+  private static Place child(Place place, Function<Place.Children, Place> step) {
+    return keptChildren(place).map(step).findFirst().orElseGet(() -> partOf(place));
+  }
+
+  private static Place inside(Place place) {
+    Place inside = place.inside();
+    return place.structure() && inside != null ? inside : partOf(place);
+  }
+
+  /** Any part of a value that is ruled whole, names and all. */
+  private static Place partOf(Place whole) {
+    var noIds = new Place.IdSource[0];
+    return new Place(
+        whole.path(), whole.below(), whole.below(), noIds, noIds, false, false, null, null);
+  }
+}
