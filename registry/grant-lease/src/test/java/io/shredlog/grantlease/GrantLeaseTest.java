@@ -8,6 +8,7 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.SimCluster;
+import io.shredlog.cluster.access.Quota;
 import io.shredlog.cluster.access.Revocations;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.UserAdmin;
@@ -123,6 +124,20 @@ class GrantLeaseTest {
         .filteredOn(
             id -> cluster.context(id.value()).metadata().image().get(User.TABLE, "ada") == null)
         .hasSizeGreaterThan(2);
+  }
+
+  @Test
+  void aQuotaThatTheKeepersCannotDropDoesNotKeepARemovalFromBeingEnforced() {
+    var quota = new Quota("ada", 5, 5);
+    world.await(cluster.context(1).metadata().update(tx -> tx.put(Quota.TABLE, "ada", quota)));
+    world.network().partition(CONTROLLERS, OUTLYING);
+    keepFromKeepers(method -> method.startsWith("metadata.") && !LODGING.contains(method));
+
+    assertThatThrownBy(() -> call(UserRoutes.REMOVE, new Named("ada")))
+        .hasMessageContaining("have not saved it");
+
+    assertThat(serves(4, "ada")).isFalse();
+    assertThat(serves(4, "ben")).isTrue();
   }
 
   @Test

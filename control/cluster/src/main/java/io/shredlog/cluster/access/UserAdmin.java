@@ -15,6 +15,7 @@ import io.shredlog.cluster.access.UserRoutes.Shown;
 import io.shredlog.cluster.access.UserRoutes.Wanted;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.RequestScope;
@@ -140,8 +141,25 @@ public final class UserAdmin {
         .thenCompose(
             before ->
                 enforced(name, tx -> deleteUnlessLastAdministrator(tx, name))
+                    .thenCompose(_ -> deleteQuota(name))
                     .thenApply(_ -> require(before, name)))
         .thenApply(_ -> NOTHING);
+  }
+
+  /**
+   * A later user of that name must not inherit it. This waits for the keepers and can fail, so it
+   * comes only after the removal is enforced.
+   */
+  private CompletableFuture<?> deleteQuota(String name) {
+    if (metadata.image().get(Quota.TABLE, name) == null) {
+      return Futures.done();
+    }
+    return metadata.update(
+        tx -> {
+          if (tx.get(User.TABLE, name) == null) {
+            tx.delete(Quota.TABLE, name);
+          }
+        });
   }
 
   private static Nothing deleteUnlessLastAdministrator(MetadataEdit tx, String name) {
@@ -156,7 +174,6 @@ public final class UserAdmin {
   static void delete(MetadataEdit tx, String name) {
     tx.delete(User.TABLE, name);
     // A later user of that name must not inherit them.
-    tx.delete(Quota.TABLE, name);
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
       ConsumerInfo consumer = tx.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), name));
       if (consumer != null) {
