@@ -17,7 +17,6 @@ import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.RangeScanner;
 import io.shredlog.migration.history.RangeTransfer;
-import io.shredlog.migration.history.ReadBackTimes;
 import io.shredlog.migration.history.Syncs;
 import io.shredlog.migration.lending.CoreLender;
 import io.shredlog.migration.model.Migration;
@@ -95,9 +94,7 @@ public final class MigrationService {
     var dispatcher = new TaskDispatcher(node, loop, histories, runner);
     new Reconciler(node, loop, histories, dispatcher).start();
     dispatcher.start();
-    var readBack = new ReadBackTimes(node, loop, histories);
-    readBack.start();
-    new RangeScanner(node.env(), loop, histories, shipping, readBack, this::isRetiring).start();
+    new RangeScanner(node.env(), loop, histories, shipping, this::isRetiring).start();
     new Scrubber(node, loop, keys, histories).start();
     new EmptyCopies(node, loop, keys, histories).start();
     new Deletions(node, loop, histories).start();
@@ -107,7 +104,7 @@ public final class MigrationService {
     DiskForecast.serve(node, histories);
     MisplacedSearch.serve(node, keys, histories);
     RemainsSearch.serve(node, keys, histories);
-    Readiness.serve(node.env(), histories, readBack);
+    Readiness.serve(node.env(), histories);
     if (node.self().has(Role.CONTROLLER)) {
       coordinate(node);
     }

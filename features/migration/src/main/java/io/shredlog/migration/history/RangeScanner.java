@@ -43,7 +43,6 @@ public final class RangeScanner {
   private final Loop loop;
   private final Histories histories;
   private final RangeTransfer shipping;
-  private final ReadBackTimes times;
   private final Predicate<History> retiring;
   private final Map<RangeRef, Long> failingSinceNanos = new ConcurrentHashMap<>();
 
@@ -59,13 +58,11 @@ public final class RangeScanner {
       Loop loop,
       Histories histories,
       RangeTransfer shipping,
-      ReadBackTimes times,
       Predicate<History> retiring) {
     this.env = env;
     this.loop = loop;
     this.histories = histories;
     this.shipping = shipping;
-    this.times = times;
     this.retiring = retiring;
   }
 
@@ -118,7 +115,6 @@ public final class RangeScanner {
     ticksPerRound = Math.clamp(all.size() / FILES_PER_TICK, 1, MOST_TICKS_PER_ROUND);
     long perRound = perTick * ticksPerRound;
     allowanceBytes = Math.min(perRound, allowanceBytes + perRound);
-    var urgent = new ArrayList<Held>();
     var due = new ArrayList<Held>();
     all.sort(Comparator.comparingLong(Held::unreadNanos).reversed());
     for (Held held : all) {
@@ -126,24 +122,14 @@ public final class RangeScanner {
           || !held.history.rangeFiles().has(held.file)) {
         continue;
       }
-      if (holdsUpRetirement(held)) {
-        urgent.add(held);
+      if (held.unreadNanos > LONGEST_PERIOD.toNanos() && retiring.test(held.history)) {
+        due.add(held);
       } else if (allowanceBytes > 0) {
         allowanceBytes -= held.file.bytes();
         due.add(held);
       }
     }
-    // Just after a restart, the saved times may come in while the urgent ones are being read.
-    return Repeat.forEach(
-            env.threads().bulk(),
-            urgent,
-            held -> holdsUpRetirement(held) ? check(held) : Futures.done())
-        .thenCompose(_ -> Repeat.forEach(env.threads().bulk(), due, RangeScanner::check));
-  }
-
-  private boolean holdsUpRetirement(Held held) {
-    return times.nanosSince(held.history, held.file) > LONGEST_PERIOD.toNanos()
-        && retiring.test(held.history);
+    return Repeat.forEach(env.threads().bulk(), due, RangeScanner::check);
   }
 
   private static CompletableFuture<Void> check(Held held) {

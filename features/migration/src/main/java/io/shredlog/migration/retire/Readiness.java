@@ -7,7 +7,6 @@ import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.history.History;
 import io.shredlog.migration.history.Range;
 import io.shredlog.migration.history.RangeScanner;
-import io.shredlog.migration.history.ReadBackTimes;
 import io.shredlog.raft.GroupId;
 import java.util.HashMap;
 import java.util.List;
@@ -28,19 +27,17 @@ public final class Readiness {
 
   private final Env env;
   private final Histories histories;
-  private final ReadBackTimes times;
 
   /** The passes under way. Each lists every replica's folder, so callers share one. */
   private final Map<Query, CompletableFuture<Answer>> passes = new HashMap<>();
 
-  private Readiness(Env env, Histories histories, ReadBackTimes times) {
+  private Readiness(Env env, Histories histories) {
     this.env = env;
     this.histories = histories;
-    this.times = times;
   }
 
-  public static void serve(Env env, Histories histories, ReadBackTimes times) {
-    var readiness = new Readiness(env, histories, times);
+  public static void serve(Env env, Histories histories) {
+    var readiness = new Readiness(env, histories);
     env.rpc().serve(ASK, (_, query) -> readiness.join(query));
   }
 
@@ -58,7 +55,7 @@ public final class Readiness {
     return new Answer(query.groups.size() - ready);
   }
 
-  private boolean isReady(History history, Query query) {
+  private static boolean isReady(History history, Query query) {
     BackfillState build = history.build(query.generation);
     if (build == null
         || build.round() != query.round
@@ -67,6 +64,6 @@ public final class Readiness {
     }
     history.sweep();
     long limit = RangeScanner.LONGEST_PERIOD.toNanos();
-    return build.files().allMatch(file -> times.nanosSince(history, file) <= limit);
+    return build.files().allMatch(file -> history.rangeFiles().nanosSinceReadBack(file) <= limit);
   }
 }
