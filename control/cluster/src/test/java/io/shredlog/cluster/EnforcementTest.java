@@ -53,6 +53,20 @@ class EnforcementTest {
       return site;
     }
 
+    static Site withOnlyAnEmptyKeeperAndALaggingOne() {
+      var site = new Site(1, 5);
+      List<NodeId> cutOff = IntStream.of(SILENT, 103).mapToObj(NodeId::new).toList();
+      List<NodeId> rest =
+          IntStream.of(1, 2, 3, ADMIN, 101, 102, 104).mapToObj(NodeId::new).toList();
+      site.world.network().partition(cutOff, rest);
+      site.change();
+      rest.forEach(node -> site.cluster.machine(node.value()).kill());
+      site.cluster.machine(102).replaceDisk(new SimDisk());
+      site.world.network().heal();
+      site.cluster.start(102);
+      return site;
+    }
+
     Metadata metadata(int node) {
       return cluster.context(node).metadata();
     }
@@ -212,17 +226,34 @@ class EnforcementTest {
 
   @Test
   void norDoesOneOnAnEmptyDiskBesideOneThatMissedTheChange() {
-    var site = new Site(1, 5);
-    List<NodeId> cutOff = IntStream.of(SILENT, 103).mapToObj(NodeId::new).toList();
-    List<NodeId> rest = IntStream.of(1, 2, 3, ADMIN, 101, 102, 104).mapToObj(NodeId::new).toList();
-    site.world.network().partition(cutOff, rest);
-    site.change();
-    rest.forEach(node -> site.cluster.machine(node.value()).kill());
-    site.cluster.machine(102).replaceDisk(new SimDisk());
-    site.world.network().heal();
+    var site = Site.withOnlyAnEmptyKeeperAndALaggingOne();
+
+    site.expectNothingStale(SILENT, ofSeconds(15));
+  }
+
+  @Test
+  void thoughItRestartsWithThatOnesImage() {
+    var site = Site.withOnlyAnEmptyKeeperAndALaggingOne();
+    site.world.runFor(ofSeconds(10));
+    site.cluster.machine(102).cutPower();
     site.cluster.start(102);
 
     site.expectNothingStale(SILENT, ofSeconds(15));
+  }
+
+  @Test
+  void butOnceItHasHeardTheControllerItVouchesAfterARestartToo() {
+    var site = Site.withOnlyAnEmptyKeeperAndALaggingOne();
+    site.world.runFor(ofSeconds(10));
+    site.cluster.startAll();
+    site.world.runFor(ofSeconds(20));
+    IntStream.of(1, 2, 3, ADMIN, 101, 102, 104).forEach(id -> site.cluster.machine(id).cutPower());
+    site.cluster.start(102);
+    site.cluster.awaitJoined();
+
+    site.expectNothingStale(SILENT, ofSeconds(8));
+
+    assertThat(site.metadata(SILENT).isInformed()).isTrue();
   }
 
   @Test

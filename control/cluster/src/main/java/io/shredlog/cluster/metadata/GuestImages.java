@@ -29,6 +29,7 @@ final class GuestImages {
         .thenApply(
             cache -> {
               cache.apply(deposit.update());
+              cache.heard(); // Only a controller makes deposits.
               return cache.stored().stamp();
             });
   }

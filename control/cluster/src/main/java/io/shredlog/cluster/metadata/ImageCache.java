@@ -56,7 +56,7 @@ public final class ImageCache {
     }
     saved = chronicle.image();
     onDisk = saved;
-    mayHaveForgotten = saved.version() == 0;
+    mayHaveForgotten = saved.version() == 0 || files.isUnconfirmed();
     Lineage lineage = Lineage.of(saved);
     if (lineage != null && !lineage.cluster().equals(cluster)) {
       throw Refusal.conflict(
@@ -82,14 +82,17 @@ public final class ImageCache {
     return chronicle;
   }
 
-  /** Whether it started with no image, and has had at most a peer's since, which may be behind. */
+  /** Whether it once had no image, and has had at most a peer's since, which may be behind. */
   boolean mayHaveForgotten() {
     return mayHaveForgotten;
   }
 
   void heard() {
-    mayHaveForgotten = false;
     heardAtNanos = env.clock().nanos();
+    if (mayHaveForgotten) {
+      mayHaveForgotten = false;
+      saveSoon();
+    }
   }
 
   boolean heardWithin(Duration time) {
@@ -200,11 +203,19 @@ public final class ImageCache {
   /** Gives the image that it tried to write. */
   private StoredImage write() {
     synchronized (files) {
+      // Read first, so that an image from before the controller's word is never called confirmed.
+      boolean unconfirmed = mayHaveForgotten;
       StoredImage image = stored();
       try {
         if (!image.stamp().equals(onDisk.stamp())) {
+          if (unconfirmed) {
+            files.markUnconfirmed();
+          }
           files.write(image);
           onDisk = image;
+        }
+        if (!unconfirmed) {
+          files.confirm();
         }
       } catch (DiskFullException e) {
         LOG.warn("The disk is full, so the copy of the metadata on it stays as it was.");
@@ -214,11 +225,12 @@ public final class ImageCache {
   }
 
   private void save() {
+    boolean unconfirmed = mayHaveForgotten;
     StoredImage image = write();
     synchronized (this) {
       saving = false;
       saved = image;
-      if (!stored().stamp().equals(image.stamp())) {
+      if (!stored().stamp().equals(image.stamp()) || unconfirmed != mayHaveForgotten) {
         saveSoon();
       }
     }

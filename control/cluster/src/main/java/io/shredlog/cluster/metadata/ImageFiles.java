@@ -19,12 +19,14 @@ public final class ImageFiles {
   private final Disk disk;
   private final String path;
   private final String folder;
+  private final String unconfirmedMark;
   private long schemasVersion;
 
   ImageFiles(Disk disk, String path) {
     this.disk = disk;
     this.path = path;
     this.folder = path + "-" + SCHEMAS;
+    this.unconfirmedMark = path + ".unconfirmed";
   }
 
   /** The saved image, if there is one. Throws if it is damaged. */
@@ -59,6 +61,24 @@ public final class ImageFiles {
       disk.list(folder).stream()
           .filter(name -> !name.equals(Long.toString(version)))
           .forEach(name -> disk.delete(folder + "/" + name));
+    }
+  }
+
+  /** Whether the saved image may be behind one that this node had before, and lost. */
+  boolean isUnconfirmed() {
+    return disk.exists(unconfirmedMark);
+  }
+
+  void markUnconfirmed() {
+    if (!isUnconfirmed()) {
+      disk.replace(unconfirmedMark, new byte[0]);
+    }
+  }
+
+  void confirm() {
+    if (isUnconfirmed()) {
+      disk.delete(unconfirmedMark);
+      disk.syncFolder(Disk.folderOf(unconfirmedMark));
     }
   }
 
