@@ -24,6 +24,34 @@ On another such machine, 0.3.0 scored 6,059, 10,489 and 7,236, and `8bec771f` 8,
 
 **What is left,** by these figures alone, since no profile was taken. The live load has over half of the cores. Two to four stand idle, the most in the slowest runs, which points at the throttle. A fifth of the clock seals nothing.
 
+## After a profile
+
+A profile of `ab0c7c1e` through a 31 s backfill gave the migration's threads 4.3 cores, serving 1.7, appends 2.6, compilers 1.1, and the rest of the keepers 0.6.
+[A cheaper backfill](a-cheaper-backfill.md) and cheaper pages at the tail followed. The operator's HTTP client now uses fewer threads, for both builds, which did not shorten the cutovers.
+
+The last row is how long the machine's cores waited for their host. It explains much of the spread.
+
+| | 0.3.0 | `3309d707` | 0.3.0, on another machine | `a4985a67` |
+|---|---|---|---|---|
+| Events a second for each core | 7,361; 11,168; 7,627 | 10,958; 12,809; 10,586 | 9,934; 11,070; 5,786 | 13,090; 10,343; 10,109 |
+| Append p50, ms | 134; 138; 167 | 117; 137; 162 | 125; 102; 199 | 122; 131; 143 |
+| Append p99, ms | 1,917; 672; 1,065 | 688; 479; 991 | 836; 1,008; 1,245 | 475; 619; 465 |
+| Lag p99, ms | 3,195; 1,401; 1,704 | 1,024; 758; 1,483 | 1,294; 1,647; 2,228 | 737; 1,081; 799 |
+| The live load's cores, afterwards | 9.8; 8.9; 10.0 | 9.2; 7.6; 8.3 | 9.9; 10.0; 10.0 | 8.1; 8.4; 8.7 |
+| Cutovers, s | 11.8; 6.7; 8.0 | 6.4; 6.1; 14.4 | 5.5; 5.2; 13.7 | 6.4; 6.4; 12.3 |
+| The storm, s | 5.9; 5.3; 5.5 | 7.0; 7.0; 7.2 | 4.9; 3.9; 5.4 | 5.6; 6.1; 6.6 |
+| Waiting for the host, core-seconds | 103; 26; 108 | 25; 17; 10 | 73; 2; 205 | 9; 57; 72 |
+
+One more comparison was lost: its host took over a fifth of the cores' time, and the first run did not end in 400 s.
+
+**The quietest runs differ by 15 and 18%, far from twice, and the ranges overlap.** The storm is slower than 0.3.0's in all six pairs, and we don't know why.
+
+**What binds now.**
+
+- The live load still has half of the cores, and three quarters of that is appends and keepers.
+- Cutovers and retirement take over a quarter of the clock. A cutover is one commit of the controller: 3 ms at best, but 13 to 19 under load at half size. It shares the Raft loop and the journal's syncs with appends.
+- On some machines the disk binds. In four runs of six on one, only 7 to 10 cores were busy for 20 s or more. See [a disk that slows](a-disk-that-slows.md).
+
 ## `small`
 
 The same method, with everything on two cores.
