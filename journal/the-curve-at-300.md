@@ -28,8 +28,25 @@ Each node used to ask every consumer group's coordinator for its commits on all 
 
 At `abd77f0e`, 300 nodes took 93 s and 12 took 58, which is **62% of linear growth**. The last range came 18 s after the median node's, where at 99 nodes it had been 19 to 100 s.
 
-**The first 20 s sealed 4% of history.** Every node began at once, and asked every key shard for new keys. One shard's machine was slower, and its queue passed the 3 s that a try waits. It then worked on questions that were given up before their keys were made,
-and 1,946 tasks failed, all on that shard, and began again from their first event. The other shards were nearly idle meanwhile.
+**The first 20 s sealed 4% of history.** Every node began at once, and asked every key shard for new keys. One shard's machine was slower, and its queue passed the 3 s that a try waits. By the code, it then worked on questions that were given up before their keys were made,
+and 1,946 tasks failed, all on that shard, and began again from their first event. The shards' machines used under half of their cores meanwhile.
 
 A background question now waits 50 ms for each node of the cluster, from 3 s up to 30. So nothing changes up to 60 nodes. Above, a backfill may wait that much longer for a shard's silent leader, unless an append's look-up notices it first.
 Starting the nodes one after another would also have worked, but would idle them when the shards are quick. The second run asks whether this gives those seconds back.
+
+## The second run
+
+At `227943ed`, on other machines, no task failed on a key shard. The first 20 s sealed 37%, and the first half took 26 s, as it did on 12 nodes. Tail lag came within its gate. That build also had changes to the throttle, so this is not the wait's gain alone.
+**But the whole took 112 s against 67, which is 60%.** Over 99% was verified after 80 s, and the rest took 23 more. So we didn't go on to 1,000 machines.
+
+## What binds it
+
+- **The last audits.** They took 17 to 30 s each. A node's audits learn by themselves that it is slow, so its first waits 10 s before asking for a loan, and then each page waits for a turn on the full machine. Sharing that knowledge with sealing is the next thing to try.
+- **One core is mostly taken before the backfill starts.** In 20 s profiles of the first run, a node's process got half of its core. The tunnel and its kernel worker took 27%, and the host 19%.
+  Of a node's 42 CPU-seconds, compiling took 9.5, the background work and its files 9.3, appends 14.5 and fetches 2.5.
+- **Retries follow slow machines' handovers.** In the first run, two nodes called themselves much slower than their peers while the clock ran, and most refusals came in those seconds. 26 of the 300 were over 97% busy throughout.
+- **Groups' coordinators are still hubs in connections.** Nine nodes had 820 to 1,155 sockets, against a median of 285. They fit the three replicas of the three committing groups' shards, and all nine were found slow as the consumers started, before the clock.
+- The keepers used 0.45 to 0.6 of a core each, so their clock checks don't bind here, and were left alone.
+
+**300 consumers triple the clock,** from 58 s to 172 on twelve nodes at `5537c186`. Fetches took 0.11 of a core and not 0.02, and background work got 0.06 and not 0.15. That run also had the lent audits that came back, in a tail of 32 s.
+Each node's share of the fetches is the same at any size, so we didn't repeat it on 300, whose clients would have needed some 300 cores.

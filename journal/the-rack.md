@@ -46,7 +46,7 @@ The first four had 11 servers and four client machines, and the rest had 12 and 
 | The same, holding appends to 40 ms | 100M | 65 + 6.9 + 3.7 | 74; 253 | Nothing was gained: nodes had learnt 50 to 125 ms as their quiet latency, in mid-backfill. |
 | The same as `27235969`, keeping that cache | 100M | 63 + 5.1 + 4.0 | 77; 200 | Kept. |
 
-[The scored runs](../docs/scale.md#the-rack) followed. Their throttle learns only from a node that has long been quiet. 0.1.0 was slower on these machines than on its first twelve, so only runs in turn can be compared.
+[The scored runs](the-rack-before-0.2.0.md#the-rack) followed. Their throttle learns only from a node that has long been quiet. 0.1.0 was slower on these machines than on its first twelve, so only runs in turn can be compared.
 
 ## Where the time goes
 

@@ -40,6 +40,8 @@ Together they cut the clock by a half and by a third. **All of that is in the la
 
 ## What is left
 
+[The curve at 300](the-curve-at-300.md) takes up the first two.
+
 1. **Only sealing can be lent.** The audit went on for 23 and 87 s after the last range was sealed. A replica could read both streams from its disk and send the pages to a lender.
 2. **A starved node keeps a task for minutes.** In the first "before" run, one sealed the last three ranges in 178, 196 and 217 s, long after its peers had finished. Tasks of 69 and 155 s were seen afterwards too.
    `TaskClaims.relieve` should have had them repeated after 5 s. We haven't found why it didn't. One suspect: a replica whose own attempt failed stays in `begunAt` while the slow node renews the claim, and so may never try again.
