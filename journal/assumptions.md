@@ -15,7 +15,7 @@ libsodium and Bouncy Castle were read in public copies of their source, not alwa
 | A renamed file keeps its name. | Only once its folder is synced (`fsync(2)`). | A power cut could lose a new cluster's secrets or data folder. | Synced. |
 | `Files.exists` is false only for an absent file. | It is also false on any error. | A failing disk could look like a new one. | The error is thrown. |
 | Files vanish only all together. | Nothing promises that. | **A replica whose folder or log was deleted elected a stale one, and lost acknowledged events.** Run. | It doesn't count until it has caught up. |
-| `CLOCK_BOOTTIME` counts every pause. | It counts suspension, but QEMU stops `kvm-clock` while a guest is paused (its `kvmclock` commit, and a thread on its list). | A resumed node has up to 5 s of lease left. | No clock in the guest can tell, so it asks another machine's ([known-12](bug-known-12-paused-machines.md)). |
+| `CLOCK_BOOTTIME` counts every pause. | It counts suspension, but QEMU stops `kvm-clock` while a guest is paused (its `kvmclock` commit, and a thread on its list). | A resumed node has up to 5 s of lease left. | No clock in the guest can tell, so it asks another machine's ([known-12](bugs/cluster/known-12-paused-machines.md)). |
 | A key's nonces never run out. | NIST SP 800-38D 8.3 allows 2^32 uses of a key with random nonces. | One person would need 2^32 envelopes, and a collision is then about 2^-33 likely. | **Not counted.** The threat model says so. |
 
 ### Reused sequences

@@ -15,9 +15,9 @@
 | Appends sent again | 0; 0; 0 | 0; 383; 0 |
 
 The machine drifted by more than the builds differ, but the new build was slower in two pairs of three. The retries came with a stall of 3 s at about the time of the storm, and their cause was not looked into.
-One suspect is new: [a node that hears fewer than half of the keepers' clocks has no lease](bug-known-12-paused-machines.md). That page also has the cost of a single append. No other fix was timed alone.
+One suspect is new: [a node that hears fewer than half of the keepers' clocks has no lease](bugs/cluster/known-12-paused-machines.md). That page also has the cost of a single append. No other fix was timed alone.
 
 ## Not fixed here
 
 load-2, found by a tester with a recorded history (a model): on two cores, 30 kcat producers with `socket.timeout.ms=3000` each sent 100,000 events to a sealed stream. None was done after 160 s, where the default 60 s let all finish in 81 s. Four cores did not show it.
-By reading, requests of closed connections and repeats are sealed before they are recognised. It has since been [fixed](bug-load-2-burst-drowned-in-its-retries.md).
+By reading, requests of closed connections and repeats are sealed before they are recognised. It has since been [fixed](bugs/partitions/load-2-burst-drowned-in-its-retries.md).

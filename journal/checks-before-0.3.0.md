@@ -11,7 +11,7 @@ All ran on one machine that was busy with other clusters.
 | d0179cbe | `testing/history/run 9101 --nodes 5`, by the tester of the core (a model): 214,729 acknowledged appends, 219 requests to erase | One each of 6 kinds | Failed as `live stuck` in the storm, on four starved cores. It was not repeated. No other rule was broken. |
 | d0179cbe | `desk 9102`, by the same: 4,707 events, 2,017 admin requests | 10 of 8 kinds, most to disks | Failed on kafka-3 alone. |
 | 78bdf460 | `desk 4471 --secure`, by the tester of the fixes to late requests (a model) | 200 s of faults, and a drill | No rule was broken. |
-| Before c82a4184 | 48 `system` seeds from 82,000,000, with no halt excused | The simulation's own | 7 failed, on [a keeper's full disk](bug-keeper-full-disk.md). |
+| Before c82a4184 | 48 `system` seeds from 82,000,000, with no halt excused | The simulation's own | 7 failed, on [a keeper's full disk](bugs/keeper/keeper-full-disk.md). |
 | c82a4184, less the fixes that landed beside it | 100 `system` seeds and 300 `raft` seeds from 82,000,000 | The same | All passed. |
 | 6359a1d2 | `testing/history/run 90419`, by the tester of the core (a model): 481,961 acknowledged appends, 202,397 people erased | 24 | No rule was broken. The tester stepped in once, for vigil-6. |
 | 6359a1d2 | `desk 90418`, by the same: 5,418 events, 2,348 admin requests | One each of 12 kinds | No rule was broken. |

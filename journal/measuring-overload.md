@@ -1,6 +1,6 @@
 # Measuring overload
 
-**Problem.** A cluster should keep 90% of its best rate when offered twice that, answer a quiet client within 1 s, and be normal 10 s later. [A tester's burst](bug-load-2-burst-drowned-in-its-retries.md) had shown a collapse, and nothing measured it.
+**Problem.** A cluster should keep 90% of its best rate when offered twice that, answer a quiet client within 1 s, and be normal 10 s later. [A tester's burst](bugs/partitions/load-2-burst-drowned-in-its-retries.md) had shown a collapse, and nothing measured it.
 
 **Design.** A minute at twice the rate leaves a minute's backlog in the producers, so no server could be normal 10 s later. `bench overload`'s producers therefore keep 5 s of events, which is past their 3 s limit for a request, and give up the rest.
 

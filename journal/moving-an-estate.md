@@ -113,7 +113,7 @@ In a second move the estimates were 0.3 to 2.3 times the sealed size, and 0.7 an
 ## A whole estate
 
 We twice moved 23 topics by the manual to an open cluster, beside Debezium on distributed Connect, two exactly-once Streams jobs, an idempotent and a transactional producer, and two groups. Each changed only its address.
-The first move found [trial-1](bug-trial-1-connect-at-the-source.md) and [trial-2](bug-trial-2-streams-purged-past-the-import.md). In both, every acknowledged order, payment and row change was stored once, and a job's counts were exact.
+The first move found [trial-1](bugs/import/trial-1-connect-at-the-source.md) and [trial-2](bugs/import/trial-2-streams-purged-past-the-import.md). In both, every acknowledged order, payment and row change was stored once, and a job's counts were exact.
 
 **Wrong guess.** In the first, one group missed two payments, and we suspected the copied position. It had itself committed past them at the source as it closed (librdkafka 2.0.2, storing offsets by itself). In the second it stored its own, and missed none.
 

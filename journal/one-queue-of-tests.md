@@ -18,7 +18,7 @@ The classes that run in one process add up to only about 15 minutes of one core,
 - A plan doesn't list the methods of a parameterized class, so the check for an empty class refused one. Such a class can't be divided, and runs whole in its first share.
 - `IntakeLoopTest` had a race that only a busy machine showed.
 - So had `GroupsAtTheSourceTest`: its first import asked a Kafka broker that was still starting, and gave up after its 8 s. `ApacheKafka` now waits for its brokers when it is made.
-- With three cores counted for a cluster and one for a JVM, a run with a warm build took 18.4 minutes, and ended at a load near 100. [One test](bug-squalls-3-kafkajs-runs-out-of-retries.md) then lost a race with a restart. They now count four and two.
+- With three cores counted for a cluster and one for a JVM, a run with a warm build took 18.4 minutes, and ended at a load near 100. [One test](bugs/kafka-protocol/squalls-3-kafkajs-runs-out-of-retries.md) then lost a race with a restart. They now count four and two.
 
 **Result.** On 32 idle cores, 3,037 tests took 16 min 25 s, and the quick tier 5 min 19 s from cold (one run each).
 

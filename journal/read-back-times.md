@@ -9,4 +9,4 @@
 | The keepers' steady clocks | Built in `08685ff1`, and reverted. Each node saved one file every 15 s, of about 80 bytes a range. The gain was never timed at size. |
 | **Keep no times, and read everything again** | Chosen. |
 
-**Wrong guess.** We took damage done while a node was down to be like damage done to a running node since its last reading. But one event can stop every node and damage all their disks, and the saved times then [lost events](bug-hush-2-retired-on-readings-from-before-a-restart.md).
+**Wrong guess.** We took damage done while a node was down to be like damage done to a running node since its last reading. But one event can stop every node and damage all their disks, and the saved times then [lost events](bugs/migration/hush-2-retired-on-readings-from-before-a-restart.md).

@@ -21,7 +21,7 @@ So noticing every such rollback takes a durable message to the keepers, after th
 
 ## What was built
 
-1. [The ledger has its own loop](bug-gates-3-long-list-of-held-people.md), and records never touch it. A long list had stopped appends for 2.4 to 2.9 s, and now for 0.1.
+1. [The ledger has its own loop](bugs/keeper/gates-3-long-list-of-held-people.md), and records never touch it. A long list had stopped appends for 2.4 to 2.9 s, and now for 0.1.
 2. A record goes from the node's Raft loop to the keeper's, with no round trip for a time limit first. It leaves at the end of the turn, so a node's shards share a packet and a commit. Before, it left when the first entry of a commit was applied, and the others waited for a second record.
    The call keeps its name, so keepers of 0.3.0 answer it.
 3. Background work starts a record every 20 ms at most, and followers hear of records every 50 ms at most. Neither was timed alone.
@@ -58,4 +58,4 @@ A test then showed that a follower could miss the news of a paused leader's last
 ## It made `small` worse
 
 One pair of `small` runs, side by side on an overloaded machine, went the wrong way. The build before this work took 152 s, with a p99 of 1.3 s and no retry. The build after it took 206 s, stalled for 19 s at about the time of the storm, and had 14,141 retries.
-Every answer was right. The later build had other changes too, and 0.3.0 has shown such stalls on busy machines. It was [haste-2](bug-haste-2-slow-keepers-move-leaders.md).
+Every answer was right. The later build had other changes too, and 0.3.0 has shown such stalls on busy machines. It was [haste-2](bugs/partitions/haste-2-slow-keepers-move-leaders.md).

@@ -56,7 +56,7 @@ Slow machines were found in 2.3 to 3.1 s. During the first miss, a second machin
 The worst second after a fault is usually when leaders move back.
 
 Another run (`a52d71f8`) cut power to one server, to seven and three times to all, on disks that drop every unsynced write. Nothing acknowledged was lost.
-**That run missed a gate:** twice, just after all had restarted, a consumer was told that its password was wrong, which a client takes as final. [The cause is unknown](bug-access-11-unexplained-logins.md), and it has not been seen since. The run has not been repeated.
+**That run missed a gate:** twice, just after all had restarted, a consumer was told that its password was wrong, which a client takes as final. [The cause is unknown](bugs/cluster/access-11-unexplained-logins.md), and it has not been seen since. The run has not been repeated.
 
 After a kill of one server, appends waited up to 1.8 s, which meets T5, and a killed keeper caused no gap. After a silent one they wait for the client's 3 s limit, which misses it.
 After a restart of every log node, with events about 45 million people, appends waited up to 11 s, and the p99 was under 100 ms again after 20 s. That misses T7.

@@ -29,7 +29,7 @@ The design challenged every request to the coordinator, and trusted any connecti
 With the challenge of ends defeated it finds aborted reads, torn transactions and lost writes. Without that of batches it finds aborted reads, in five of eight seeds.
 
 With real clients and a killed node, one of kafkajs's 200 transfers had only one of its two events. Both partitions had as many hidden offsets, so the other was never stored.
-That was [atoms-5](bug-atoms-5-kafkajs-skips-a-partition.md).
+That was [atoms-5](bugs/kafka-protocol/atoms-5-kafkajs-skips-a-partition.md).
 
 ## Backups
 

@@ -31,7 +31,7 @@ So upgraded nodes take no migration tasks until the switch.
 ## Only from the release before (0.4.0)
 
 **Problem.** A design review (a model) counted 85 lines that asked whether the cluster had switched to 0.2.0 or 0.3.0, and found mixed releases or earlier releases' data behind 12 of 80 sampled bugs.
-Four leads needed a running node of 0.2.0; [their page](bug-lead-16-beside-release-0.2.0.md) lists them.
+Four leads needed a running node of 0.2.0; [their page](bugs/cluster/lead-16-beside-release-0.2.0.md) lists them.
 
 **Decision.** A build takes the previous release for granted, and talks to nothing older. Every reader of old bytes stays.
 

@@ -31,7 +31,7 @@ The model that built this found both by reading, and each has a test that fails 
 - The keepers' word was for the image in memory. Keepers that lost power before saving it, and came back cut off from the controller, gave a lease on the image before. They now save it first. So with a node silent and half of the keepers' disks full, the command says that the change may not have reached it.
 - A keeper on an empty folder counted towards the half that gives a lease. Ignoring an empty image was not enough, since the keeper soon takes a lagging peer's. It now gives no lease until it has heard from the controller.
 
-At first that was remembered only in memory, which was [hush-1](bug-hush-1-keeper-forgets-that-it-forgot.md).
+At first that was remembered only in memory, which was [hush-1](bugs/cluster/hush-1-keeper-forgets-that-it-forgot.md).
 
 ## Result and cost
 

@@ -2,7 +2,7 @@
 
 ## The problem
 
-At `machine` size, erasing 120,000 people at once took 6 to 8 s, and its worst second alone missed the lag gate. The ledger [already had its own loop](bug-gates-3-long-list-of-held-people.md).
+At `machine` size, erasing 120,000 people at once took 6 to 8 s, and its worst second alone missed the lag gate. The ledger [already had its own loop](bugs/keeper/gates-3-long-list-of-held-people.md).
 At half that size we logged every task of over 100 ms, every safepoint, and each thread's CPU by the second.
 
 | found | size | what was done |

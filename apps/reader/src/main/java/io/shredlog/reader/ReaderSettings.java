@@ -83,7 +83,7 @@ public record ReaderSettings(
    * Lets a call that has all its keys go by the lease alone, which saves it a round trip, and so
    * most of a small call's time. It is off by default, as a virtual machine that is paused may stop
    * its clock, and would then open people who were erased meanwhile. Turn it on where that can't
-   * happen. See {@code journal/bug-known-12-paused-machines.md}.
+   * happen. See {@code journal/bugs/cluster/known-12-paused-machines.md}.
    */
   public ReaderSettings trustingTheClock() {
     return new ReaderSettings(admin, token, authority, patience, cachedKeys, true);

@@ -1,0 +1,661 @@
+# Bugs
+
+Each bug has a page, `COMPONENT/ID-title.md`: who found it, how it showed, the cause, the fix, the test and the cost.
+The folder is the component that was chiefly at fault. The word in an id names only the search that found the bug. `journal/make-index` renews the lists below.
+
+| component | covers |
+|---|---|
+| [`raft`](#raft) | Elections, logs on disk, and telling an old disk; `segment-log` too |
+| [`sealing`](#sealing) | Policies, attribution and masking; `formats` and the schemas too |
+| [`cluster`](#cluster) | Metadata, placement, users, clocks, health and recoveries; `grant-lease` too |
+| [`keeper`](#keeper) | The ledger and the master key |
+| [`key-shards`](#key-shards) | People's keys, and their recovery |
+| [`erasure`](#erasure) | Requests, holds, receipts and notices: `erasure-api` and `erasure-topic` |
+| [`partitions`](#partitions) | Appends, fetches, offsets, retention and compaction |
+| [`kafka-protocol`](#kafka-protocol) | The listener, consumer groups and clients' ways; `transactions` too |
+| [`migration`](#migration) | Backfill, scrub, amendments, quarantine and retirement |
+| [`backup`](#backup) | Backups, drills and takeovers |
+| [`import`](#import) | Imports from Kafka |
+| [`policy-tools`](#policy-tools) | Drafts and checks of policies |
+| [`node`](#node) | The admin API, and the machine under a server: `env` and `env-os` |
+| [`console`](#console), [`cli`](#cli), [`reader`](#reader) | The web page, the command and the reader library |
+| [`testing`](#testing) | The checks themselves |
+
+## backup
+
+- [amend-1, amend-8: a backup after an amendment lost what the amendment meant for earlier events](backup/amend-1-backup-after-amendment.md)
+- [amend-8: a restored cluster's filter missed the events of an amended type](backup/amend-8-restored-types.md)
+- [amend-9: a takeover forgot assignments](backup/amend-9-takeover-forgets-assignments.md)
+- [crates-1: a takeover forgot a policy that was attached while the keepers were away](backup/crates-1-policy-lost-in-a-takeover.md)
+- [crates-3: after an amendment, a restore served an erased person's assigned event](backup/crates-3-assignment-and-amendment.md)
+- [crates-5: after a takeover, expired events stayed when their hold was released](backup/crates-5-expired-events-after-a-takeover.md)
+- [crates-7: a restore served an erased person's assigned event to `sealed` consumers](backup/crates-7-sealed-reader-of-a-restore.md)
+- [crates-8: on a drill, a `sealed` consumer stalled at an erased person's event](backup/crates-8-drill-waits-for-a-key.md)
+- [crates-9: between `keeper adopt` and the keepers' restart, a restore from images undid migrations](backup/crates-9-restore-during-adoption.md)
+- [crates-10: after a takeover, a migration brought back a withheld event of an erased person](backup/crates-10-migration-after-a-takeover.md)
+- [crates-11: after a takeover, receipts left out a consumer that was declared since the backup](backup/crates-11-later-recipients.md)
+- [feeds-2: after a takeover, a filtered kafkajs consumer skipped events that the backup had](backup/feeds-2-deletions-through-backup.md)
+- [heirs-1: a running drill served an erased person's event that was assigned after the restore](backup/heirs-1-running-drill-and-assignment.md)
+- [heirs-4: a backup from after an amendment served an erased person's assigned event](backup/heirs-4-backup-after-an-amendment.md)
+- [heirs-5: a restore brings back destroyed events if an amendment lists their type](backup/heirs-5-destroyed-events-that-an-amendment-lists.md)
+- [hunch-40: a restore brought trimmed events back](backup/hunch-40-trimmed-events-restored.md)
+- [hunch-41: after an amendment to `unattributed: refuse`, every backup failed](backup/hunch-41-backups-after-refuse.md)
+- [hunch-42: a false `erased`, through the key of a revoked backup](backup/hunch-42-key-of-an-unsearched-backup.md)
+- [hunch-43: the search of a backup passed an event that was sealed under a placeholder](backup/hunch-43-placeholder-taken-for-assignment.md)
+- [hunch-44: the search called a sound backup unsound](backup/hunch-44-sound-backup-called-unsound.md)
+- [hunch-45: after a takeover a consumer passed over its events in silence](backup/hunch-45-types-after-a-takeover.md)
+- [hunch-75: a revoked backup's chunks stayed under a key that other backups held](backup/hunch-75-revoked-chunks-share-a-key.md)
+- [hunch-77: a takeover stops half way while one zone of six keepers is lost](backup/hunch-77-takeover-without-a-zone.md)
+- [hunch-121: a backup that was under way at a stream's first guessed key passed for sound](backup/hunch-121-backup-under-way-at-a-guessed-key.md)
+- [hunch-151: a backup that was newer than a takeover's passed for sound without a search](backup/hunch-151-newer-backup-passed-unsearched.md)
+- [hunch-170: a stream that was made again as sealed came back as plaintext](backup/hunch-170-remade-stream-came-back-as-plaintext.md)
+- [hunch-171: a resumed import could miss an assignment that a takeover was repeating](backup/hunch-171-import-beside-a-repeated-assignment.md)
+- [lead-12: a takeover gave a deleted stream another's policy, and someone was falsely `erased`](backup/lead-12-namesakes-policy-gave-a-false-erased.md)
+- [lead-13: a second restore said that a drill held plaintext, and erasures waited for it, when neither was so](backup/lead-13-second-restore-said-plaintext.md)
+- [leads-4: a later backup shared chunks that no longer matched the log](backup/leads-4-dropped-events-return.md)
+- [ledgers-3: a drill went on serving a purged consumer, and receipts left it out](backup/ledgers-3-drill-missed-a-purge.md)
+- [legacy-1: after a takeover, an erased person's event that had been assigned out of quarantine was served again](backup/legacy-1-assignment-lost-in-takeover.md)
+- [legacy-2: after a takeover, `quarantine destroy` took a living person out of the only backup](backup/legacy-2-assignments-counted-again.md)
+- [legacy-3: a stream's search vouched for a backup that was sealed wrongly](backup/legacy-3-backup-from-mid-migration.md)
+- [load-1: on busy cores a backup during a migration failed, and blamed a partition that was serving](backup/load-1-backup-on-busy-cores.md)
+- [operations-7: a drill lost the keepers after `keeper replace`](backup/operations-7-drill-loses-keepers.md)
+- [operator-1: a backup from before an amendment kept an erased person readable](backup/operator-1-backup-before-amendment.md)
+- [operator-2: a takeover on a drill lacked the stream that the drill had skipped](backup/operator-2-takeover-lacks-skipped-stream.md)
+- [operator-4: a group that was tried out on a drill skipped events after the takeover](backup/operator-4-rehearsal-offsets.md)
+- [promises-5: retention on one stream failed every backup](backup/promises-5-retention-fails-backup.md)
+- [registry-3: incremental backups lost events that were assigned out of quarantine](backup/registry-3-shared-chunks.md)
+- [registry-4: a later backup shared chunks that no longer matched the log](backup/registry-4-amended-history.md)
+- [registry-6: a restore that was run again with `--skip-stream` hid a plaintext drill](backup/registry-6-rerun-hides-drill.md)
+- [registry-10: after a takeover, a migrated stream stored new events in the clear](backup/registry-10-takeover-stores-plaintext.md)
+- [registry-11: a drill of a revoked backup never heard of a later policy](backup/registry-11-revoked-drill.md)
+- [registry-16: a second takeover gave out the first one's offsets again](backup/registry-16-second-takeover-offsets.md)
+- [registry-17: a takeover destroyed keys that its survivors had](backup/registry-17-survivors-after-recovery.md)
+- [registry-18: after a takeover from a backup two policies old, every backup counted as plaintext](backup/registry-18-backups-after-old-takeover.md)
+- [registry-21: a later backup shared chunks that no longer matched the log](backup/registry-21-expired-events-return.md)
+- [rescue-1: a backup served an erased person whom the cluster masked](backup/rescue-1-backup-after-amendment.md)
+- [rescue-3: a backup that 0.2.0 sealed wrongly held no erasure up](backup/rescue-3-earlier-backups-unsearched.md)
+- [rescue-4: receipts forgot former recipients at a takeover](backup/rescue-4-recipients-after-takeover.md)
+- [rescue-5: a second drill on the same machines was in no list](backup/rescue-5-second-drill-same-settings.md)
+- [rescue-6: a takeover from 0.2.0's backup was never searched](backup/rescue-6-takeover-unsearched.md)
+- [rescue-7: a takeover put in force a policy that was only tried on its drill](backup/rescue-7-policy-tried-on-a-drill.md)
+- [rescue-8: after a takeover, a stream that was made since the backup gave its offsets out again](backup/rescue-8-lost-stream-offsets.md)
+- [rescue-11: during an upgrade from 0.2.0, `backup create` failed where there was a backup already](backup/rescue-11-backup-through-old-node.md)
+- [rescue-12: a running drill served erased people whose quarantined events had since been attributed](backup/rescue-12-drill-serves-attributed.md)
+- [rescue-13: destroying a quarantine key took living people out of the only backup](backup/rescue-13-destroy-empties-backup.md)
+- [rescue-14: a takeover brought back a retention that had been lifted, and deleted what it had restored](backup/rescue-14-lifted-retention.md)
+- [rows-3: a backup from before the policy served an erased person's assigned event](backup/rows-3-assignment-since-plaintext-backup.md)
+- [rows-4: a takeover forgot a retention that was lengthened while the keepers were away](backup/rows-4-retention-not-noted.md)
+- [shelves-2: after a takeover, nothing but a write-off ended the wait for guessed keys or kept records](backup/shelves-2-copies-renamed-by-a-takeover.md)
+- [shelves-5: a backup with guessed keys passed for sound](backup/shelves-5-backup-with-guessed-keys.md)
+- [sparks-1: a drill that had taken a namesake's policy could not take over](backup/sparks-1-drill-with-a-namesakes-policy-could-not-take-over.md)
+- [storm-22: a clock that was ahead made an earlier release's backup pass for sound](backup/storm-22-backup-dated-by-a-wrong-clock.md)
+- [stress-1: one large batch made a backup that could never be restored](backup/stress-1-large-chunk.md)
+- [stress-2: a backup with 300,000 committed offsets could never be restored](backup/stress-2-many-offsets.md)
+- [tools-2: a drill that was cut off from the keepers served an erased person](backup/tools-2-drill-cut-off.md)
+- [tools-3: `person export` on an outdated drill showed an erased person's values](backup/tools-3-export-on-outdated-drill.md)
+- [tools-4: after a second policy, a drill could never serve or take over again](backup/tools-4-drill-second-policy.md)
+- [tools-5: a consumer that connected during a takeover skipped events](backup/tools-5-consumer-during-load.md)
+- [tools-6: a takeover from a plaintext backup deleted a held person's events](backup/tools-6-retention-in-a-restore.md)
+- [tools-8: a write-off with a drill's profile was in no receipt](backup/tools-8-write-off-in-drill.md)
+- [tools-10: one backup destroyed itself and the one before, and both still verified](backup/tools-10-backup-destroys-itself.md)
+- [tools-11: a takeover promoted an unfinished import in silence](backup/tools-11-takeover-promotes-import.md)
+- [tools-12: a drill of a reclassified stream was in no list](backup/tools-12-reclassified-drill.md)
+- [vaults-3: a takeover ended the wait for a `sealed` consumer's wrongly sealed records](backup/vaults-3-takeover-forgot-a-sealed-consumer.md)
+- [vaults-4: a takeover on a drill forgot the consumers that the drill had given personal data](backup/vaults-4-consumers-of-a-drill.md)
+- [vaults-5: a stream that was deleted just as the keepers returned left its outdated backup unlisted](backup/vaults-5-deleted-before-its-policy-was-noted.md)
+- [watches-3: in a secure drill, a removed administrator ran `node vouch` on a node that was cut off](backup/watches-3-vouch-on-a-drill.md)
+
+## cli
+
+- [erasure-13: 200,000 ids with many spellings could not be erased](cli/erasure-13-many-spellings.md)
+- [history-6: a list with a stray quotation mark was taken](cli/history-6-stray-quote.md)
+- [hunch-73: `cluster init` accepted one zone if the first node was on loopback](cli/hunch-73-first-node-on-loopback.md)
+- [hunch-200: the manual's inventory could not hold its 45 million people](cli/hunch-200-example-inventory-too-small.md)
+- [ledger-5: a stray comma that emptied the id left a person unerased](cli/ledger-5-shifted-empty-cell.md)
+- [Lists made by hand, and a no-break space in a policy](cli/hand-made-lists.md)
+- [oath-1, lead-15: `backup create` failed if the profile's first node had just been cut off](cli/oath-1-backup-through-a-cut-off-node.md)
+- [operations-8: `local restore` gave its nodes the keepers' ids](cli/operations-8-clashing-ids.md)
+- [operations-11: `cluster init` overwrote a cluster's authority](cli/operations-11-overwritten-secrets.md)
+- [operations-12: `local start` failed once a name had been removed twice](cli/operations-12-removed-twice.md)
+- [operator-3: a stray comma made `erase --file` erase a stranger](cli/operator-3-shifted-row.md)
+- [operator-6: `erase --file` took `12.000` for customer 12](cli/operator-6-grouped-digits.md)
+- [rescue-9: during an upgrade from 0.2.0, `hold add` crashed](cli/rescue-9-hold-add-through-old-node.md)
+
+## cluster
+
+- [access-6: a node that had just caught up refused a right token for good](cluster/access-6-denied-while-catching-up.md)
+- [access-7: `user add` could return while a cut-off node still denied the user](cluster/access-7-denied-after-user-add.md)
+- [access-8: `node vouch` was never recorded if the audit trail stayed away](cluster/access-8-vouch-not-recorded.md)
+- [access-9: the audit trail didn't say which groups were granted](cluster/access-9-groups-not-audited.md)
+- [access-10: a new user inherited a removed one's declaration](cluster/access-10-inherited-declaration.md)
+- [access-11: refused logins left no trace](cluster/access-11-unexplained-logins.md)
+- [Background work failed in silence, and two alarms did not last as long as their cause](cluster/silent-loops-and-short-alarms.md)
+- [clocks-3: on a secure cluster, a power cut that cost one zone could not be recovered from](cluster/clocks-3-no-vouching-without-a-lease.md)
+- [clocks-5: a node that was paused just after a cut never noticed](cluster/clocks-5-pause-just-after-a-cut.md)
+- [console-8: `erasure-blocked` vanished for some seconds after the controller had been away](cluster/console-8-alarm-gone-after-election.md)
+- [core-3: nodes that couldn't reach the controller acknowledged appends to a deleted stream](cluster/core-3-cut-off-from-the-controller.md)
+- [core-5: a commit that arrived late brought back a removed consumer](cluster/core-5-late-commit.md)
+- [core-7: a stream that was made during a replacement had two replicas for ever](cluster/core-7-two-replicas.md)
+- [crates-4: images from just before a takeover were put back unnoticed](cluster/crates-4-images-of-the-drill.md)
+- [disks-5: a lost node's replica was sent to a node whose disk was full](cluster/disks-5-replicas-sent-to-full-nodes.md)
+- [disks-12: a node whose disk blocked writes went on naming itself the leader](cluster/disks-12-blocked-loop-names-itself.md)
+- [drifts-1: after a takeover, one node down and one wrong clock stopped erasures](cluster/drifts-1-two-clocks-after-a-takeover.md)
+- [embers-1: after an outage, one slow clock still refused events that were stamped rightly](cluster/embers-1-slow-clock-after-a-cut.md)
+- [history-3: changes were answered 503, "nothing happened", and had been made](cluster/history-3-503-after-a-commit.md)
+- [hunch-1: `cluster recover` gave up the keepers' newer metadata](cluster/hunch-1-recovery-without-the-keepers.md)
+- [hunch-2: a restored node that was down held no erasure up](cluster/hunch-2-restored-disk-not-listed.md)
+- [hunch-3: a recovery brought an old password back](cluster/hunch-3-old-password-came-back.md)
+- [hunch-5: a witness that moved to another machine stopped reads for 5 s](cluster/hunch-5-witness-with-another-clock.md)
+- [hunch-6: records that waited for the audit trail had no bound](cluster/hunch-6-audit-records-without-bound.md)
+- [hunch-64: a secure cluster that had lost the controller and the ledger together could not be recovered](cluster/hunch-64-both-majorities-lost.md)
+- [hunch-90: a node that was cut off trusted its clock for the last second of its lease](cluster/hunch-90-lease-outlasted-the-doubt.md)
+- [hunch-100: a cluster that had taken over switched to 0.3.0 without its keepers](cluster/hunch-100-switch-without-borrowed-keepers.md)
+- [hunch-153: a node that kept running saw no leader after a group's term had gone back](cluster/hunch-153-term-that-went-back.md)
+- [hunch-155: a healthy scrub of over an hour raised `work-failing`](cluster/hunch-155-long-scrub-raised-an-alarm.md)
+- [hunch-193: a controller of 0.2.0 never lifted an abandoned mark](cluster/hunch-193-mark-under-an-old-controller.md)
+- [hunch-201: two pieces of advice on lost partitions were out of date](cluster/hunch-201-wrong-advice-on-lost-partitions.md)
+- [hush-1: a restart made a keeper vouch for a lagging peer's metadata](cluster/hush-1-keeper-forgets-that-it-forgot.md)
+- [known-1: restoring all log nodes served an erased person, and brought removed users back](cluster/known-1-restored-controller.md)
+- [known-4: `cluster recover` dropped acknowledged metadata](cluster/known-4-deposed-survivor.md)
+- [known-6: one broken link to a key shard's leader stopped new people's appends for ever](cluster/known-6-unshared-link.md)
+- [known-8: one wrong clock destroyed notices and expired events](cluster/known-8-one-wrong-clock.md)
+- [known-12: a paused virtual machine outlives its lease, and a resumed snapshot is believed](cluster/known-12-paused-machines.md)
+- [lead-3, lead-4: two stalls that were never repeated](cluster/lead-3-lead-4-never-repeated.md)
+- [lead-16 to lead-19: four faults that need a running node of 0.2.0](cluster/lead-16-beside-release-0.2.0.md)
+- [lead-20, lead-11, crates-11: a consumer was served before anything lasting knew of it](cluster/lead-20-served-before-it-was-recorded.md)
+- [leads-3: `cluster recover` brought back a removed user](cluster/leads-3-revocation-lost-in-recovery.md)
+- [leads-6: images from before an upgrade undid the switch](cluster/leads-6-images-from-before-an-upgrade.md)
+- [leads-9: after a restore, whoever had lost a right was shut out](cluster/leads-9-locked-out-after-a-restore.md)
+- [ledger-6: just after a cut, `stream delete` didn't wait for the cut-off nodes](cluster/ledger-6-just-cut-off.md)
+- [moves-1: a reordered file let an authority name every user](cluster/moves-1-a-reordered-file-widened-an-authority.md)
+- [operations-1: after a restore, the keepers deleted the ledger](cluster/operations-1-keepers-delete-the-ledger.md)
+- [operations-2: a `sealed` consumer's archive kept an erased person readable](cluster/operations-2-former-recipients.md)
+- [operations-10: an added node couldn't rejoin from an empty folder](cluster/operations-10-nobody-to-ask.md)
+- [quorum-2: with controllers on machines of their own, a restore of the log nodes reused offsets](cluster/quorum-2-controllers-not-restored.md)
+- [registry-1: keepers that outlived their cluster could not be vouched for](cluster/registry-1-borrowed-keepers.md)
+- [registry-7: after a restore, a waiting erasure was declared erased](cluster/registry-7-erased-beside-a-backup.md)
+- [registry-12: a hold during `stream delete`'s search did not stop it](cluster/registry-12-hold-during-deletion.md)
+- [rows-5: between a takeover and `keeper adopt`, a restore from images went unnoticed](cluster/rows-5-restore-before-adoption.md)
+- [rows-6: with controllers on machines of their own, backups never heard of a later policy](cluster/rows-6-dedicated-controllers.md)
+- [rows-7: with controllers on machines of their own, `import-stopped` ended when a node restarted](cluster/rows-7-import-alarm-with-dedicated-controllers.md)
+- [rows-9: with every replica of a shard of the consumer groups lost, its groups and all backups were stuck](cluster/rows-9-shard-of-groups-lost.md)
+- [rows-10: nobody could run `cluster recover` if the survivor had missed a reset of the only administrator](cluster/rows-10-reset-administrator-locked-out.md)
+- [storage-1: after a restore, the keepers kept the lost metadata](cluster/storage-1-versions-used-twice.md)
+- [storage-4: a node started on a peer's folder, or another cluster's](cluster/storage-4-foreign-folder.md)
+- [storage-5: a node could host the controller only once in each run](cluster/storage-5-controller-only-once.md)
+- [storage-7: deleting a stream didn't free a full disk](cluster/storage-7-full-disk-never-cleaned.md)
+- [storage-8: damage to the audit trail was never mended](cluster/storage-8-audit-trail.md)
+- [storage-10: `partition recover` counted learners as a majority](cluster/storage-10-learners-as-a-majority.md)
+- [storm-3: `healthy` went by reports from before a node had stopped](cluster/storm-3-healthy-by-old-reports.md)
+- [storm-20: a busy node that was far from its witnesses ran out of memory](cluster/storm-20-rounds-multiplied.md)
+- [storm-26: a controller stopped when a recovery overruled the copy that it was making](cluster/storm-26-controller-stops-after-a-recovery.md)
+- [storm-27: a group's former voters elected a leader that lacked committed entries](cluster/storm-27-former-voters-elect-a-leader.md)
+- [sweep-4: a user's removal was left unenforced](cluster/sweep-4-a-removal-was-left-unenforced.md)
+- [tally-1: a removed administrator ran `node vouch` on a node that was cut off](cluster/tally-1-removed-administrator-vouched.md)
+- [tally-4: `erasure-blocked` still vanished for half a second after the controller had been away](cluster/tally-4-alarm-gone-after-the-followers-froze.md)
+- [tools-7: the cluster switched releases while a node ran 0.1.0](cluster/tools-7-switch-on-running-nodes.md)
+- [tools-9: keepers followed another cluster's metadata, and deleted the ledger](cluster/tools-9-foreign-controller.md)
+- [tools-13: `healthy` did not wait for a keeper's share](cluster/tools-13-healthy-without-shares.md)
+- [vigil-1: a node that woke from a paused machine let a removed user erase a person and delete a stream](cluster/vigil-1-woken-node-obeys-removed-user.md)
+- [vigil-2: a leader that woke from a paused machine wrote plaintext after `migrate writers`](cluster/vigil-2-woken-leader-writes-plaintext.md)
+- [vigil-3: a coordinator that woke from a paused machine gave out an old committed offset](cluster/vigil-3-woken-coordinator.md)
+- [vigil-5: nodes that were restored from images, and started before the keepers, served removed users](cluster/vigil-5-restored-before-the-keepers.md)
+- [watches-1: a paused node served erased people if the other servers had stopped meanwhile](cluster/watches-1-own-zone-vouched.md)
+- [watches-4: on a full disk, `disk-unvouched` blamed nodes that were not down](cluster/watches-4-unvouched-on-a-full-disk.md)
+
+## console
+
+- [console-2: lag that was partly counted was shown as exact](console/console-2-partly-counted-lag.md)
+- [console-4: a backfill's limit was shown as its rate](console/console-4-limit-shown-as-rate.md)
+- [console-5: the console said that erasures go on while none could finish](console/console-5-erasures-go-on.md)
+- [console-6: a search for an id showed a stranger's request](console/console-6-match-by-reference.md)
+- [console-7: smaller gaps in the console](console/console-7-smaller-gaps.md)
+- [screens-3: a search for a held person showed only a stranger's `erased`](console/screens-3-held-request-not-shown.md)
+- [screens-4: the console did not say which streams hold plaintext](console/screens-4-plaintext-not-shown.md)
+- [screens-5: under a low limit, the time left was unknown half of the time](console/screens-5-time-left-under-a-limit.md)
+- [screens-8: smaller gaps in the console](console/screens-8-smaller-gaps.md)
+
+## erasure
+
+- [apps-6: a purging consumer missed the first erasures, and confirmed them](erasure/apps-6-first-notices.md)
+- [defaults-4: `POST /v1/erase` skipped the search for other forms](erasure/defaults-4-other-forms-over-http.md)
+- [drifts-2: with one log node, a slow clock still destroyed erasure notices just after a start](erasure/drifts-2-one-log-node-and-a-slow-clock.md)
+- [embers-3: just after a cut, one slow clock had erased people's ids expire at once](erasure/embers-3-notice-dated-by-a-slow-clock.md)
+- [embers-4: one keeper's slow clock had erasure notices deleted as they were written](erasure/embers-4-notice-stamped-by-a-slow-keeper.md)
+- [erasure-1: `erase` answered `erased` for a person who was released at that moment](erasure/erasure-1-answer-of-one-moment.md)
+- [erasure-4: a request that was answered 503 erased people](erasure/erasure-4-refused-after-commit.md)
+- [erasure-9: a hold or an erasure missed an id with a compatibility ideograph](erasure/erasure-9-compatibility-ideograph.md)
+- [erasure-11: erasing `shredlog-notices:DATE` emptied that day's notices](erasure/erasure-11-namesake-of-a-day.md)
+- [erasure-12: a receipt with an altered number was called valid](erasure/erasure-12-coerced-receipt.md)
+- [errands-3: releases in doubt were not finished if a node stopped after `hold add`](erasure/errands-3-release-in-doubt-forgotten.md)
+- [forms-3: an erasure that waited for a migration missed the forms in its history](erasure/forms-3-a-form-in-unsealed-history.md)
+- [lead-21, defaults-2: any commit was certified as a purge](erasure/lead-21-commit-taken-for-a-purge.md)
+- [leads-8: the erasure topic could not be recovered](erasure/leads-8-refilled-topic.md)
+- [ledger-2: releasing `ada` destroyed the key of `Ada`, whom 0.2.0 held under the same reference](erasure/ledger-2-old-holds-of-two-spellings.md)
+- [ledger-4: someone whom 0.2.0 erased under a JSON string key went back to `none`](erasure/ledger-4-erased-in-quotes.md)
+- [operations-9: keepers' alarms were not shown until they were adopted](erasure/operations-9-keepers-alarms.md)
+- [registry-8: a held person got a final receipt and a notice (also console-1)](erasure/registry-8-held-in-another-spelling.md)
+- [registry-13: `hold add` succeeded for someone whose key was gone](erasure/registry-13-hold-too-late.md)
+- [registry-20: receipts for a half-held request, and none for a second one](erasure/registry-20-receipts-by-reference.md)
+- [registry-22: `erasures-unread` ended with a change of leader](erasure/registry-22-unread-alarm.md)
+- [registry-23: no alarm said that erasures waited for a migration's next step](erasure/registry-23-waiting-for-a-step.md)
+- [registry-24: `erase` accepted nothing while a key shard was stopped](erasure/registry-24-stopped-key-shard.md)
+- [screens-6, screens-7: what an erasure waits for was wrong, or buried](erasure/screens-6-what-an-erasure-waits-for.md)
+
+## import
+
+- [apps-2: a legal hold stopped an import with a false mismatch](import/apps-2-hold-stops-import.md)
+- [apps-3: a leader that had been paused stopped the import as trimmed](import/apps-3-paused-leader.md)
+- [apps-7: a group that was deleted here got its old position back from the source](import/apps-7-deleted-group.md)
+- [apps-8: an import deleted events that a group at the source had yet to read](import/apps-8-retention-ahead-of-source.md)
+- [connectors-1: the position of a Kafka Streams group was never copied](import/connectors-1-streams-groups.md)
+- [connectors-2: a group that moved after promotion skipped acknowledged events](import/connectors-2-position-past-promotion.md)
+- [connectors-3: a group that the import might not describe lost its position](import/connectors-3-hidden-groups.md)
+- [connectors-4: a compacted topic's import stopped with a false mismatch](import/connectors-4-compacted-meanwhile.md)
+- [connectors-5: promotion did not wait for an emptied partition's start](import/connectors-5-emptied-partition.md)
+- [connectors-6: no alarm when a producer made the deleted topic again](import/connectors-6-topic-made-again.md)
+- [connectors-8: promotion believed a deposed broker of the source](import/connectors-8-deposed-source-broker.md)
+- [connectors-9: a deposed broker of the source stopped the import as truncated](import/connectors-9-false-truncation.md)
+- [connectors-10: `stream import --policy` ignored the policy of an import that existed](import/connectors-10-ignored-policy.md)
+- [connectors-12: a batch job resumed at an old position after promotion](import/connectors-12-batch-job.md)
+- [connectors-13: importing large events that compress well stopped the log nodes](import/connectors-13-compressible-events.md)
+- [connectors-14: promotion passed while some groups' coordinator was down](import/connectors-14-coordinator-down.md)
+- [connectors-15: a Connect sink that waited over a minute for its position failed for good](import/connectors-15-sink-gave-up-waiting.md)
+- [desk-1: an import from another Shredlog cluster was refused promotion as unreadable](import/desk-1-source-without-rights.md)
+- [estate-1, estate-5: the groups that stayed at an import's source were unknown here](import/estate-1-stranded-at-the-source.md)
+- [estate-7, estate-8, estate-9: three messages of an import misled](import/estate-7-import-messages.md)
+- [feeds-5: a Sarama group that moved ahead of an import got old events again](import/feeds-5-sarama-ahead-of-import.md)
+- [feeds-8: after promotion, a group with a member here was no longer followed](import/feeds-8-group-with-members-not-followed.md)
+- [feeds-9: a position that was deleted at the source stayed here](import/feeds-9-deleted-position-stays.md)
+- [feeds-11: an import with a policy stopped for good on small Protobuf events](import/feeds-11-import-batch-too-large-sealed.md)
+- [frames-2: with the controller away, a group that moved to an import read nothing](import/frames-2-import-waited-for-the-controller.md)
+- [frames-3: one look by a tool kept a position that the source had deleted](import/frames-3-look-kept-a-position.md)
+- [frames-5: refused promotions raised a false `import-stalled`](import/frames-5-refused-promotions.md)
+- [hunch-46: after a takeover, retention could delete imported events that the source still had](import/hunch-46-retention-of-a-restored-import.md)
+- [hunch-47: `stream promote --source-lost` lacked the position of a group that had members here](import/hunch-47-position-lost-with-the-source.md)
+- [hunch-74: an import told its operator to amend the policy for an event that was too large](import/hunch-74-advice-for-a-huge-event.md)
+- [hunch-76: `source-written` named events that had been copied](import/hunch-76-write-during-promotion.md)
+- [hunch-190: `stream promote --source-lost` guessed where a partition with no leader ended](import/hunch-190-promotion-of-a-silent-partition.md)
+- [lead-25: a promotion was refused soon after a restart](import/lead-25-promotion-after-a-restart.md)
+- [migration-3: promotion accepted an import that had lost its events](import/migration-3-promoted-after-recovery.md)
+- [migration-8: an erasure stopped an import with a false mismatch](import/migration-8-erasure-in-flight.md)
+- [migration-14: an import changed a header name that was not UTF-8](import/migration-14-header-names.md)
+- [moves-2: a consumer that moved by the manual was refused](import/moves-2-a-moved-consumer-was-refused.md)
+- [pipes-1: after a second import, a Sarama group skipped the first events of an empty partition](import/pipes-1-empty-partition-of-a-second-import.md)
+- [pipes-4: a group that had moved to an import still lost its position](import/pipes-4-joined-by-a-pattern.md)
+- [relays-1: Java's default `client.id` wasn't named after its group if it had an instance id](import/relays-1-default-id-with-an-instance.md)
+- [remade-5: a group that had moved lost its position when its old group was deleted](import/remade-5-moved-group-withdrawn.md)
+- [tables-1, tables-3: `--keep-all` didn't know of compaction](import/tables-1-keep-all-missed-tombstones.md)
+- [tables-5: the watch for missed tombstones trusted the settings of the import's first day](import/tables-5-the-watch-trusted-old-settings.md)
+- [trial-1: a Connect cluster at the source failed the plan](import/trial-1-connect-at-the-source.md)
+- [trial-2: Kafka Streams purged its repartition topic past the import](import/trial-2-streams-purged-past-the-import.md)
+
+## kafka-protocol
+
+- [apps-9: joining a classic group that was forming ended the consumer](kafka-protocol/apps-9-forming-group.md)
+- [atoms-5: kafkajs committed a transaction without one of its events](kafka-protocol/atoms-5-kafkajs-skips-a-partition.md)
+- [clients-1: librdkafka stalled when its coordinator moved](kafka-protocol/clients-1-offsets-from-moved-coordinator.md)
+- [clients-2: one pattern filled the heap of every coordinator in turn](kafka-protocol/clients-2-costly-pattern.md)
+- [clients-4: answers with append times outgrew the fetch's limit](kafka-protocol/clients-4-append-time-limit.md)
+- [clients-5: a pattern missed a new stream for ten minutes](kafka-protocol/clients-5-pattern-after-restart.md)
+- [clients-7: a seek by time failed for good in kafka-python](kafka-protocol/clients-7-old-list-offsets.md)
+- [clients-8: kafkajs took "try another node" for a wrong password](kafka-protocol/clients-8-kafkajs-login.md)
+- [clients-9: a clock that had been ahead stopped a group's assignments](kafka-protocol/clients-9-clock-ahead.md)
+- [clocks-6: a tool's second skip was not recorded if its user had read that far](kafka-protocol/clocks-6-skip-not-recorded.md)
+- [clocks-7: a commit that a proxy held up undid an acknowledged `offsets/set`](kafka-protocol/clocks-7-late-commit-undid-a-reset.md)
+- [embers-2: one slow clock made retention delete new events that had append times](kafka-protocol/embers-2-append-time-by-a-slow-clock.md)
+- [embers-5: librdkafka stored an acknowledged event twice when another of its events timed out](kafka-protocol/embers-5-renumbered-after-a-timeout.md)
+- [errands-1: a dead consumer's commit replaced a later one](kafka-protocol/errands-1-commit-of-a-dead-consumer.md)
+- [errands-2: a request that was held up in its sender's own network was carried out](kafka-protocol/errands-2-request-ahead-of-its-closing.md)
+- [feeds-7: kafka-python stalled for as long as its node was cut off](kafka-protocol/feeds-7-kafka-python-stalls-at-cut-off-node.md)
+- [feeds-10: a filtered kafkajs consumer had no commit until its first wanted event](kafka-protocol/feeds-10-no-commit-before-first-event.md)
+- [flocks-1: a group that waited for its `--start` skipped what came meanwhile](kafka-protocol/flocks-1-events-skipped-while-waiting-for-a-start.md)
+- [frames-1: a filtered kafkajs group's seek to the end sent it back to where it had joined](kafka-protocol/frames-1-seek-taken-for-a-reset.md)
+- [frames-4: a skip that was soon undone never reached the audit trail](kafka-protocol/frames-4-undone-skip-not-recorded.md)
+- [gates-1: librdkafka's admin calls failed for minutes after the last log node died](kafka-protocol/gates-1-librdkafka-waited-for-a-dead-controller.md)
+- [gates-2: an idle kafka-python client could not delete a busy stream](kafka-protocol/gates-2-second-try-doubted-too.md)
+- [hunch-48: a request whose batches were too large together was stored in part, at every try](kafka-protocol/hunch-48-too-large-together.md)
+- [hunch-71: a deletion by topic id could take a later stream of that name](kafka-protocol/hunch-71-deletion-by-topic-id.md)
+- [hunch-72: a classic member could subscribe to a hidden stream in a group of the newer protocol](kafka-protocol/hunch-72-classic-member-of-a-newer-group.md)
+- [hunch-140: a program that commits for others had every commit recorded](kafka-protocol/hunch-140-committer-fills-the-trail.md)
+- [hunch-142: a kafkajs `seek(-1)` on a paused partition went to the end as it was at the join](kafka-protocol/hunch-142-seek-on-a-paused-partition.md)
+- [hunch-191: a join that was refused removed the static member of its name](kafka-protocol/hunch-191-refused-join-evicts.md)
+- [hunch-192: a commit that may have been stored was left off the audit trail, or called refused](kafka-protocol/hunch-192-commit-in-doubt.md)
+- [kafka-4: a Java producer stored an event twice when the next was refused](kafka-protocol/kafka-4-renumbered-in-doubt.md)
+- [kafka-5: librdkafka failed on a stream of unwanted events](kafka-protocol/kafka-5-filtered-tail.md)
+- [kafka-7: a pattern matched streams that its user may not see](kafka-protocol/kafka-7-pattern-grants.md)
+- [kafka-10: a static member was refused in favour of itself](kafka-protocol/kafka-10-static-rejoin.md)
+- [kafka-11: a deleted stream's offsets were listed for its successor](kafka-protocol/kafka-11-inherited-offsets.md)
+- [kafka-13: a repeated batch was told the wrong append time](kafka-protocol/kafka-13-repeat-time.md)
+- [kafka-14: committed offsets could expire](kafka-protocol/kafka-14-expiring-commits.md)
+- [pipes-7: an idempotent librdkafka producer was refused by a remade stream](kafka-protocol/pipes-7-hole-outlived-its-stream.md)
+- [promises-3: a node that was cut off stalled the clients that asked it](kafka-protocol/promises-3-cut-off-node.md)
+- [relays-2, lead-5, lead-6: a filtered group with no commit skipped events](kafka-protocol/relays-2-rebalance-before-first-commit.md)
+- [relays-3: a static member that came back under the newer protocol left partitions with no reader](kafka-protocol/relays-3-static-member-goes-on.md)
+- [relays-4: a member on the newer protocol kept a classic group from forming](kafka-protocol/relays-4-newcomer-stops-a-forming-group.md)
+- [squalls-1: after one bad event, librdkafka's equal events were refused](kafka-protocol/squalls-1-equal-events-refused.md)
+- [squalls-3: kafkajs runs out of retries in an outage of the keepers](kafka-protocol/squalls-3-kafkajs-runs-out-of-retries.md)
+- [stress-5: committed offsets grew until the cluster hung](kafka-protocol/stress-5-endless-offsets.md)
+- [stress-10: idle connections used up a node's files](kafka-protocol/stress-10-open-files.md)
+- [taps-5: static members that went back to the classic protocol left a partition with no reader](kafka-protocol/taps-5-static-member-goes-back.md)
+- [tides-1: a static member that changed protocol while its classic group first formed stopped the group](kafka-protocol/tides-1-protocol-change-stops-a-forming-group.md)
+- [wire-1: hanging up on FindCoordinator stopped kafkajs for good](kafka-protocol/wire-1-kafkajs-coordinator.md)
+- [wire-2: a pattern that ignores case hung the coordinator](kafka-protocol/wire-2-folded-pattern.md)
+- [wire-3: a renumbered batch was also stored from a stalled connection](kafka-protocol/wire-3-renumbered-and-late.md)
+- [wire-4: librdkafka under another name still failed on filters](kafka-protocol/wire-4-renamed-librdkafka.md)
+- [wire-6: the marker was dropped from a full answer](kafka-protocol/wire-6-dropped-marker.md)
+- [wire-7: kafkajs could not start through a node that was cut off](kafka-protocol/wire-7-kafkajs-at-a-cut-off-node.md)
+
+## keeper
+
+- [A keeper with a full disk answered with an internal error](keeper/keeper-full-disk.md)
+- [core-8: without the controller, the first event that needed the quarantine key stopped its producer](keeper/core-8-quarantine-without-controller.md)
+- [embers-6: Large erasure lists cost the ledger leader after leader on crowded cores, and appends stopped](keeper/embers-6-large-lists-unseat-the-ledgers-leader.md)
+- [erasure-2: an erasure that met a release put the hold back, unseen](keeper/erasure-2-hold-put-back.md)
+- [erasure-3: releasing one large hold overfilled the ledger](keeper/erasure-3-shared-notice.md)
+- [erasure-5: a release that arrived late lifted a later hold](keeper/erasure-5-late-release.md)
+- [gates-3: a long list of held people stops appends for some seconds](keeper/gates-3-long-list-of-held-people.md)
+- [history-9: `lost-shares` named every keeper's disk after one was replaced](keeper/history-9-false-lost-shares.md)
+- [known-3: losing exactly half of the keepers could lock the master key](keeper/known-3-half-of-the-keepers.md)
+- [leads-5: two survivors held one root, and the ledger named the next](keeper/leads-5-earlier-root.md)
+- [ledger-3: a request that 0.2.0 kept missed the person's newer key](keeper/ledger-3-old-kept-request.md)
+- [ledger-7: a request that 0.2.0 kept got two notices](keeper/ledger-7-two-notices.md)
+- [operations-3: a keeper whose folder was moved reported its share destroyed](keeper/operations-3-moved-folder.md)
+- [operations-5: two dead keepers could not both be replaced](keeper/operations-5-second-dead-keeper.md)
+- [operations-6: a replacement by a dead spare could not be undone, and defeated `keeper recover`](keeper/operations-6-dead-spare.md)
+- [quorum-4: a request that 0.2.0 kept never ran, though every hold had been released](keeper/quorum-4-release-left-in-doubt.md)
+- [quorum-7: a running keeper never noticed that its share was damaged](keeper/quorum-7-damaged-share.md)
+- [registry-2: `keeper recover` failed inside on a cluster that borrows its keepers](keeper/registry-2-recover-borrowed.md)
+- [registry-5: releasing one spelling destroyed the key of someone still held](keeper/registry-5-whole-people.md)
+- [registry-14: a clock that had been ahead stopped erasures for the day](keeper/registry-14-expired-today.md)
+- [storm-4: the ledger's leader failed a task when it fetched pages onto a full disk](keeper/storm-4-full-keeper-fetched-pages.md)
+- [stress-6: further holds were not counted, and listing them stopped keepers](keeper/stress-6-holds-counted.md)
+- [stress-9: half a million holds stopped retention](keeper/stress-9-holds-in-pages.md)
+- [tally-2: no server started on a disk with no byte free](keeper/tally-2-start-on-a-full-disk.md)
+- [tools-14: a takeover in the middle of an upgrade stopped the older keepers](keeper/tools-14-older-keepers.md)
+
+## key-shards
+
+- [clocks-1: `key-shard recover` can drop keys that the survivor has](key-shards/clocks-1-recovery-drops-right-keys.md)
+- [core-6: without the keepers, a restarted node served `sealed` consumers nothing of migrated history](key-shards/core-6-hash-key-after-restart.md)
+- [errands-4: with two keepers' disks full, new people's appends stalled, and after a restart so did every open read](key-shards/errands-4-full-keepers.md)
+- [hunch-101: restored images elect a deposed leader, whose replaced keys come back](key-shards/hunch-101-images-of-a-deposed-leader.md)
+- [hunch-125: slow proofs of keys stalled retirement](key-shards/hunch-125-slow-proofs-never-met.md)
+- [hunch-180: a recovery that was begun on old images cost the newest disks their keys](key-shards/hunch-180-a-recovery-on-images-disowned-newer-keys.md)
+- [hunch-181: after a restore, a power cut could drop acknowledged keys](key-shards/hunch-181-notes-outlived-their-history.md)
+- [hunch-182: a recovered shard kept the slots that it had given up in memory](key-shards/hunch-182-given-up-slots-stayed-in-memory.md)
+- [hunch-183: a shard's proof of keys outlived the keepers](key-shards/hunch-183-a-proof-outlived-the-keepers.md)
+- [lead-1: a note from a history that was given up undid a key shard's recovery](key-shards/lead-1-old-note-cut-a-recovery.md)
+- [stress-7: erasures that the keepers accepted stopped a node for good (also known-11)](key-shards/stress-7-room-on-nodes.md)
+- [tally-3: with both majorities lost, `key-shard recover` hung and blamed the ledger](key-shards/tally-3-key-recovery-waits-for-lost-shares.md)
+- [watches-2: in an upgrade, a key shard's recovery committed replaced keys again](key-shards/watches-2-successor-of-an-earlier-release.md)
+
+## migration
+
+- [amend-4: what 0.2.0 left in the clear was served after the upgrade, and its person became `erased`](migration/amend-4-sealed-wrongly-by-0.2.0.md)
+- [amend-5: an assignment that 0.2.0's second migration ignored was not mended](migration/amend-5-ignored-assignment-not-mended.md)
+- [amend-7: an added entity made valueless records' keys personal, and live ones stayed clear](migration/amend-7-valueless-key-left-clear.md)
+- [amend-11: every erasure in a first migration undid a quarantine key's write-off](migration/amend-11-scrub-undid-write-off.md)
+- [cinders-1: receipts left out the consumers of a stream that was deleted before the switch](migration/cinders-1-stream-deleted-before-the-switch.md)
+- [core-2: a leader with no room for the new stream stranded its consumers](migration/core-2-leader-without-ranges.md)
+- [core-4: an amendment between two replicas' scrubs made them differ for good](migration/core-4-scrubs-under-two-versions.md)
+- [crates-2: in a second migration, an `open` consumer began to get nulls at its cutover](migration/crates-2-nulls-at-a-second-cutover.md)
+- [erasure-6: `stream delete` trusted a search from before an assignment (also history-1)](migration/erasure-6-stale-search.md)
+- [erasure-7: `quarantine destroy` destroyed a held person's event (also history-2)](migration/erasure-7-quarantine-of-the-held.md)
+- [erasure-10: `person export` said nothing of quarantined events](migration/erasure-10-export-silent-on-quarantine.md)
+- [erasure-14: a follower that was behind was listed as clean](migration/erasure-14-empty-follower-called-clean.md)
+- [estate-10: a refused deletion advised a command that does not exist](migration/estate-10-advice-named-no-command.md)
+- [field-1: a JavaScript producer's Protobuf event was read as its neighbour](migration/field-1-descriptor-did-not-settle-the-index.md)
+- [flakes-1: receipts still left out some consumers that an earlier release had removed](migration/flakes-1-removed-but-never-declared-open.md)
+- [flakes-2: the switch undid a `consumer purged` that was run during the upgrade](migration/flakes-2-purge-undone-by-the-switch.md)
+- [haste-1: after an amendment, an erasure missed an id's other form](migration/haste-1-an-amended-scrub-made-no-keys.md)
+- [heirs-2: after a takeover, retirement never ended and `quarantine assign` failed](migration/heirs-2-secret-destroyed-by-the-old-cluster.md)
+- [heirs-3: a harmless amendment ended the wait for a wrongly sealed event that had been trimmed](migration/heirs-3-amendment-after-a-trimmed-find.md)
+- [heirs-6: a hold that was placed after a trim brought a trimmed event back in a recovery](migration/heirs-6-hold-after-a-trim.md)
+- [hunch-4: a `sealed` consumer got plaintext after its cutover](migration/hunch-4-plaintext-after-a-cutover.md)
+- [hunch-20: a person became `erased` while a consumer's wrongly sealed record of them still opened](migration/hunch-20-kept-records-sealed-wrongly.md)
+- [hunch-23: an amendment after retirement forgot how far scrubs had gone](migration/hunch-23-amendment-after-retirement.md)
+- [hunch-93: expired events stayed after their hold was released](migration/hunch-93-released-events-shared-a-range.md)
+- [hunch-94: an `open` consumer began to get nulls at its cutover](migration/hunch-94-cutover-hid-quarantined-values.md)
+- [hunch-120: deleting a stream with guessed keys while a node was down let erasures finish](migration/hunch-120-node-down-at-a-deletion.md)
+- [hunch-122: erasures didn't wait for a `sealed` consumer that an earlier release had removed](migration/hunch-122-sealed-consumer-removed-before-the-upgrade.md)
+- [hunch-124: a stretch of large events became one oversized range](migration/hunch-124-ranges-cut-by-offsets.md)
+- [hunch-126: trimming a wrongly sealed event let erasures finish while it was on the disks](migration/hunch-126-trimmed-find-still-on-disk.md)
+- [hunch-150: a restore from images could destroy quarantined events whose key was alive](migration/hunch-150-history-under-a-later-quarantine-key.md)
+- [hunch-154: erasures waited for the misplaced values of a deleted stream until a write-off](migration/hunch-154-amended-copy-of-a-deleted-stream.md)
+- [hunch-160: deleting a stream in mid-migration let erasures finish before its assigned events had gone](migration/hunch-160-assigned-event-of-a-deleted-stream.md)
+- [hush-2: retirement trusted readings from before a restart](migration/hush-2-retired-on-readings-from-before-a-restart.md)
+- [last-1: after a takeover, the migration that `quarantine assign` asked for was refused](migration/last-1-nothing-to-migrate-after-a-takeover.md)
+- [last-2: a purge during an upgrade made receipts leave out a consumer that read on](migration/last-2-purged-while-still-open.md)
+- [last-3, lead-14: `quarantine destroy` and `--override-holds` took events that an amendment had attributed](migration/last-3-override-took-an-amended-event.md)
+- [lead-7: no erasure waited for a range file that was still being written](migration/lead-7-erasure-passed-a-draft.md)
+- [lead-8, lead-9 and lead-10: the search after an upgrade, and the disks that it did not read](migration/lead-8-searches-missed-disks.md)
+- [ledgers-2: during an upgrade, a search that had stopped early passed for a whole one](migration/ledgers-2-stopped-search-passed-for-whole.md)
+- [load-3: retirement called running nodes silent](migration/load-3-busy-nodes-called-silent.md)
+- [migration-2: `erased` with the person's plaintext on three disks](migration/migration-2-stale-scrub-stamps.md)
+- [migration-4: a retirement was replayed on restored partitions](migration/migration-4-retirement-replayed.md)
+- [migration-7: a cutover was accepted onto a partition with nothing sealed](migration/migration-7-cutover-onto-nothing.md)
+- [migration-9: erasures caused false mismatches in a second migration](migration/migration-9-false-mismatch.md)
+- [migration-11: the erasure topic could be migrated](migration/migration-11-erasure-topic-migrated.md)
+- [migration-12: a trimmed event held every erasure](migration/migration-12-trimmed-finding.md)
+- [migration-13: added partitions falsified a finished migration's report](migration/migration-13-added-partitions-in-report.md)
+- [migration-15: `migrate retire` on a paused migration never returned](migration/migration-15-retire-while-paused.md)
+- [migration-16: a stage's end could be applied to a new stream of the same name](migration/migration-16-stage-of-a-namesake.md)
+- [quorum-3: a partition that missed one of two amendments destroyed a living person's values](migration/quorum-3-missed-amendment.md)
+- [quorum-5: a restored partition deleted its plaintext though the keys of its sealed copy were lost](migration/quorum-5-retired-without-keys.md)
+- [rescue-2: the search after an upgrade passed an event that may hide someone](migration/rescue-2-finding-missed-by-search.md)
+- [rescue-15: after an upgrade, readers got erased values that the search had found](migration/rescue-15-found-values-served.md)
+- [rescue-16: the search after an upgrade missed a renamed Avro person](migration/rescue-16-renamed-person-missed.md)
+- [rows-1: after a restore from images, an erased person's assigned event was served again](migration/rows-1-assignment-lost-in-recovery.md)
+- [rows-2: after a restore from images, a living person's assigned event was destroyed](migration/rows-2-assigned-event-destroyed.md)
+- [rows-8: a restore from images undid `quarantine destroy`, and `stream trim`](migration/rows-8-destroyed-quarantine-came-back.md)
+- [runbook-3: a second migration destroyed a living person's value](migration/runbook-3-second-migration-masked-source.md)
+- [runbook-6: after a redo, `migrate rollback` discarded the backfill](migration/runbook-6-rollback-after-redo.md)
+- [runbook-7: an erased person's assigned event showed their newly personal fields](migration/runbook-7-assigned-event-unmasked.md)
+- [runbook-11: writing off a quarantine key covered every later event too](migration/runbook-11-written-off-quarantine.md)
+- [runbook-13: migrating again with an amended policy did nothing](migration/runbook-13-amended-policy-migrated-nothing.md)
+- [sealing-14: a padded length made a mismatch that nothing cleared](migration/sealing-14-padded-varint-mismatch.md)
+- [seams-1: a replica that had moved away from a node that was down was not searched](migration/seams-1-moved-replica-was-not-searched.md)
+- [shelves-1: deleting a stream with guessed keys stopped every erasure](migration/shelves-1-guessed-keys-outlive-their-stream.md)
+- [shelves-4: erasures didn't wait for a `sealed` consumer that came during the second migration, or had gone before it](migration/shelves-4-sealed-consumers-missed.md)
+- [shelves-6: erasures didn't wait for kept records if the second migration began before the upgrade](migration/shelves-6-second-migration-at-the-upgrade.md)
+- [shelves-7: `person export` didn't decode a message that `message_indexes` names](migration/shelves-7-export-ignored-message-indexes.md)
+- [sparks-3: a restored event was in no quarantine list once one of its people was erased](migration/sparks-3-restored-event-in-no-list.md)
+- [sparks-4: an assignment destroyed the values of the person it was made to](migration/sparks-4-assignment-beside-the-erased.md)
+- [storage-6: deleting a replica in mid-backfill halted nodes](migration/storage-6-deletion-raced-writers.md)
+- [storm-2: retirement deleted plaintext on a proof from before the keys were lost](migration/storm-2-retired-on-an-old-proof.md)
+- [storm-25: an erasure does not wait for a range file that a stopped task left behind](migration/storm-25-unrecorded-range-file.md)
+- [taps-4: an erasure during a second migration of Protobuf raised a false mismatch](migration/taps-4-erased-field-left-out.md)
+- [tools-1: `healthy` did not wait for migrated history](migration/tools-1-healthy-without-history.md)
+- [vaults-1: deleting a stream in its first migration let erasures finish while a stopped node had it](migration/vaults-1-scrubbed-disk-at-a-deletion.md)
+- [vaults-2: a stream that was deleted before the upgrade's search ended left its sealed consumers out of receipts](migration/vaults-2-deleted-before-its-search.md)
+- [vigil-6: repeating `migrate rollback` discarded the whole backfill](migration/vigil-6-repeated-rollback.md)
+
+## node
+
+- [access-1: a removed administrator's request was carried out a minute later](node/access-1-late-request.md)
+- [access-5: two stalled uploads stopped a node's admin API](node/access-5-stalled-uploads.md)
+- [disks-11: a disk quota stopped the node](node/disks-11-quota.md)
+- [disks-13: a leader whose disk blocked reads kept its partitions](node/disks-13-blocked-reads.md)
+- [estate-6: a user with no grant saw every stream's name and size](node/estate-6-streams-named-in-metrics.md)
+- [ledger-1: a request that its sender had given up on was carried out later](node/ledger-1-release-read-late.md)
+- [registry-15: a person whose id has half a surrogate pair could not be erased](node/registry-15-half-a-surrogate.md)
+
+## partitions
+
+- [atoms-1 to atoms-4: reads that meet an open transaction](partitions/atoms-1-atoms-2-atoms-3-atoms-4-behind-an-open-transaction.md)
+- [clients-3: a filtered replay made no progress beside readers of the tail](partitions/clients-3-shared-name-replay.md)
+- [clients-6: good events were refused after 32,768 bad ones](partitions/clients-6-epoch-wrap.md)
+- [clients-10: a refused request was partly written at the marker](partitions/clients-10-partly-written.md)
+- [core-1: a paused leader wrote plaintext after `migrate writers`](partitions/core-1-deposed-leader-wrote-plaintext.md)
+- [crates-6: after a takeover, an import that was made again gave out the lost stream's offsets](partitions/crates-6-import-after-a-takeover.md)
+- [disks-2: a sector that could not be read was never mended](partitions/disks-2-unreadable-sector.md)
+- [disks-3: damage in a replica's oldest file could never be mended after a trim](partitions/disks-3-dead-entries.md)
+- [disks-4: cut-off nodes deleted events by a retention that had been lifted](partitions/disks-4-lifted-retention.md)
+- [disks-6: the end of a quiet log could not be mended after a change of leader](partitions/disks-6-end-of-quiet-log.md)
+- [disks-7: a quiet partition's last file never expired after a change of leader](partitions/disks-7-last-file-kept.md)
+- [estate-2, screens-1: lag went by what was sent, and not by what was handled](partitions/estate-2-lag-ignored-commits.md)
+- [feeds-3: a wanted event that a hold kept made a filtered consumer skip it](partitions/feeds-3-kept-event-counted-as-deleted.md)
+- [feeds-4: a filtered Sarama consumer skipped wanted events after retention](partitions/feeds-4-sarama-resets-below-start.md)
+- [flocks-2: a member with nothing to commit gave its group a false lag](partitions/flocks-2-idle-member-gave-its-group-a-false-lag.md)
+- [flocks-4: a consumer that stopped before its first commit had no lag](partitions/flocks-4-exit-before-the-first-commit.md)
+- [haste-2: on busy cores, a migration makes producers retry](partitions/haste-2-slow-keepers-move-leaders.md)
+- [history-4: a cached page outlived an assignment and its erasure](partitions/history-4-page-from-before-an-assignment.md)
+- [hunch-62: retention that was switched on just after a hold could miss it](partitions/hunch-62-retention-just-after-a-hold.md)
+- [hunch-70: a deleted import's events could enter a new stream of its name](partitions/hunch-70-late-load-into-a-namesake.md)
+- [hunch-123, screens-2: a partition that a consumer never fetched was not watched for it](partitions/hunch-123-partition-never-fetched.md)
+- [hunch-141: a producer was refused by the namesake of a stream that never had an event](partitions/hunch-141-namesake-of-an-empty-stream.md)
+- [kafka-1: a batch was reported delivered and never stored](partitions/kafka-1-overtaken-batch.md)
+- [kafka-2: a filtered consumer skipped wanted events after retention](partitions/kafka-2-filtered-commit.md)
+- [kafka-3: running consumers missed the first events of a stream that was made again](partitions/kafka-3-remade-stream.md)
+- [kafka-6: one request within the limits stopped a node](partitions/kafka-6-costly-requests.md)
+- [kafka-8: a record that Java can't parse was acknowledged](partitions/kafka-8-padded-varint.md)
+- [kafka-9: a Java producer was refused by a healthy cluster after an outage](partitions/kafka-9-gap-after-expiry.md)
+- [kafka-12: the check of kafkajs's repeats refused for ever, or finally](partitions/kafka-12-kafkajs-repeats.md)
+- [known-7: a stranded consumer's alarm ended when the cluster restarted](partitions/known-7-positions-lost-at-restart.md)
+- [known-10: retention deleted events that might be a held person's](partitions/known-10-retention-of-unknown-people.md)
+- [known-11: memory that nothing bounded on a log node](partitions/known-11-unbudgeted-reads.md)
+- [known-13: seven smaller faults that the manual admitted](partitions/known-13-smaller-faults.md)
+- [lead-22: a long trim made a filtered group skip an event](partitions/lead-22-long-trim-behind-a-filter.md)
+- [lead-23: a stream that was made again reused offsets, after a thousand other deletions](partitions/lead-23-forgotten-names.md)
+- [leads-1: a kafkajs send was acknowledged and never stored](partitions/leads-1-repeat-of-expired.md)
+- [leads-2: a recovered partition served an erased person in the clear](partitions/leads-2-served-before-policy.md)
+- [leads-7: one erasure stopped `sealed` readers in a second migration](partitions/leads-7-sealed-readers-stopped.md)
+- [legacy-5: a `sealed` consumer got erased events of another type after the upgrade](partitions/legacy-5-union-type-while-searched.md)
+- [load-2: a burst drowned in its own retries, and a flood shut out a quiet producer](partitions/load-2-burst-drowned-in-its-retries.md)
+- [migration-6: a filtered consumer lost a whole type at its cutover](partitions/migration-6-type-lost-at-cutover.md)
+- [operator-5: a partition that was added after the images gave out its offsets again](partitions/operator-5-added-partition-offsets.md)
+- [pipes-6: a running consumer on `latest` still lost the first events of a remade stream](partitions/pipes-6-remade-stream-served-too-soon.md)
+- [quorum-1: a stream made since the images gave its offsets out again (also quorum-2)](partitions/quorum-1-forgotten-partitions.md)
+- [quorum-6: a recovered partition sealed appends by a policy that had been replaced](partitions/quorum-6-sealed-by-replaced-policy.md)
+- [remade-1: a Sarama group that was set to the start of a remade stream skipped its first events](partitions/remade-1-start-moved-under-a-commit.md)
+- [remade-2: a recovered stream that was deleted and made again gave offsets out again](partitions/remade-2-owed-skip-forgotten.md)
+- [remade-3: a stream that was twice deleted without a leader was made again at the same offsets](partitions/remade-3-two-silent-deletions.md)
+- [remade-4: a consumer on `latest` still lost the first events of a remade stream](partitions/remade-4-reset-while-empty.md)
+- [remade-6: `stream delete` said that the change was made, and the stream was still there](partitions/remade-6-mark-called-the-change.md)
+- [remade-7: an amendment in a well cluster failed appends](partitions/remade-7-amendment-refused-appends.md)
+- [runbook-5: retention deleted new events that had no timestamp](partitions/runbook-5-undated-events.md)
+- [runbook-9: a consumer that crashed at one event, over and over, looked well](partitions/runbook-9-crash-loop-looked-well.md)
+- [runbook-12: a stalled consumer of a newly named type raised no alarm](partitions/runbook-12-new-type-never-stalled.md)
+- [sealing-8: a zstd batch was acknowledged that nothing could read](partitions/sealing-8-zstd-window.md)
+- [squalls-2: a long trim said that its partition was not available](partitions/squalls-2-long-trim-blamed-the-cluster.md)
+- [storm-21: an answer from before an assignment was sent after its person's erasure](partitions/storm-21-answer-from-before-an-assignment.md)
+- [storm-24: a leader whose clock was behind refused events that were stamped rightly](partitions/storm-24-refused-by-a-slow-clock.md)
+- [stress-3: one consumer of many large events stopped every node](partitions/stress-3-many-large-pages.md)
+- [stress-4: two batches that named many people stopped the cluster](partitions/stress-4-many-mentions.md)
+- [stress-8: with two disks full, retention could not make room](partitions/stress-8-two-full-disks.md)
+- [tables-2: a cached page brought a deleted row back](partitions/tables-2-cached-page-outlived-a-pass.md)
+- [tables-4: a record with an erased key was hidden with other people's values](partitions/tables-4-hidden-rows.md)
+- [wire-5: a filtered kafkajs consumer skipped events at a change of leader](partitions/wire-5-filtered-commit-under-another-leader.md)
+
+## policy-tools
+
+- [access-3: the `admin` grant alone read sealed values, with no audit record](policy-tools/access-3-survey-reads-values.md)
+- [amend-10: drafts left a date of birth and an account number clear](policy-tools/amend-10-steady-ids-and-times.md)
+- [defaults-3: a draft let one person's erasure destroy another's values](policy-tools/defaults-3-drafts-that-quarantine.md)
+- [field-2 to field-7, field-9 and estate-4: a person with two ids, or an id that nobody would type](policy-tools/field-2-ids-that-an-erasure-misses.md)
+- [forms-1 and forms-2: id warnings that could not be settled, and second ids that drew none](policy-tools/forms-1-more-ids-that-an-erasure-misses.md)
+- [forms-4: a check read an amendment as another version than `policy apply` did](policy-tools/forms-4-checked-as-another-version.md)
+- [runbook-8: `policy check` missed the finding that held an erasure](policy-tools/runbook-8-check-missed-finding.md)
+- [sealing-11: drafts listed personal fields as clear, with nothing under `unsure`](policy-tools/sealing-11-silent-clear-fields.md)
+
+## raft
+
+- [clocks-2: `partition recover` threw away an acknowledged event that the survivor had](raft/clocks-2-recovery-drops-acknowledged-event.md)
+- [clocks-4: with two of five nodes down, a restart of a third stopped groups that had a running majority](raft/clocks-4-restart-beside-a-lost-group.md)
+- [disks-1: one failed write made a node drop acknowledged events from its journal](raft/disks-1-failed-write.md)
+- [disks-8: damage outside partitions' entries gathered unseen](raft/disks-8-unpatrolled-files.md)
+- [disks-9: one busy partition stopped the patrol of all others](raft/disks-9-busy-partition.md)
+- [disks-10: a node whose journal was deleted stayed sound](raft/disks-10-deleted-journal.md)
+- [dusk-1: putting the newest disks back does not bring the partitions back](raft/dusk-1-newest-disks-judged-old.md)
+- [hunch-60: an image of a disk with no byte free passed for the disk](raft/hunch-60-count-on-a-full-disk.md)
+- [hunch-61: entries that a full disk had refused came back after a power cut](raft/hunch-61-refused-entries-return.md)
+- [hunch-110: a witness whose clock had stood still vouched for an old disk](raft/hunch-110-paused-witness-vouched.md)
+- [hunch-111: a disk that was vouched for voted on after it was shown to be old](raft/hunch-111-old-disk-voted-on.md)
+- [hunch-112: a fetched snapshot that could not be renamed stopped its node](raft/hunch-112-snapshot-that-cannot-be-renamed.md)
+- [hunch-152: an image of a disk in doubt could be trusted](raft/hunch-152-image-of-a-disk-in-doubt.md)
+- [known-2: one restored disk could lose committed entries, if a witness had seen a refused connection](raft/known-2-hidden-run.md)
+- [known-5: a replica took messages before it had started](raft/known-5-message-before-start.md)
+- [rescue-10: an upgrade from 0.1.0 during a backfill never became `healthy`](raft/rescue-10-lane-unknown-to-first-release.md)
+- [storage-2: a restart just after a restore hid the rollback](raft/storage-2-restart-hides-rollback.md)
+- [storage-3: deleting one empty file dropped acknowledged events](raft/storage-3-deleted-revision.md)
+- [storage-9: a disk that was ever restored could not found a partition while another node was down (also promises-4)](raft/storage-9-restored-founder.md)
+- [storm-1: a recovery committed entries that a successor had replaced](raft/storm-1-recovery-committed-a-deposed-leaders-entries.md)
+- [storm-23: a disk was struck off while its journal still had the old stream](raft/storm-23-journal-of-a-removed-replica.md)
+- [storm-28: a recovered partition had no leader after further faults](raft/storm-28-recovered-partition-without-a-leader.md)
+- [vigil-4: one disk that was restored from an image of a cleanly stopped node lost acknowledged events](raft/vigil-4-image-of-a-clean-stop.md)
+
+## reader
+
+- [access-2: revoking `quarantine` didn't reach a running reader library](reader/access-2-cached-quarantine-key.md)
+- [amend-6: the reader library still opened an event that 0.2.0 had assigned](reader/amend-6-earlier-assignments.md)
+- [hunch-63: an erasure could pass a reader whose first renewal went unanswered](reader/hunch-63-first-lease-unanswered.md)
+- [operations-4: the reader library ignored `quarantine assign`](reader/operations-4-assigned-records.md)
+- [pipes-3: the reader library hung for good if its node was cut off in the middle of an answer](reader/pipes-3-reader-hangs-in-an-answer.md)
+- [taps-1: the reader library could not open a record with a header name that is not UTF-8](reader/taps-1-header-name-not-utf8.md)
+
+## sealing
+
+- [aims-1: events that named someone in an unexpected form were taken as anonymous](sealing/aims-1-named-events-taken-as-anonymous.md)
+- [aims-2: a second migration could still lose what it was moving to a kept purpose](sealing/aims-2-kept-values-lost-in-a-second-migration.md)
+- [aims-3: erasing one purpose took a living person's undeclared field](sealing/aims-3-erasing-a-purpose-took-an-undeclared-field.md)
+- [amend-2: an amendment named a quarantined event's person, and the new stream still served her](sealing/amend-2-further-id-not-masked.md)
+- [amend-3: leaving an entity to `"*"` changed its people's `kind`](sealing/amend-3-kind-changed-through-any-type.md)
+- [apps-1: a nested Protobuf message after a map was read as its neighbour](sealing/apps-1-nested-message-index.md)
+- [apps-4: one erasure stopped a job that copies a stream](sealing/apps-4-copy-of-an-erased-event.md)
+- [apps-5: a renamed person's values went to the other person as drift](sealing/apps-5-renamed-person.md)
+- [defaults-1: a policy with no `version` stored an undeclared field in the clear](sealing/defaults-1-no-version.md)
+- [erasure-8: erasing a hexadecimal id dropped a living person's later values](sealing/erasure-8-hexadecimal-tombstone.md)
+- [estate-3: one erasure killed a Connect sink](sealing/estate-3-erasure-killed-a-connect-sink.md)
+- [feeds-1: an undeclared Avro or Protobuf field was stored in the clear if it looked empty](sealing/feeds-1-undeclared-empty-values.md)
+- [feeds-6: after the upgrade, an Avro schema that 0.2.0 held no longer compiled](sealing/feeds-6-held-schema-did-not-compile.md)
+- [history-5: `person export 17.0` found nothing of person 17](sealing/history-5-whole-numbers.md)
+- [hunch-21: the search after an upgrade passed over values of one or two bytes](sealing/hunch-21-short-values-missed-by-search.md)
+- [hunch-22: a person who was renamed in framed JSON went to the other as drift](sealing/hunch-22-renamed-person-in-framed-json.md)
+- [hunch-91: an id of combining marks took minutes to seal](sealing/hunch-91-id-of-combining-marks.md)
+- [hunch-92: a Protobuf descriptor with a field of no type gave "Internal error"](sealing/hunch-92-field-of-no-type.md)
+- [hunch-130: a scrubbed event was attributed otherwise than its original](sealing/hunch-130-masked-event-changed-owners.md)
+- [hunch-131: an erased key was all that linked another person to their value](sealing/hunch-131-erased-key-linked-another.md)
+- [hunch-132: a damaged Protobuf event showed an erased person whose id came after the damage](sealing/hunch-132-id-after-protobuf-damage.md)
+- [hunch-133: an event was refused for an id that its JSON schema didn't list](sealing/hunch-133-id-unlisted-by-json-schema.md)
+- [hunch-134: the list of erased paths could be thousands of times its event's size](sealing/hunch-134-vast-list-of-erased-paths.md)
+- [hunch-135: the type was read from an entry that a later one replaces](sealing/hunch-135-type-under-a-repeated-key.md)
+- [hunch-136: an erased boolean key hides another entry from decoders](sealing/hunch-136-erased-boolean-key.md)
+- [ledgers-1: a policy with no version, given to a takeover, was version 1](sealing/ledgers-1-takeovers-policy-was-version-1.md)
+- [legacy-4: the upgrade masked a living person whom 0.2.0 had sealed rightly](sealing/legacy-4-masked-though-rightly-sealed.md)
+- [migration-1: after an amendment an erased person stayed readable, and a living one was lost](sealing/migration-1-amendment-changed-owner.md)
+- [migration-5: masking twice took a living person's values](sealing/migration-5-masking-twice.md)
+- [migration-10: one guest's bid blocked a migration, and every erasure](sealing/migration-10-values-with-no-id.md)
+- [pipes-2: a Protobuf field that the schema lacks changed places, and blocked its migration](sealing/pipes-2-unknown-field-changed-places.md)
+- [pipes-5: after the upgrade, an erased name was served where 0.2.0 had read the wrong message](sealing/pipes-5-misread-message-not-masked.md)
+- [pipes-8: erasing the last choice of a Protobuf oneof brought an overridden one back](sealing/pipes-8-overridden-choice-came-back.md)
+- [relays-5: a Protobuf id between two damaged places named nobody, though the manual said otherwise](sealing/relays-5-id-between-two-damages.md)
+- [runbook-1: a later migration forgot an assignment](sealing/runbook-1-forgotten-assignment.md)
+- [runbook-2: an amendment made a clear key personal](sealing/runbook-2-amendment-exposed-key.md)
+- [runbook-4: a reader without the quarantine grant got an erased person's fields](sealing/runbook-4-withheld-id-hid-erasure.md)
+- [runbook-10: renaming an entity got past the check of ids](sealing/runbook-10-renamed-entity.md)
+- [runbook-14: adding a `kind` brought erased people back](sealing/runbook-14-kind-brought-people-back.md)
+- [runbook-15: a second migration kept the key of an erased person's damaged event](sealing/runbook-15-value-erased-whole.md)
+- [sealing-2: JSON in a field of bytes stayed clear, while the check called it sealed](sealing/sealing-2-json-in-bytes.md)
+- [sealing-3: a key that is a JSON string named another person](sealing/sealing-3-key-in-quotes.md)
+- [sealing-4: a damaged event escaped the quarantine key](sealing/sealing-4-repeated-member.md)
+- [sealing-5: one stored event stopped every node that read it](sealing/sealing-5-long-name-in-every-path.md)
+- [sealing-6: a batch of small Protobuf events stopped each leader](sealing/sealing-6-sealed-before-measured.md)
+- [sealing-7: a long name under two wildcards stopped each leader](sealing/sealing-7-long-name-in-every-binding.md)
+- [sealing-9: a binary key that starts with a zero was taken for a framed one](sealing/sealing-9-binary-key-taken-for-framed.md)
+- [sealing-10: a reference into another context took one of this context's ids](sealing/sealing-10-reference-into-another-context.md)
+- [sealing-12: the stored form showed which choice of a oneof was set](sealing/sealing-12-oneof-choice.md)
+- [sealing-13: an erased event of an Avro union turned into another type](sealing/sealing-13-root-union.md)
+- [sealing-15: Avro schemas with references that a registry accepts could not be added](sealing/sealing-15-avro-references.md)
+- [sealing-16: a top-level Avro `"bytes"` from Confluent's serializers counted as damaged](sealing/sealing-16-avro-bytes-with-no-length.md)
+- [sealing-17: a value that is taken unread raised `unknown-schema`](sealing/sealing-17-unread-value-misses-a-schema.md)
+- [seams-2: a quarantined field that an amendment gave to someone was served after their erasure](sealing/seams-2-amended-field-outlived-its-owner.md)
+- [shelves-3: an overridden oneof choice came back if its message was given in two parts](sealing/shelves-3-oneof-in-two-parts.md)
+- [Small events that swell: three more ways to run a node out of memory](sealing/swelling-events.md)
+- [taps-2: an overridden choice of a oneof was taken for the person's id](sealing/taps-2-overridden-id.md)
+- [taps-3: a type in the first part of a message that was given twice was missed](sealing/taps-3-type-in-an-earlier-part.md)
+
+## testing
+
+- [flocks-3: the benchmark's look at a commit could store one](testing/flocks-3-check-stored-what-it-looked-for.md)
+- [sweep-1 to sweep-3: checks that had lost their grip](testing/sweep-1-a-planted-fault-needed-luck.md)
