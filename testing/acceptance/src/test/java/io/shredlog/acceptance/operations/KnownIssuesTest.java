@@ -24,7 +24,7 @@ class KnownIssuesTest {
   void theReadmeAndTheExpectedFailuresAgree() throws IOException {
     String section = Files.readString(ROOT.resolve("README.md")).split("## Known issues", 2)[1];
     Set<String> tested = new TreeSet<>();
-    for (Path script : find("testing/bugs", ".*/" + ID + "\\.(py|sh)")) {
+    for (Path script : find("testing/bugs", ".*/" + ID + "\\.py")) {
       tested.addAll(ids("^" + ID, script.getFileName().toString()));
     }
     String marks =
