@@ -22,7 +22,16 @@ An image also keeps its list of each role's nodes. Only the first change was mea
 
 ## The answer
 
-**Every answer was right. One gate was missed, and there is still a hub.** [The manual](../docs/scale.md#a-thousand-nodes) has the figures of the one run, at `38c3cb4f`.
+**Every answer was right. One gate was missed, and there is still a hub.** The table has the figures of the one run, at `38c3cb4f`.
+
+| | |
+|---|---|
+| Seconds: backfill and audit + cutover + retirement | 46 + 0.9 + 5.9 |
+| **Events a second** | **1,902,000**, or 2,500 for each of 760 server cores |
+| Append p50; p99 | 56; 457 ms |
+| Tail lag p99 | 860 ms |
+| A storm of 70,000 erasures | 10.4 s |
+| Median erasure under load | 811 ms |
 
 | role | cores used, median and most | sockets, median and most |
 |---|---|---|

@@ -37,7 +37,7 @@ The live load alone on the rack, for the mean server. These are one run each, at
 
 About half of the packets that are left are questions to shards and their answers, ten of each a round. Only longer rounds or fewer misses would cut those.
 
-On three nodes, [`bench appends`](../docs/benchmarks.md#small-appends) went from 0.76 and 0.86 of 0.1.0's CPU to 0.57 and 0.61, and from 0.67 and 0.84 of its p99 to 0.59 and 0.50. The earlier runs had a busier host.
+On three nodes, [`bench appends`](second-release-figures.md#small-appends) went from 0.76 and 0.86 of 0.1.0's CPU to 0.57 and 0.61, and from 0.67 and 0.84 of its p99 to 0.59 and 0.50. The earlier runs had a busier host.
 
 ## Who is left out
 

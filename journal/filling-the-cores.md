@@ -122,4 +122,4 @@ The two builds took turns, three runs each, on an otherwise idle 32-core AMD EPY
 
 By the medians the job is 1.4 times as fast as 0.1.0's. More of that comes from busier cores than from less CPU. The storm takes nearly twice as long.
 
-A [later series](../docs/benchmarks.md#one-machine-with-the-racks-mix) did not repeat that gain. 0.1.0 was a fifth quicker in it, and the new build slower in two runs of three. We did not find out why.
+A [later series](second-release-figures.md#one-machine-with-the-racks-mix) did not repeat that gain. 0.1.0 was a fifth quicker in it, and the new build slower in two runs of three. We did not find out why.

@@ -10,7 +10,16 @@ The clients have sixteen machines of six cores.
 
 ## What binds the stand-in
 
-**It took 288 s, and missed the gate on lag.** [The manual](../docs/scale.md#the-stand-in) has the figures of the one run, at `ab0c7c1e`. Eight of its 42 server machines were profiled for 20 s of it.
+**It took 288 s, and missed the gate on lag.** The table has the figures of the one run, at `ab0c7c1e`. Eight of its 42 server machines were profiled for 20 s of it.
+
+| | |
+|---|---|
+| Seconds: backfill and audit + cutover + retirement | 265 + 14 + 8.7 |
+| **Events a second** | **1,042,000**, or 8,100 for each server core |
+| Append p50; p99 | 82; 586 ms |
+| Tail lag p99 | 1,311 ms |
+| A storm of 200,000 erasures | 19 s |
+| Peak disk; largest process | 620 GB; 5.6 GB |
 
 | a log machine's three cores, over the whole clock | cores |
 |---|---|
@@ -32,7 +41,17 @@ The clients have sixteen machines of six cores.
 
 ## What the faults cost
 
-No promise was broken. [The manual](../docs/scale.md#faults) has the times. Three things took longer than they should.
+No promise was broken. Each cell is one second's append p99 / tail lag p99 / erasure time, in seconds. Three things took longer than they should.
+
+| fault | worst of the first 5 s | median from then on | worst of the 25 s after it |
+|---|---|---|---|
+| None | | 0.1 / 0.5 / 0.1 | |
+| 150 ms of delay on a log node, for 20 s | 1.2 / 9.6 / 0.4 | 0.2 / 0.5 / 0.2 | 0.3 / 0.8 / 0.2 |
+| 60 disk operations a second on one, for 20 s | 0.4 / 5.3 / 0.1 | 0.3 / 0.7 / 0.1 | 0.3 / 0.8 / 0.1 |
+| The zone of the controller's leader is cut off, for 30 s | **31 / 31** / 5.2 | **15 / 18** / 0.1 | 5.0 / 8.0 / 2.3 |
+| The keepers' leader and a key-shard node are killed in the storm, for 29 s | 2.0 / 3.1 / 14 | 0.2 / 0.4 / 1.7 | 2.9 / 4.3 / 2.4 |
+| Three log nodes of one zone are destroyed, and rebuilding starts after 90 s | 4.8 / 8.1 / 5.8 | 0.2 / 0.5 / 0.1 | 0.5 / 1.4 / 0.3 |
+| A log node is killed before cutover, for 72 s | 3.3 / 5.0 / 5.4 | 0.2 / 0.6 / 0.1 | 1.8 / 3.3 / 0.7 |
 
 - **One producer of the eight that lost their leader waited out the whole cut of a zone.** Every partition had a new leader after 1.7 s. By its correlation ids, that producer sent only three requests in 28 s, and went back to the old leader when the cut healed.
   So it either reached nobody, or took one stale answer and never asked again. The controller's leader was in that zone, which makes a stale answer likelier. We first blamed a node that kept giving stale answers, which the ids rule out. The cause is not known.
