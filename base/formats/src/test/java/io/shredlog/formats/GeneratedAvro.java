@@ -35,12 +35,7 @@ final class GeneratedAvro implements GeneratedSchema {
           Schema.Type.FLOAT,
           Schema.Type.DOUBLE);
 
-  static {
-    // A damaged count would otherwise have the library allocate gigabytes.
-    for (String limit : List.of("bytes", "string", "collectionItems")) {
-      System.setProperty("org.apache.avro.limits." + limit + ".maxLength", "100000");
-    }
-  }
+  private static final int MOST_ITEMS = 100_000;
 
   private final Random random;
   private final Ownership owners;
@@ -209,13 +204,23 @@ final class GeneratedAvro implements GeneratedSchema {
     try {
       BinaryDecoder skipped = DecoderFactory.get().binaryDecoder(payload, null);
       BinaryDecoder read = DecoderFactory.get().binaryDecoder(payload, null);
-      var data = new GenericData().setFastReaderEnabled(false);
-      Object datum = new GenericDatumReader<>(root, root, data).read(null, read);
+      Object datum = reader().read(null, read);
       GenericDatumReader.skip(root, skipped);
       return read.isEnd() && skipped.isEnd() ? datum : null;
     } catch (IOException | RuntimeException _) {
       return null;
     }
+  }
+
+  /** Avro checks a damaged count against the bytes that are left, but some items take none. */
+  private GenericDatumReader<Object> reader() {
+    return new GenericDatumReader<>(root, root, new GenericData().setFastReaderEnabled(false)) {
+      @Override
+      protected void addToArray(Object array, long position, Object item) {
+        Objects.checkIndex(position, MOST_ITEMS);
+        super.addToArray(array, position, item);
+      }
+    };
   }
 
   @Override
