@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.env.Clock;
-import io.shredlog.env.Release;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
@@ -206,26 +205,45 @@ class SealedReaderTest {
   }
 
   /** A note by so many people, with a clear header whose name is in Latin-1, as it is stored. */
-  private EventBatch sealWithOddName(Release release, int people) {
+  private EventBatch sealWithOddName(int people) {
     var policy =
         Policy.parse(
             "{entities: {note: {clear: ['header:*'], people: [{id: '$[*].by', owns: '$[*]'}]}}}");
-    var note = new EventBatch();
-    Bytes body = note.beginEvent();
-    body.putVarint(-1);
-    body.putField(notes(people), 0, notes(people).length);
-    body.putVarint(1);
-    body.putField("café".getBytes(ISO_8859_1), 0, 4);
-    body.putVarint(-1);
-    note.endEvent(0, 0);
-    var rules = new StreamRules(policy, HASHER, RULES.quarantineKey()).asUnder(release);
+    var rules = new StreamRules(policy, HASHER, RULES.quarantineKey());
     var plan = new SealPlan();
     var keys = new KeyBatch();
     var sealed = new EventBatch();
-    plan.scan(rules, note, Form.PRODUCED, keys);
+    plan.scan(rules, withOddName(notes(people)), Form.PRODUCED, keys);
     cluster.resolve(keys);
     plan.seal(new Random(1), sealed);
     return sealed;
+  }
+
+  /** The same for two people, as that release sealed it: bound to the name's bytes. */
+  private static EventBatch sealedWithOddNameByRelease020() {
+    String header =
+        "01086e6f7465041202c8d8c7a3f555bab2cb0a22e400d016721202be31fcb50c8bf7ec8a1089462d"
+            + "82c2fa73d51abbd89cb8196f0efb68040402100cab78a0b9be54b10f7b005a8cc36df38e993001c9"
+            + "22b425fc9ba9280ad32e035ec8790a29b0397893de09b79c7f01b085b774";
+    return withOddName(
+        "[null, null]".getBytes(UTF_8),
+        new Event.Header("shredlog-sealed", HexFormat.of().parseHex(header)));
+  }
+
+  private static EventBatch withOddName(byte[] value, Event.Header... more) {
+    var note = new EventBatch();
+    Bytes body = note.beginEvent();
+    body.putVarint(-1);
+    body.putField(value, 0, value.length);
+    body.putVarint(1 + more.length);
+    body.putField("café".getBytes(ISO_8859_1), 0, 4);
+    body.putVarint(-1);
+    for (Event.Header header : more) {
+      body.putField(header.name().getBytes(UTF_8), 0, header.name().length());
+      body.putField(header.value(), 0, header.value().length);
+    }
+    note.endEvent(0, 0);
+    return note;
   }
 
   private static byte[] notes(int people) {
@@ -251,7 +269,7 @@ class SealedReaderTest {
   @ParameterizedTest
   @CsvSource({"true, 2", "false, 2", "false, 9"})
   void aPolledRecordOpensThoughAHeadersNameIsNotUtf8(boolean earlier, int people) {
-    EventBatch sealed = sealWithOddName(earlier ? Release.V0_2 : Release.V0_3, people);
+    EventBatch sealed = earlier ? sealedWithOddNameByRelease020() : sealWithOddName(people);
     ConsumerRecord<byte[], byte[]> record = polled(sealed);
     cluster.cutOff = true;
     assertThatThrownBy(() -> reader.open(List.of(record))).isInstanceOf(ReaderException.class);
@@ -266,7 +284,7 @@ class SealedReaderTest {
   @Test
   void andSoDoesOneThatWasKeptWithThatNameAsText() {
     cluster.rekeyed.add(HASHER.hash(PersonId.parse("someone")));
-    EventBatch sealed = sealWithOddName(Release.V0_3, 2);
+    EventBatch sealed = sealWithOddName(2);
     assertThat(open(sealed.event(0)).value()).isEqualTo(notes(2));
 
     cluster.missing.add(HASHER.hash(PersonId.parse("0")));

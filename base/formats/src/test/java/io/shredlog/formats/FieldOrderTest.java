@@ -5,14 +5,10 @@ import static io.shredlog.formats.FramedStream.framed;
 import static io.shredlog.sealing.schema.Schema.Format.PROTOBUF;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.env.Release;
 import io.shredlog.records.Cursor;
 import io.shredlog.records.Event;
-import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Form;
-import io.shredlog.sealing.KeyBatch;
-import io.shredlog.sealing.StreamRules;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -266,32 +262,29 @@ class FieldOrderTest {
   }
 
   @Test
-  void untilEveryNodeCanPutFieldsBackTheyAreListedWhereTheyLie() {
-    FramedStream stream = twoPeople();
-    StreamRules now = stream.rules;
-    var rules =
-        new StreamRules(
-            now.policy(),
-            now.hasher(),
-            now.quarantineKey(),
-            now.erasureEntries(),
-            now.schemas(),
-            now.assigned(),
-            Release.V0_2,
-            0);
-    List<Event> events = FramedStream.numbered(visits(new Random(3)));
-    var keys = new KeyBatch();
-    stream.plan.scan(rules, EventBatch.of(events), Form.PRODUCED, keys);
-    stream.lookUp(keys);
-    var sealed = new EventBatch();
-    stream.plan.seal(new Random(1), sealed);
+  void aRecordOfRelease020OpensThoughItListsFieldsWhereTheyLay() {
+    FramedStream stream =
+        new FramedStream(POLICY)
+            .with(
+                1,
+                PROTOBUF,
+                "syntax = \"proto3\"; message Result { int32 id = 1; bool ill = 2; int32 at = 3; string note = 4; }");
+    Event event = event(framed(1, HexFormat.of().parseHex("0008111863" + "1001" + "220178")));
+    byte[] header =
+        HexFormat.of()
+            .parseHex(
+                "030c726573756c74020e0212254a3b6c109fcffc99d5c7586f0da873d51abbd89cb8196f0efb6804"
+                    + "1014100022000000000a242e696c6c0c242e6e6f7465"
+                    + "b939ba53ad0a37a37f437ef19b687801f180f81fa3d413");
+    var sealed =
+        new Event(
+            0,
+            0,
+            null,
+            framed(1, HexFormat.of().parseHex("0008111863")),
+            List.of(new Event.Header("shredlog-sealed", header)));
 
-    assertThat(
-            sealed.events().stream().mapToInt(one -> one.headers().getLast().value().length).sum())
-        .isLessThan(
-            stream.seal(events, Form.PRODUCED).stream()
-                .mapToInt(one -> one.headers().getLast().value().length)
-                .sum());
-    stream.assertPassesAudit(events, Form.PRODUCED, sealed.events());
+    assertThat(stream.open(sealed)).isEqualTo(event);
+    stream.assertPassesAudit(List.of(event), Form.PRODUCED, List.of(sealed));
   }
 }

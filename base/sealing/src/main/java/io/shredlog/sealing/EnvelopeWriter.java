@@ -35,11 +35,6 @@ final class EnvelopeWriter {
 
   final EnvelopeCipher cipher = new EnvelopeCipher();
 
-  /**
-   * Whether a record also opens from its {@link NamesAsText}. A node before 0.3.0 can't open it.
-   */
-  boolean bindsNamesAsText;
-
   private final PersonalSpans holes;
   private final IntRows envelopes = new IntRows(4);
   private final IntRows envelopeOfOwner = new IntRows(1);
@@ -179,7 +174,7 @@ final class EnvelopeWriter {
     out.setSize(sealedStart + sealedBytes);
 
     cipher.bind(record, keyEnd, sealedStart - keyEnd, envelopes.size());
-    boolean asText = bindsNamesAsText && cipher.bindAsText();
+    boolean asText = cipher.bindAsText();
     for (int envelope = 0; envelope < envelopes.size(); envelope++) {
       int length = envelopes.get(envelope, LENGTH);
       cipher.useKeys(

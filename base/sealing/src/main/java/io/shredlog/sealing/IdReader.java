@@ -1,6 +1,5 @@
 package io.shredlog.sealing;
 
-import io.shredlog.env.Release;
 import io.shredlog.records.Bytes;
 import io.shredlog.sealing.json.Document;
 import io.shredlog.sealing.json.JsonText;
@@ -40,7 +39,7 @@ final class IdReader {
   private final Bytes person = new Bytes();
   private final PersonHasher hasher;
   private final CompiledPolicy policy;
-  private final boolean upgraded;
+  private final boolean readsAsEarlier;
   private final StreamRules rules;
   // While an id is hashed for a purpose. Which of a person's ids counts then goes by that purpose.
   private @Nullable Purpose purpose;
@@ -58,7 +57,7 @@ final class IdReader {
   private @Nullable String bare;
 
   IdReader(StreamRules rules) {
-    this.upgraded = rules.release().covers(Release.V0_3);
+    this.readsAsEarlier = EarlierReading.isIn(rules);
     this.hasher = rules.hasher();
     this.rules = rules;
     this.policy = rules.policy().compiled();
@@ -87,7 +86,7 @@ final class IdReader {
     }
     set(tape.bytes(), 0, 0);
     tape.putText(value, text);
-    if (upgraded && tape.mayBeBare(value)) {
+    if (!readsAsEarlier && tape.mayBeBare(value)) {
       var whole = new Bytes();
       tape.putBareText(whole);
       bare = string(whole);
@@ -114,7 +113,7 @@ final class IdReader {
   boolean readBytes(byte[] bytes, int start, int length, PersonRule.@Nullable Binary as) {
     boolean isText = Utf8.isText(bytes, start, start + length);
     boolean asText = as == null || as == PersonRule.Binary.BYTES;
-    if (upgraded
+    if (!readsAsEarlier
         && isText
         && (asText || (as == PersonRule.Binary.UUID && length > UUID_LENGTH))
         && JsonText.isString(bytes, start, length)) {

@@ -1,6 +1,5 @@
 package io.shredlog.sealing;
 
-import io.shredlog.env.Release;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch.Outcome;
@@ -31,7 +30,6 @@ final class PlanSealer {
   /** Returns how many events lost values. If masked, they lose what is unattributed too. */
   int sealAll(RandomGenerator entropy, EventBatch out, boolean masked, Cuts cuts) {
     entropy.nextBytes(envelopes.cipher.nonce);
-    envelopes.bindsNamesAsText = plan.rules().release().covers(Release.V0_3);
     int lost = 0;
     for (int event = 0; event < plan.count(); event++) {
       boolean anyErased = plan.anyErased(event, true);
@@ -106,11 +104,7 @@ final class PlanSealer {
     if (marksPart) {
       envelopes.putFirst(plan.peopleIn(event) - 1);
     }
-    // An earlier release would open a hole where it is listed.
-    Relisting relisting =
-        plan.reordered.get(event) && plan.rules().release().covers(Release.V0_3)
-            ? new Relisting(holes)
-            : null;
+    Relisting relisting = plan.reordered.get(event) ? new Relisting(holes) : null;
     int keyShift = -plan.events().keyStart(event);
     int shift = -plan.events().valueStart(event);
     for (int hole = plan.editedFrom; hole < plan.editedTo; hole++) {

@@ -75,7 +75,7 @@ public record StreamRules(
 
   /** A new reader of keys or of values, which sees framing only if the policy does. */
   public Payload payload(boolean isKey) {
-    return new Payload(policy.readsFraming() ? schemas : null, isKey, release.covers(Release.V0_3));
+    return new Payload(policy.readsFraming() ? schemas : null, isKey, !EarlierReading.isIn(this));
   }
 
   /**

@@ -155,11 +155,7 @@ final class Verdicts {
     boolean quarantines =
         refusesNothing || (isHistory ? policy.quarantines() : policy.quarantinesLive());
     // A producer can still be told to give the id. History can't, and must not hold its range up.
-    boolean keepsUnnamedApart =
-        isHistory
-            && found.lacksOnlyIds
-            && policy.version() > 1
-            && rules.release().covers(Release.V0_3);
+    boolean keepsUnnamedApart = isHistory && found.lacksOnlyIds && policy.version() > 1;
     boolean partly = quarantines && (keepsUnnamedApart || keepsUnownedApart(found));
     partlyQuarantined.set(event, partly);
     // Nobody's values in a sound event may go with another's erasure, as version 1 lets them until

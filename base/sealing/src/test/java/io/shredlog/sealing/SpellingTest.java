@@ -3,7 +3,6 @@ package io.shredlog.sealing;
 import static io.shredlog.sealing.Workbench.HASHER;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.env.Release;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import java.util.List;
@@ -119,11 +118,11 @@ class SpellingTest {
   }
 
   @Test
-  void untilEveryNodeIsUpgradedAKeyKeepsItsQuotes() {
+  void inTheEarlierReadingAKeyKeepsItsQuotes() {
     StreamRules rules = new Workbench(BY_KEY).rules;
     var plan = new SealPlan();
     plan.scan(
-        rules.asUnder(Release.V0_2),
+        EarlierReading.of(rules),
         EventBatch.of(List.of(Event.of(0, "\"u\"", "1"))),
         Form.PRODUCED,
         new KeyBatch());

@@ -1,12 +1,12 @@
 package io.shredlog.partitions;
 
 import io.shredlog.env.Futures;
-import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.records.EventBatch;
 import io.shredlog.schemas.MissingSchemas;
+import io.shredlog.sealing.EarlierReading;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
@@ -116,7 +116,7 @@ public final class PageInspection {
       return;
     }
     // Those releases found people where today's reading finds none, as in a quoted placeholder.
-    asSealed.scan(rules.asUnder(Release.V0_2), opened, Form.MASKED, new KeyBatch());
+    asSealed.scan(EarlierReading.of(rules), opened, Form.MASKED, new KeyBatch());
     for (int event : candidates) {
       List<KeyId> owners = plan.unnamedOwners(event, opening);
       if (!asSealed.named(event).containsAll(owners)) {

@@ -20,7 +20,6 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
@@ -40,6 +39,7 @@ import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.schemas.Definition;
 import io.shredlog.schemas.SchemaRoutes;
+import io.shredlog.sealing.EarlierReading;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.PersonHasher;
@@ -394,8 +394,8 @@ class EarlierBackupsTest {
     var people = new KeyBatch();
     var plan = new SealPlan();
     plan.scan(
-        new StreamRules(Policy.parse(policy), keys.hasher(), keys.hasher().quarantine("", 0))
-            .asUnder(Release.V0_2),
+        EarlierReading.of(
+            new StreamRules(Policy.parse(policy), keys.hasher(), keys.hasher().quarantine("", 0))),
         EventBatch.of(List.of(Event.of(0, "\"guest\"", "{\"name\":\"BEN\"}"))),
         Form.PRODUCED,
         people);

@@ -73,11 +73,6 @@ public record CompiledPolicy(
     return version > 1 || typedBySchema();
   }
 
-  /** The first place tried for the type, or null if every event with a value is the one entity. */
-  public @Nullable FieldPath typePath() {
-    return typePaths.isEmpty() ? null : typePaths.getFirst();
-  }
-
   /** The rules for an event of that type, in a policy that reads a type. */
   Entity entityOf(String type) {
     Entity listed = byName.get(type);
