@@ -5,8 +5,8 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.env.Release;
-import io.shredlog.env.RequestScope;
 import io.shredlog.node.Documents;
 import io.shredlog.node.Documents.Encoding;
 import io.shredlog.node.admin.AdminServer;
@@ -89,7 +89,7 @@ public final class AdminClient {
       } catch (Refusal refusal) {
         // The node can't tell that this client is still waiting.
         boolean undone =
-            refusal.kind() == Refusal.Kind.UNAVAILABLE && RequestScope.isTooLate(refusal);
+            refusal.kind() == Refusal.Kind.UNAVAILABLE && RefusalReason.TOO_LATE.explains(refusal);
         if (!undone || tries == MOST_TRIES_WHEN_LATE) {
           throw refusal;
         }
@@ -156,7 +156,7 @@ public final class AdminClient {
   private static boolean mayBeCutOff(Route<?, ?> route, Refusal refusal) {
     return refusal.retriable()
         && !(route.changes() && refusal.kind() == Refusal.Kind.TIMED_OUT)
-        && !RequestScope.isTooLate(refusal);
+        && !RefusalReason.TOO_LATE.explains(refusal);
   }
 
   /** Like {@link #call}, but rides out an outage of up to a minute. It must be safe to repeat. */

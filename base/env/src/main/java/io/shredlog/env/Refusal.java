@@ -29,11 +29,28 @@ public final class Refusal extends RuntimeException {
 
   private final Kind kind;
   private final transient @Nullable NodeId leader;
+  private final @Nullable RefusalReason reason;
 
   public Refusal(Kind kind, String message, @Nullable NodeId leader) {
+    this(kind, message, leader, null);
+  }
+
+  private Refusal(
+      Kind kind, String message, @Nullable NodeId leader, @Nullable RefusalReason reason) {
     super(message, null, false, false);
     this.kind = kind;
     this.leader = leader;
+    this.reason = reason;
+  }
+
+  /** A refusal whose message begins so, and goes on to give the reason. */
+  public static Refusal because(Kind kind, String beginning, RefusalReason reason) {
+    return new Refusal(kind, beginning + reason.ending, null, reason);
+  }
+
+  /** A refusal as another process sent it. */
+  public static Refusal received(Kind kind, String message, @Nullable NodeId leader) {
+    return new Refusal(kind, message, leader, RefusalReason.decode(message));
   }
 
   public static Refusal invalid(String message) {
@@ -77,6 +94,15 @@ public final class Refusal extends RuntimeException {
 
   public Kind kind() {
     return kind;
+  }
+
+  @Nullable RefusalReason reason() {
+    return reason;
+  }
+
+  /** The same, for a request that may have been done after all. */
+  Refusal inDoubt() {
+    return new Refusal(Kind.TIMED_OUT, getMessage(), null, reason);
   }
 
   /** With {@link Kind#NOT_LEADER}, the node that may lead. */

@@ -13,8 +13,6 @@ import org.jspecify.annotations.Nullable;
  * of the others waits for it through {@link #rejoin}.
  */
 public final class RequestScope {
-  private static final String TOO_LATE = "so its sender may have given up. Send it again.";
-
   private static final ThreadLocal<@Nullable RequestScope> CURRENT = new ThreadLocal<>();
 
   /** Null once the work is over: whatever it has left running is the node's own. */
@@ -40,12 +38,7 @@ public final class RequestScope {
 
   /** The refusal, given what has happened, such as "The request's connection has closed". */
   public static Refusal tooLate(String cause) {
-    return Refusal.unavailable(cause + ", " + TOO_LATE);
-  }
-
-  /** Whether a request was {@link #tooLate}. It is {@code TIMED_OUT} if a change had been sent. */
-  public static boolean isTooLate(Refusal refusal) {
-    return refusal.getMessage().endsWith(TOO_LATE);
+    return Refusal.because(Refusal.Kind.UNAVAILABLE, cause, RefusalReason.TOO_LATE);
   }
 
   /** Whether the calling task works for a request. */
@@ -61,7 +54,7 @@ public final class RequestScope {
       try {
         check.run();
       } catch (Refusal late) {
-        throw requestScope.changeSent ? Refusal.timedOut(late.getMessage()) : late;
+        throw requestScope.changeSent ? late.inDoubt() : late;
       }
     }
   }

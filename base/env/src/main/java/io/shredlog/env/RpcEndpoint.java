@@ -12,12 +12,6 @@ import org.slf4j.LoggerFactory;
 
 /** Calls, replies and time limits, over any way of carrying frames. */
 public final class RpcEndpoint implements Rpc {
-  /** How the refusal of a request that never left ends. */
-  public static final String UNREACHABLE = " can't be reached.";
-
-  private static final String NOT_LISTENING = " is not running, so it" + UNREACHABLE;
-  private static final String NOT_SERVED = "A node is starting. Try again.";
-
   private static final Logger LOG = LoggerFactory.getLogger(RpcEndpoint.class);
   private static final Codec<WireRefusal> REFUSALS = Codec.cbor(WireRefusal.class);
 
@@ -181,7 +175,8 @@ public final class RpcEndpoint implements Rpc {
         } else if (target != null) {
           dispatch(target, from, frame, back);
         } else {
-          refuse(frame, Refusal.unavailable(NOT_SERVED), back);
+          refuse(
+              frame, Refusal.because(Refusal.Kind.UNAVAILABLE, "", RefusalReason.UNSERVED), back);
         }
       }
       case REPLY -> {
@@ -194,7 +189,7 @@ public final class RpcEndpoint implements Rpc {
       }
       case REFUSAL -> {
         WireRefusal wire = REFUSALS.decode(frame.body());
-        fail(frame.id(), new Refusal(wire.kind(), wire.message(), wire.leader()));
+        fail(frame.id(), Refusal.received(wire.kind(), wire.message(), wire.leader()));
       }
     }
   }
@@ -209,25 +204,19 @@ public final class RpcEndpoint implements Rpc {
   /** The frame certainly did not leave this node. */
   public void notSent(NodeId to, Frame frame) {
     if (frame.type() == Frame.Type.REQUEST) {
-      fail(frame.id(), Refusal.unavailable("Node " + to + UNREACHABLE));
+      fail(
+          frame.id(),
+          Refusal.because(Refusal.Kind.UNAVAILABLE, "Node " + to, RefusalReason.UNREACHABLE));
     }
   }
 
   /** The frame did not leave, because the node's machine says that no process listens there. */
   public void notListening(NodeId to, Frame frame) {
     if (frame.type() == Frame.Type.REQUEST) {
-      fail(frame.id(), Refusal.unavailable("Node " + to + NOT_LISTENING));
+      fail(
+          frame.id(),
+          Refusal.because(Refusal.Kind.UNAVAILABLE, "Node " + to, RefusalReason.STOPPED));
     }
-  }
-
-  /** Whether a call's failure proves that the node is not running, as silence never does. */
-  public static boolean showsStopped(Throwable failure) {
-    return Refusal.of(failure).getMessage().endsWith(NOT_LISTENING);
-  }
-
-  /** Whether a call's failure says that the node runs, but lacks the method. */
-  public static boolean showsUnserved(Throwable failure) {
-    return Refusal.of(failure).getMessage().equals(NOT_SERVED);
   }
 
   /** No reply will come to the calls already made on this lane. */

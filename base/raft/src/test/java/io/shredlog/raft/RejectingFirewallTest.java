@@ -6,8 +6,8 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.env.Rpc;
-import io.shredlog.env.RpcEndpoint;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.raft.GroupSpec.Origin;
 import java.time.Duration;
@@ -116,8 +116,7 @@ class RejectingFirewallTest {
               NodeId to, Method<Q, R> method, Q request, Duration timeout) {
             return firewall && !to.equals(env.self())
                 ? CompletableFuture.failedFuture(
-                    Refusal.unavailable(
-                        "Node " + to + " is not running, so it" + RpcEndpoint.UNREACHABLE))
+                    Refusal.because(Refusal.Kind.UNAVAILABLE, "Node " + to, RefusalReason.STOPPED))
                 : env.rpc().call(to, method, request, timeout);
           }
 

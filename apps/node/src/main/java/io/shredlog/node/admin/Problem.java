@@ -9,7 +9,7 @@ public record Problem(Refusal.Kind error, String message) {
   }
 
   public Refusal refusal() {
-    return new Refusal(error, message, null);
+    return Refusal.received(error, String.valueOf(message), null);
   }
 
   int status() {

@@ -8,7 +8,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
-import io.shredlog.env.RpcEndpoint;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.env.StoredFormat.DamagedException;
 import java.time.Duration;
@@ -381,7 +381,7 @@ final class Witness {
           env.rpc().call(new NodeId(node), CALL, Nothing.NOTHING, PERIOD),
           _ -> {},
           failure -> {
-            if (RpcEndpoint.showsStopped(failure)
+            if (RefusalReason.STOPPED.explains(failure)
                 && Long.valueOf(lastNanos).equals(heardNanos.get(node))) {
               ended.add(node);
             }

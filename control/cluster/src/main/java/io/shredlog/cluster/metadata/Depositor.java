@@ -11,7 +11,7 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
-import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.env.Timer;
 import java.time.Duration;
 import java.util.HashMap;
@@ -26,9 +26,6 @@ import java.util.concurrent.CompletableFuture;
  * yet adopted, or have not been restarted since. It belongs to the loop.
  */
 final class Depositor {
-  /** How a keeper refuses a deposit once it follows the controller itself. */
-  static final String ADOPTED = "This keeper has been adopted.";
-
   private static final Duration LIMIT = Duration.ofSeconds(5);
   private static final Duration REST = Duration.ofSeconds(1);
 
@@ -83,7 +80,7 @@ final class Depositor {
 
   private void failed(NodeId keeper, Throwable error) {
     held.remove(keeper);
-    if (Refusal.of(error).getMessage().equals(ADOPTED)) {
+    if (RefusalReason.ADOPTED.explains(error)) {
       following.add(keeper);
     }
     loop.after(REST, () -> again(keeper));

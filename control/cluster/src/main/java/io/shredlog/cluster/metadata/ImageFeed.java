@@ -17,6 +17,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -129,7 +130,8 @@ final class ImageFeed {
         ControllerCalls.DEPOSIT,
         (_, deposit) ->
             cluster.equals(deposit.cluster())
-                ? CompletableFuture.failedFuture(Refusal.conflict(Depositor.ADOPTED))
+                ? CompletableFuture.failedFuture(
+                    Refusal.because(Refusal.Kind.CONFLICT, "", RefusalReason.ADOPTED))
                 : guests.take(deposit));
     rpc.serve(
         ControllerCalls.SEED,

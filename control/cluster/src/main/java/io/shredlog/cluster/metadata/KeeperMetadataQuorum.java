@@ -13,8 +13,8 @@ import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.env.Release;
-import io.shredlog.env.RpcEndpoint;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
@@ -87,7 +87,7 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
                                 (release, error) -> {
                                   if (error == null
                                       ? !release.covers(Release.CURRENT)
-                                      : RpcEndpoint.showsUnserved(error)) {
+                                      : RefusalReason.UNSERVED.explains(error)) {
                                     older.add(keeper.name());
                                   }
                                   return error == null;

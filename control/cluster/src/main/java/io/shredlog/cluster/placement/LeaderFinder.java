@@ -16,8 +16,8 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.env.RequestScope;
-import io.shredlog.env.RpcEndpoint;
 import io.shredlog.raft.GroupHost;
 import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
@@ -252,6 +252,10 @@ public final class LeaderFinder implements Leaders {
     lastToAnswer.keySet().removeIf(group -> hosts(group).isEmpty());
   }
 
+  private static boolean neverLeft(Refusal refusal) {
+    return RefusalReason.UNREACHABLE.explains(refusal) || RefusalReason.STOPPED.explains(refusal);
+  }
+
   /** One request, on its way round a group's replicas. Only one try is open at a time. */
   private final class Call<Q, R> {
     final CompletableFuture<R> result = new CompletableFuture<>();
@@ -293,8 +297,7 @@ public final class LeaderFinder implements Leaders {
               return;
             }
             Refusal refusal = Refusal.of(error);
-            if (refusal.kind() == Refusal.Kind.TIMED_OUT
-                || refusal.getMessage().endsWith(RpcEndpoint.UNREACHABLE)) {
+            if (refusal.kind() == Refusal.Kind.TIMED_OUT || neverLeft(refusal)) {
               missed.add(group);
             }
             if (refusal.kind() == Refusal.Kind.TIMED_OUT) {
@@ -332,11 +335,10 @@ public final class LeaderFinder implements Leaders {
 
     private void retry(Refusal refusal) {
       // A reason that a node gave says more than the silence of the last, shortest try.
-      if (refusal.kind() == Refusal.Kind.UNAVAILABLE
-          && (cause.isEmpty() || !refusal.getMessage().endsWith(RpcEndpoint.UNREACHABLE))) {
+      if (refusal.kind() == Refusal.Kind.UNAVAILABLE && (cause.isEmpty() || !neverLeft(refusal))) {
         cause = refusal.getMessage() + " ";
       }
-      if (!refusal.retriable() || RequestScope.isTooLate(refusal)) {
+      if (!refusal.retriable() || RefusalReason.TOO_LATE.explains(refusal)) {
         result.completeExceptionally(refusal);
       } else if (deadlineNanos - env.clock().nanos() <= RETRY_PAUSE.toNanos()) {
         String message =

@@ -18,6 +18,7 @@ import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.env.Refusal;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.Deed;
 import io.shredlog.migration.model.Hosts;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;
@@ -43,9 +44,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Steps {
   private static final int NAMES_SHOWN = 5;
-  private static final String CUTOVER_ROLLED_BACK = "rolled back the cutover of ";
-  private static final String BACKFILL_ROLLED_BACK = "rolled back the backfill";
-  private static final String FINISHED = "finished the ";
 
   private final MetadataEdit tx;
   private final StreamInfo stream;
@@ -268,7 +266,7 @@ final class Steps {
     Stage furthest = names == null ? Stage.VERIFIED : Stage.MOVING;
     Stage stage = furthest.isBefore(migration.stage()) ? furthest : migration.stage();
     if (!moved.isEmpty() || stage != migration.stage()) {
-      save(migration.at(stage), CUTOVER_ROLLED_BACK + moved.size() + " consumers");
+      save(migration.at(stage), Deed.CUTOVER_ROLLED_BACK.line(moved.size() + " consumers"));
     }
   }
 
@@ -277,13 +275,13 @@ final class Steps {
    */
   static boolean repeatsRollback(Migration migration, boolean namesBackfill) {
     return migration.journal().reversed().stream()
-        .map(Migration.Entry::what)
-        .filter(what -> !what.startsWith(FINISHED))
+        .map(Deed::of)
+        .filter(deed -> deed != Deed.STEP_FINISHED)
         .limit(1)
         .anyMatch(
-            what ->
-                what.equals(BACKFILL_ROLLED_BACK)
-                    || (!namesBackfill && what.startsWith(CUTOVER_ROLLED_BACK)));
+            deed ->
+                deed == Deed.BACKFILL_ROLLED_BACK
+                    || (!namesBackfill && deed == Deed.CUTOVER_ROLLED_BACK));
   }
 
   /** Moves every consumer back, and voids every range from before that round. */
@@ -297,7 +295,7 @@ final class Steps {
         migration
             .at(Stage.MARKED)
             .under(migration.orders().discarding().pausing(false).limitedTo(0)),
-        BACKFILL_ROLLED_BACK);
+        Deed.BACKFILL_ROLLED_BACK.line(""));
   }
 
   /** Gives the stream a policy that attributes more than its present one, and nothing otherwise. */
@@ -388,7 +386,7 @@ final class Steps {
       }
     } else if (migration.stage() != Stage.DELETING || undeleted(tx, stream).isEmpty()) {
       String step = migration.stage().step().word();
-      save(migration.at(migration.stage().next()), FINISHED + step + " step");
+      save(migration.at(migration.stage().next()), Deed.STEP_FINISHED.line(step + " step"));
     }
   }
 

@@ -1,0 +1,42 @@
+package io.shredlog.env;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Why a request was refused, where a caller acts on more than the {@link Refusal.Kind}.
+ *
+ * <p>Between processes a reason travels as the end of the message, since release 0.3.0 sends no
+ * other and refuses a member that it doesn't know. So these endings are a wire format: never reword
+ * one.
+ */
+public enum RefusalReason {
+  /** The node's machine says that no process listens. Silence never proves that. */
+  STOPPED(" is not running, so it can't be reached."),
+  /** The request never left, for any other cause. */
+  UNREACHABLE(" can't be reached."),
+  /** The node runs, but lacks the method. */
+  UNSERVED("A node is starting. Try again."),
+  /** See {@link RequestScope}. The refusal is {@code TIMED_OUT} if a change had been sent. */
+  TOO_LATE(", so its sender may have given up. Send it again."),
+  /** A keeper needs no deposit of metadata, as it follows the controller itself. */
+  ADOPTED("This keeper has been adopted.");
+
+  final String ending;
+
+  RefusalReason(String ending) {
+    this.ending = ending;
+  }
+
+  /** Whether a failure is a refusal for this reason. */
+  public boolean explains(Throwable failure) {
+    return Refusal.of(failure).reason() == this;
+  }
+
+  static @Nullable RefusalReason decode(String message) {
+    return Arrays.stream(values())
+        .filter(one -> message.endsWith(one.ending))
+        .findFirst()
+        .orElse(null);
+  }
+}
