@@ -166,12 +166,7 @@ class ErasureTest {
   void aFormThatGetsItsKeyWhileARequestWaitsForHistoryIsReported() {
     var lost =
         new PlaintextCopy("x", PlaintextCopy.LOST_DISK, "a disk", null, null, null, null, 0, null);
-    registry.world.await(
-        registry
-            .cluster
-            .context(1)
-            .metadata()
-            .update(tx -> tx.put(PlaintextCopy.TABLE, "x", lost)));
+    registry.list(lost);
     var waiting =
         registry.ask(ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of("Ada"), null, ERASED));
     registry.until("only history is left", () -> registry.stateOf("Ada") == KEY_DESTROYED);
@@ -282,12 +277,7 @@ class ErasureTest {
     var lost =
         new PlaintextCopy(
             "x", PlaintextCopy.LOST_DISK, "a lost disk", null, null, null, null, 2, null);
-    registry.world.await(
-        registry
-            .cluster
-            .context(1)
-            .metadata()
-            .update(tx -> tx.put(PlaintextCopy.TABLE, "x", lost)));
+    registry.list(lost);
 
     assertThat(registry.erase(ERASED, "ada").state()).isEqualTo(ERASED);
     assertThat(registry.erase(ERASED, "ben").state()).isEqualTo(KEY_DESTROYED);

@@ -55,12 +55,7 @@ class ReceiptTest {
   void thereIsNoReceiptUntilErasedAndThenItSaysWhatWasWrittenOff() {
     var lost =
         new PlaintextCopy("x", PlaintextCopy.LOST_DISK, "disk 7", null, null, null, null, 0, null);
-    registry.world.await(
-        registry
-            .cluster
-            .context(1)
-            .metadata()
-            .update(tx -> tx.put(PlaintextCopy.TABLE, "x", lost)));
+    registry.list(lost);
     registry.erase(KEY_DESTROYED, "ada");
     assertThat(issue().receipts()).isEmpty();
     assertThat(issue().unfinished()).isOne();

@@ -6,6 +6,7 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.admin.Route;
@@ -199,6 +200,11 @@ final class SimRegistry {
 
   void enrol(String... names) {
     enrol(List.of(names), 1);
+  }
+
+  void list(PlaintextCopy copy) {
+    world.await(
+        cluster.context(1).metadata().update(tx -> tx.put(PlaintextCopy.TABLE, copy.id(), copy)));
   }
 
   <Q, R> CompletableFuture<R> ask(Route<Q, R> route, Q request) {

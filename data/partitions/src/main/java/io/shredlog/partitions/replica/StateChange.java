@@ -29,8 +29,10 @@ sealed interface StateChange {
 
   Codec<StateChange> CODEC = Codec.cbor(StateChange.class);
 
-  /** The state after this command. */
-  PartitionState applyTo(PartitionState state);
+  /** The state after this command. Many change only what the replica keeps beside it. */
+  default PartitionState applyTo(PartitionState state) {
+    return state;
+  }
 
   /** Whether everything before the command is meant to be deleted, now or later. */
   default boolean startsFile() {
@@ -145,20 +147,10 @@ sealed interface StateChange {
   }
 
   /** Begins a pass of compaction up to an offset, or takes the present one that far. */
-  record Compact(long goal) implements StateChange {
-    @Override
-    public PartitionState applyTo(PartitionState state) {
-      return state;
-    }
-  }
+  record Compact(long goal) implements StateChange {}
 
   /** Saves the time by which tombstones age, so that a new leader goes on from it. */
-  record Led(long millis) implements StateChange {
-    @Override
-    public PartitionState applyTo(PartitionState state) {
-      return state;
-    }
-  }
+  record Led(long millis) implements StateChange {}
 
   /**
    * Ends a round of compaction, all of whose survivors are in the log. See {@link CompactionState}.
@@ -175,12 +167,7 @@ sealed interface StateChange {
       long firstTombstone,
       long spentBelow,
       long timedFrom)
-      implements StateChange {
-    @Override
-    public PartitionState applyTo(PartitionState state) {
-      return state;
-    }
-  }
+      implements StateChange {}
 
   /**
    * Says, before events are dropped, from which offset on none of each of some entity types is, up
@@ -188,11 +175,6 @@ sealed interface StateChange {
    */
   record Absent(Map<String, Long> fromByType, long to) implements StateChange {
     static final Absent NOTHING_KNOWN = new Absent(Map.of(), 0);
-
-    @Override
-    public PartitionState applyTo(PartitionState state) {
-      return state;
-    }
 
     /**
      * The lowest offset from which no event of these types is known to be deleted before an end.
@@ -205,12 +187,7 @@ sealed interface StateChange {
   }
 
   /** Says that the offsets below one were an earlier stream's, and never had an event here. */
-  record Begin(long offset) implements StateChange {
-    @Override
-    public PartitionState applyTo(PartitionState state) {
-      return state;
-    }
-  }
+  record Begin(long offset) implements StateChange {}
 
   /**
    * Forgets the idempotent producers whose last batch began below an offset. Releases before 0.3.0
@@ -219,12 +196,7 @@ sealed interface StateChange {
    * @param shelfMillis if not 0, they are first kept on the {@link ProducerShelf} for this long
    * @param passedMillis the time that has passed for those already there
    */
-  record Forget(long offset, long shelfMillis, long passedMillis) implements StateChange {
-    @Override
-    public PartitionState applyTo(PartitionState state) {
-      return state;
-    }
-  }
+  record Forget(long offset, long shelfMillis, long passedMillis) implements StateChange {}
 
   /**
    * Says whose a quarantined event is. See {@link Assignments}.
@@ -232,33 +204,13 @@ sealed interface StateChange {
    * @param batch the event alone, sealed under their keys
    */
   record Assign(int generation, long offset, List<KeyId> owners, byte[] batch)
-      implements StateChange {
-    @Override
-    public PartitionState applyTo(PartitionState state) {
-      return state;
-    }
-  }
+      implements StateChange {}
 
   /** See {@link OpenTransactions}. */
-  record Open(Opening opening) implements StateChange {
-    @Override
-    public PartitionState applyTo(PartitionState state) {
-      return state;
-    }
-  }
+  record Open(Opening opening) implements StateChange {}
 
-  record End(Ending ending) implements StateChange {
-    @Override
-    public PartitionState applyTo(PartitionState state) {
-      return state;
-    }
-  }
+  record End(Ending ending) implements StateChange {}
 
   /** For the partition's history. */
-  record Note(byte[] bytes) implements StateChange {
-    @Override
-    public PartitionState applyTo(PartitionState state) {
-      return state;
-    }
-  }
+  record Note(byte[] bytes) implements StateChange {}
 }

@@ -148,17 +148,6 @@ class ImportSpeed {
     try (var admin = account.admin()) {
       var settings = new HashMap<>(configs);
       settings.put("file.delete.delay.ms", "0");
-      Program.await(
-          () ->
-              admin
-                      .describeCluster()
-                      .nodes()
-                      .toCompletionStage()
-                      .toCompletableFuture()
-                      .join()
-                      .size()
-                  == replicas,
-          () -> "the brokers");
       for (String topic : TOPICS) {
         ApacheKafka.create(
             admin, new NewTopic(topic, PARTITIONS, (short) replicas).configs(settings));

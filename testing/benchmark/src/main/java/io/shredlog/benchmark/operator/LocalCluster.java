@@ -23,6 +23,7 @@ public final class LocalCluster implements AutoCloseable {
   private final Shredlog starter;
   private final List<String> options;
   private final Thread cleanUpAtExit = new Thread(this::cleanUp);
+  // Set it to look into a test's cluster afterwards. It is off because the folders fill the disk.
   private volatile boolean keepFiles = Boolean.getBoolean("shredlog.keep");
 
   private LocalCluster(Path launcher, Ports ports, List<String> wrapper, List<String> options) {
