@@ -56,5 +56,20 @@ So the alarm for one goes by three such closings in a row, and says "if".
 
 **No module for repairs.** The review wanted the one-time repairs in a module of their own. `DeferredReleases`, `NamesakeKeys`, `GuessedKeys` and `PageInspection` are called by requests in lower layers, and `SearchJob` is part of `backup verify`.
 The rest must run before a migration's searches, in its tests too, so they are the package `migration.upgrade`.
+That package writes `migration`'s tables, and `MisplacedCheck` calls it. As a module it would need a hook in `migration` with one user, which each test cluster would have to wire.
 
-**What stays.** Members of messages that 0.3.0 sends, such as `older` and `witnessing`, since an unknown member is an error. Sealing can still read an event as 0.2.0 did, which the search for its mistakes needs, and seal one so, by which tests make old records. No cluster is given those rules.
+**What stays.** Members of messages that 0.3.0 sends, such as `older` and `witnessing`, since an unknown member is an error.
+
+**The last checks of 0.2.0.** Five were left in `sealing`. Three chose what to write or to keep, and only tests reached them, to make old records. They are gone, and two tests open bytes that 0.2.0's own jars sealed.
+The other two decide whom an event names. The search of old backups needs that answer, or it [takes a misread event for an assigned one](bugs/backup/hunch-43-placeholder-taken-for-assignment.md).
+A copy of the old scanner would have freed the present one of them, at the cost of a second scanner. Instead `EarlierReading` lists the differences, and `IdReader` and `Payload` each get a flag from it as they are made. No cluster is given those rules.
+
+**Decisions that compared prose.** Five callers told refusals apart by their words, and `Steps` told a repeated rollback by the journal's sentences, so rewording a message could change what a node does.
+
+| option | why not |
+|---|---|
+| A member for the reason, in the refusal and in the journal's line | 0.3.0 refuses unknown members, and it sends and has stored only the words. Their reader would stay, beside a second mechanism behind the switch. |
+| Enums that own the words, and decode them at the edge: `RefusalReason` and `Deed` | Chosen. No byte changes. A refusal that is made in the process carries its reason as a value, and `RefusalReasonTest` pins what 0.3.0 sends. |
+
+So between processes the words are still the format. Once 0.3.0 no longer runs beside this build, a refusal can gain the member.
+Words are also still read where a library gives nothing else: a full disk from the JDK, and three errors of picocli, Jackson and Kafka's settings, which are only reworded. The console rewords two of our own.
