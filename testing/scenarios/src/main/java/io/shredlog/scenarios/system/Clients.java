@@ -10,12 +10,16 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntPredicate;
+import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The producers and consumers of the stream, and the progress that they must make. */
 final class Clients {
   private static final int CROWD = 48;
+
+  /** How much of the usual time a rewound reader's own rests may take. The log keeps the rest. */
+  private static final Duration MOST_DAWDLING = Site.PATIENCE.minusSeconds(5);
 
   private final Site site;
   private final Truth truth;
@@ -98,12 +102,17 @@ final class Clients {
     long began = site.world().nanos();
     List<Reader> waited = behind.get();
     long[] rested = waited.stream().mapToLong(Reader::restedNanos).toArray();
-    // Each reader is given the usual time, beside some of the rests of a long last pass.
+    long[] dawdled = waited.stream().mapToLong(Reader::dawdledNanos).toArray();
+    // Each reader is given the usual time, beside some of the rests of a long pass.
+    IntToLongFunction excused =
+        n ->
+            waited.get(n).restedNanos()
+                - rested[n]
+                + Math.max(0, waited.get(n).dawdledNanos() - dawdled[n] - MOST_DAWDLING.toNanos());
     IntPredicate overdue =
         n ->
             !waited.get(n).hasReached(ends[waited.get(n).partition()])
-                && site.world().nanos() - began - (waited.get(n).restedNanos() - rested[n])
-                    > Site.PATIENCE.toNanos();
+                && site.world().nanos() - began - excused.applyAsLong(n) > Site.PATIENCE.toNanos();
     site.within(
         Site.PATIENCE.multipliedBy(3),
         () -> behind.get().isEmpty() || IntStream.range(0, rested.length).anyMatch(overdue));

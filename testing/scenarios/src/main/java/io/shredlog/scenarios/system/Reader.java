@@ -72,6 +72,9 @@ final class Reader {
   private boolean answered;
   private @Nullable Long advancedAtNanos;
   private long restedNanos;
+  private boolean rereading;
+  private @Nullable Long dawdlesSinceNanos;
+  private long dawdledNanos;
 
   Reader(Site site, Truth truth, Kind kind, int partition, BooleanSupplier cutOver) {
     this.site = site;
@@ -103,6 +106,7 @@ final class Reader {
   /** Starts again from the beginning. */
   void rewind() {
     rewinding = true;
+    rereading = true;
   }
 
   /** Whether it has been answered, and given nothing, since it last started from the beginning. */
@@ -133,6 +137,14 @@ final class Reader {
    */
   long restedNanos() {
     return restedNanos;
+  }
+
+  /**
+   * The time that it has itself wasted between a rewind and the log's end: its rests after full
+   * answers, and after it chose to ask a node other than the leader.
+   */
+  long dawdledNanos() {
+    return dawdledNanos;
   }
 
   int partition() {
@@ -166,6 +178,10 @@ final class Reader {
       restedNanos += (site.world().nanos() - advancedAtNanos) * 7 / 8;
       advancedAtNanos = null;
     }
+    if (dawdlesSinceNanos != null) {
+      dawdledNanos += site.world().nanos() - dawdlesSinceNanos;
+      dawdlesSinceNanos = null;
+    }
     if (rewinding) {
       rewinding = false;
       answered = false;
@@ -178,8 +194,15 @@ final class Reader {
         kind.reads == Reads.OPEN ? View.OPEN : cutOver.getAsBoolean() ? View.SEALED : View.EITHER;
     long knownEnd = truth.end(partition.index());
     Fetch fetch = kind.fetch(partition, position, MAX_BYTES);
+    Node asked = site.pickFor(partition);
+    rereading &= position < knownEnd;
+    boolean astray =
+        rereading
+            && asked != null
+            && !leads(asked)
+            && site.logNodes().stream().anyMatch(this::leads);
     return site.ask(
-            site.pickFor(partition),
+            asked,
             node ->
                 Site.partitions(node)
                     .fetch(fetch)
@@ -190,6 +213,9 @@ final class Reader {
                   part.batches().stream().mapToInt(ByteBuffer::remaining).sum() > MAX_BYTES / 2;
               long before = position;
               received(part, knownEnd);
+              if (astray || (rereading && full && position > before)) {
+                dawdlesSinceNanos = site.world().nanos();
+              }
               boolean lastPass = kind == Kind.REPLAY && !jumps;
               advancedAtNanos =
                   lastPass && full && position > before && knownEnd - before > FAR_BEHIND
