@@ -60,7 +60,11 @@ final class Positions implements GroupGate.Voucher {
   }
 
   @Override
-  public CompletableFuture<?> refreshAll() {
+  public CompletableFuture<?> refreshAll(String clientId) {
+    // If this cluster is its own source, a pass is waiting for this answer.
+    if (clientId.equals(Source.CLIENT_ID)) {
+      return Futures.done();
+    }
     return Futures.all(
             node.metadata().image().all(Import.TABLE).stream()
                 .map(row -> pass(row.stream(), List.of()))

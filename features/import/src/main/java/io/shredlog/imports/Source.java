@@ -70,6 +70,8 @@ final class Source implements AutoCloseable {
           Pattern.DOTALL);
 
   /** A fetch is bounded only while it is compressed, so this is what bounds a poll's memory. */
+  static final String CLIENT_ID = "shredlog-import";
+
   private static final int RECORDS_PER_POLL = 16;
 
   private final String servers;
@@ -323,7 +325,7 @@ final class Source implements AutoCloseable {
   private Map<String, Object> settings(Map<String, ?> more) {
     Map<String, Object> all = new HashMap<>(settings);
     all.put("bootstrap.servers", servers);
-    all.put("client.id", "shredlog-import");
+    all.put("client.id", CLIENT_ID);
     all.put("request.timeout.ms", 5000);
     all.put("default.api.timeout.ms", 8000);
     all.put("allow.auto.create.topics", false);

@@ -29,8 +29,8 @@ public record GroupGate(
      */
     CompletableFuture<Boolean> vouches(String group, String stream);
 
-    /** Does what it can for every group and stream, and never fails. */
-    CompletableFuture<?> refreshAll();
+    /** Does what it can for every group and stream before a client lists them, and never fails. */
+    CompletableFuture<?> refreshAll(String clientId);
   }
 
   /** Makes the call if the sender may use the group and this node answers for it. */

@@ -439,7 +439,7 @@ public final class OffsetsApi {
   /** Only tools that list a group's positions ask for all, and they are shown what there is. */
   private CompletableFuture<?> awaitPositions(Request<?> request, OffsetFetchRequestGroup group) {
     if (group.topics() == null) {
-      return gate.voucher().refreshAll();
+      return gate.voucher().refreshAll(request.clientId());
     }
     return gate.awaitPositions(
         request, group.groupId(), group.topics().stream().map(topic -> topic.name()).toList());
