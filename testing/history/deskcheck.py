@@ -8,6 +8,8 @@ from model import STATES, load
 NEVER, NOT_WRITTEN = float("inf"), (2, 6, 10, 19, 32, 56, 87)
 STEPS = ("readers", "writers", "backfill", "cutover", "retire")
 OFFICERS = re.compile("eras|hold |quarantine (assign|destroy)|(copy|keeper) write-off|migrate retire|scrub-failed|late-writes|ledger-large|controller-unreachable")
+BACKUP_REFUSED = re.compile(r"Stream 'old\d+' has events that its policy can't attribute|There is no stream 'temp'")  # `migrator` and `remaker` cause these.
+UNAVAILABLE = re.compile("is not available|No node answers|Try again")
 QUARANTINED = ("stray", "odd", "torn")
 Event = collections.namedtuple("Event", "sent stream partition kind people flaw")
 # A broken rule, with the kind of case, that an open bug explains. It still counts as broken.
@@ -59,7 +61,7 @@ class Checker:
             for table in [self.destroyed, self.erased][:max(0, STATES.index(state) - 2)]:
                 table[op["person"]] = min(table[op["person"]], op.ended)
         self.holds, self.too_late = collections.defaultdict(list), set()
-        for rule in (self.holding, self.sweeps, self.deletions, self.exports, self.erasures, self.migrations, self.imports, self.outages, self.others):
+        for rule in (self.holding, self.sweeps, self.deletions, self.exports, self.erasures, self.migrations, self.imports, self.outages, self.failed_backups, self.others):
             rule()
 
     def fail(self, rule, case, at, *what):
@@ -356,8 +358,21 @@ class Checker:
             if fault == "full_node" and ("disk-full" not in up or any(node not in nodes for _, node in beats["error 56"]) or any(node in nodes for _, node in beats["append"])):
                 self.fail("N6 wrong-node-refuses", "", end, up)
 
+    def failed_backups(self) -> None:
+        """One may fail for the reasons that the manual gives, or as unavailable while two log nodes or two keepers fail."""
+        outages = [(at, min((when for when, _ in self.rows["mended"] if when > at), default=NEVER)) for at, _, names in self.rows["fault"]
+                   if any(sum(bool(re.fullmatch(rf"{role}-\d+", str(name))) for name in names) > 1 for role in ("node", "keeper"))]
+        for at, began, found, output in self.rows["backup"]:
+            if found:
+                self.counts["backups"] += 1
+            elif BACKUP_REFUSED.search(output):
+                self.counts["backups rightly refused"] += 1
+            elif UNAVAILABLE.search(output) and any(start < at and began < end for start, end in outages):
+                self.counts["backups that an outage failed"] += 1
+            else:
+                self.fail("H5 backup-failed", "", at, output)
+
     def others(self):
-        self.counts["backups"], self.counts["backups that failed"] = len(self.backups), len(self.rows["backup"]) - len(self.backups)
         for at, backup, position, end in self.rows["drill-offset"]:
             self.counts["drills"] += 1
             low = max((offset for when, _, kind, offset in self.rows["beat"] if kind == "commit" and when < self.backups[backup][0]), default=-1)
