@@ -15,6 +15,7 @@ from confluent_kafka import KafkaException, Producer, TopicPartition
 from clients import consumer
 from model import now
 from proxy import Proxy, background
+from weather import Weather
 
 HERE = pathlib.Path(__file__).parent
 EVENT = '{"transfer": "?", "name": "Person of ?"}'
@@ -161,6 +162,10 @@ def run(c, work, say):
         programs.start(*programs.tellers, "streams", "flink")
         proxy.share = 0.02
         weather(c, programs, policy, say)
+        more = Weather(c, work, "ledger", 2)
+        for fault in ("cut_leader", "term_leader", "mute_leader", "cut_controller+keeper"):
+            more.fault(fault)
+            programs.demand_commits()
         proxy.share = 0
         programs.kill(*programs.tellers)
         write(Producer({**api.kafka("admin"), "enable.idempotence": True}), LAST)
