@@ -40,7 +40,7 @@ class Proxy:
                 size, api = struct.unpack(">ih", head)
                 request = head + frames.read(size - 2)
                 if api in DELAYED and random.random() < self.share:
-                    self.delayed.append(DELAYED[api])
+                    self.delayed.append((DELAYED[api], request))
                     hang_up(client)
                     time.sleep(random.uniform(0.1, 3))
                     server.sendall(request)

@@ -178,11 +178,12 @@ def run(c, work, say):
     finally:
         programs.kill(*programs.running)
     say("acknowledged:", {name: len(programs.said("acknowledged", name)) for name in programs.tellers})
-    say("delayed:", dict(collections.Counter(proxy.delayed)))
+    say("delayed:", dict(collections.Counter(kind for kind, _ in proxy.delayed)))
     if missed := unnoticed(*record):
         broken["plant-missed"] = missed
     for rule, cases in broken.items():
         say("BROKEN", rule, *cases[:8])
+        say("of which the proxy delayed a write:", *[case for case in cases[:8] for _, request in proxy.delayed if f'"{case}"'.encode() in request])
     return bool(broken)
 
 
