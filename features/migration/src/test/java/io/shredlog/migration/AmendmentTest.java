@@ -139,6 +139,31 @@ entities:
     quayside.awaitEndOf("erasure-held-by-amendment");
   }
 
+  /** By its end, history has been sealed by the amended policy. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soDoThoseOfATransactionThatSpansItThoughItIsAborted(boolean commit) {
+    var quayside = new Quayside(118, 1).declare("app", Reads.OPEN);
+    quayside.append(0, List.of(delivered(3, 4)));
+    quayside.readers(BUYERS).writers().backfill();
+    var transaction = new TableTransaction(quayside, "job");
+    transaction.write(List.of(delivered(1, 2)));
+    quayside.amend(COURIERS).world.runFor(Duration.ofSeconds(20));
+    transaction.write(List.of(delivered(5, 2)));
+    transaction.end(commit);
+    quayside.await(Step.BACKFILL);
+    quayside.cutover().retire();
+    quayside.erase(ErasureState.KEY_DESTROYED, "2");
+    quayside.world.runFor(Duration.ofSeconds(20));
+
+    assertThat(served(quayside, "app")).doesNotContain(Orders.secretOf(2));
+    assertThat(quayside.erasure("2").state()).isEqualTo(ErasureState.KEY_DESTROYED);
+
+    quayside.readers(COURIERS).writers().backfill().cutover().retire();
+    quayside.awaitErasure("2", ErasureState.ERASED);
+    assertThat(quayside.read("app", 0, 0)).hasSize(commit ? 3 : 1);
+  }
+
   @Test
   void aQuarantinedFieldThatItGivesToSomeoneInTheEventIsMaskedOnceTheyAreErased() {
     var quayside = RemainsTest.sealed(117, WITHOUT_PHONES);

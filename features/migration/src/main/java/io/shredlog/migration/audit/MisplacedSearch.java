@@ -175,7 +175,7 @@ public final class MisplacedSearch {
                     end,
                     isWhole(),
                     deletedBefore(),
-                    partition.files().hasAbortedEvents() && isInDoubt(0)),
+                    hasAbortedEventsInDoubt()),
             bulk);
   }
 
@@ -183,6 +183,13 @@ public final class MisplacedSearch {
   private long deletedBefore() {
     PartitionState now = partition.state();
     return policy.generation() == now.oldestGeneration() && isInDoubt(0) ? now.movedOffset() : 0;
+  }
+
+  /** They lie past the boundary, and are not sealed again when the history below it is. */
+  private boolean hasAbortedEventsInDoubt() {
+    return partition.files().hasAbortedEvents()
+        && policy.generation() <= state.generation()
+        && isInDoubt(state.boundary(policy.generation()));
   }
 
   private boolean isInDoubt(long offset) {

@@ -1,0 +1,15 @@
+# final-1: an aborted event from before an amendment held up no erasure
+
+**Found by** the last tester of purposes and transactions (a model), by reading which offset the search asks about, and then in the simulator.
+
+**How it showed.** During a migration, a transaction wrote a courier's phone number, which the policy sealed under the buyer's key. An amendment gave it to the courier, history was sealed again, and then the transaction was aborted.
+The courier became `erased`, while every disk had her number under a living key. No consumer could read it. Had the transaction been committed, her erasure would have waited for another migration.
+
+**Cause.** Aborted events were searched only if the amendment mattered at offset 0. That offset is in history, which by then had the amended policy. Aborted events lie past the marker, and are never sealed again.
+The search waits for an open transaction, so the backfill had time to win.
+
+**Fix.** It asks about the marker's offset.
+
+**Test.** `AmendmentTest.soDoThoseOfATransactionThatSpansItThoughItIsAborted`.
+
+**Cost.** None but the search that was meant to run.
