@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.recovery.PartitionRecovery;
@@ -17,6 +18,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.raft.GroupId;
+import io.shredlog.records.BatchHeader;
 import io.shredlog.records.Event;
 import io.shredlog.transactions.Caller;
 import io.shredlog.transactions.Opening;
@@ -88,6 +90,28 @@ class TransactionTest {
   }
 
   @Test
+  void aFilteredReaderIsNotMovedPastAnOpenOneAndAnAbortedTypeIsMissedByNobody() {
+    log.attach(2, LogWorld.POLICY + "# again\n");
+    log.declare("reader", Reads.OPEN, 1);
+    log.declare("refunds", Reads.OPEN, 1, "refund");
+    log.declare("archive", Reads.SEALED, 1);
+    log.append(order("ada"));
+    producer.write(0, LogWorld.event("refund", "aborted"));
+    producer.end(false);
+    producer.write(0, LogWorld.event("refund", "ben"));
+    log.append(order("cy"));
+
+    Fetch.Part part = log.fetch(LogWorld.fetchOf("refunds", 0, 1 << 20, true));
+    assertThat(part.highWatermark()).isEqualTo(2);
+    assertThat(part.batches()).allMatch(batch -> BatchHeader.lastOffset(batch) < 2);
+    assertThat(log.values("archive")).containsExactly(LogWorld.nameless(order("ada")));
+    producer.end(true);
+    assertThat(log.values("refunds")).containsExactly(LogWorld.event("refund", "ben"));
+    assertThat(log.values("reader")).hasSize(3);
+    assertThat(log.alarms()).map(Alarm::kind).doesNotContain("consumer-missed-type");
+  }
+
+  @Test
   void abortedAndOpenEventsStayHiddenAfterASnapshotAndARestart() {
     producer.write(0, order("ada"));
     log.append(order("ben"));
@@ -148,6 +172,15 @@ class TransactionTest {
   }
 
   @Test
+  void anAbortDoesNotWaitForTheKeepers() {
+    producer.write(0, order("ada"));
+    log.stopKeepers();
+
+    assertThat(producer.end(false)).isEqualTo(Verdict.OK);
+    assertThat(log.replica(log.leader()).state().stableEnd()).isOne();
+  }
+
+  @Test
   void anAbortedBatchIsNotAcknowledgedForTheNextTransaction() {
     producer.write(0, order("ada"));
     producer.end(false);
@@ -155,6 +188,34 @@ class TransactionTest {
     producer.add(0);
 
     assertThat(producer.send(0, order("ada"), 9)).isEqualTo(Outcome.NEW_EPOCH_NEEDED);
+  }
+
+  /** librdkafka keeps its epoch through the abort, and the refused batch keeps its sequences. */
+  @Test
+  void aProducerThatSkipsARefusedBatchIsToldToTakeANewEpoch() {
+    producer.write(0, order("ada"));
+    producer.sequences[0]++;
+    producer.end(false);
+    producer.add(0);
+
+    assertThat(producer.send(0, order("ben"), 9)).isEqualTo(Outcome.NEW_EPOCH_NEEDED);
+  }
+
+  @Test
+  void butNotOneWhoseBatchOnlyFollowsOneThatIsChallenged() {
+    producer.write(0, order("ada"));
+    producer.end(false);
+    producer.add(0);
+    for (int sequence : List.of(1, 2)) {
+      producer.sequences[0] = sequence;
+      assertThat(producer.send(0, order("ben"), 1)).isEqualTo(Outcome.TIMED_OUT);
+    }
+
+    producer.sequences[0] = 1;
+    producer.write(0, order("ben"));
+    producer.write(0, order("ben"));
+    producer.end(true);
+    assertThat(log.values("reader")).containsExactly(order("ben"), order("ben"));
   }
 
   @Test

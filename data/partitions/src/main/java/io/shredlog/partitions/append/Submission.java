@@ -49,6 +49,9 @@ final class Submission {
   /** Whether its transaction knows of it. It is offered twice if it must be sealed again. */
   boolean noted;
 
+  /** See {@link Offer.Sender#resumesAfterAbort}. */
+  boolean resumesAfterAbort;
+
   /** See {@link Appender#load(Appender.Load, BooleanSupplier)}. */
   BooleanSupplier wanted = () -> true;
 

@@ -52,16 +52,17 @@ final class TransactionGate {
     }
     Opening opening =
         Objects.requireNonNull(partition.participant().openingOf(sequence.producerId()));
-    return opening.aborts() == 0 || isHeard(Producer.of(batch), sequence, opening.aborts())
-        ? null
-        : SEND_AGAIN;
+    return opening.aborts() == 0 || isHeard(batch, opening.aborts()) ? null : SEND_AGAIN;
   }
 
-  private synchronized boolean isHeard(Producer producer, Sequence sequence, int aborts) {
+  private synchronized boolean isHeard(Submission batch, int aborts) {
+    Producer producer = Producer.of(batch);
+    Sequence sequence = batch.sequence();
     Asked last = asked.get(producer);
     boolean current = last != null && last.epoch == sequence.epoch() && last.aborts == aborts;
     int past = last != null && current ? Sequence.distance(last.sequence, sequence.first()) : -1;
     boolean heard = past == 0 || (last != null && current && last.answered);
+    batch.resumesAfterAbort = past == 0 && !sequence.mayBeReused();
     if (heard || past < 0) {
       asked.putLast(producer, new Asked(sequence.epoch(), aborts, sequence.first(), heard));
     }

@@ -24,8 +24,14 @@ public record Offer(Origin origin, Content content) {
    *     them is still on its way into the log
    * @param retriesEarliest it may begin anywhere, and repeats the earliest batch that was refused,
    *     so it has settled all before that, on any connection
+   * @param resumesAfterAbort it has aborted a transaction in this epoch, and has sent this batch
+   *     twice in a row, so it holds no earlier one
    */
-  public record Sender(boolean mayBeginAnywhere, boolean mayRenumber, boolean retriesEarliest) {}
+  public record Sender(
+      boolean mayBeginAnywhere,
+      boolean mayRenumber,
+      boolean retriesEarliest,
+      boolean resumesAfterAbort) {}
 
   /** What the leader made of an offer. */
   public sealed interface Reply permits Answered, SealAgain {}

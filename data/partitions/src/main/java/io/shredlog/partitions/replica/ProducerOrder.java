@@ -12,6 +12,10 @@ final class ProducerOrder {
       Result.failed(Outcome.TRY_AGAIN, "An earlier batch of this producer has to come first.");
   private static final Result RENUMBER =
       Result.failed(Outcome.OUT_OF_ORDER, "An earlier batch of this producer is missing.");
+  private static final Result SKIPPED =
+      Result.failed(
+          Outcome.NEW_EPOCH_NEEDED,
+          "An aborted transaction has left a gap in the producer's sequences. Abort this one too.");
   private static final Result BEHIND =
       Result.failed(Outcome.OUT_OF_ORDER, "The producer has already written later sequences.");
   private static final Result FENCED =
@@ -80,6 +84,9 @@ final class ProducerOrder {
    * renumber, but not by a deposed leader, whose successor may have stored both.
    */
   private Result gap(Offer.Sender sender) {
-    return sender.mayRenumber() && partition.replica().hasLeaderLease() ? RENUMBER : GAP;
+    if (!partition.replica().hasLeaderLease()) {
+      return GAP;
+    }
+    return sender.resumesAfterAbort() ? SKIPPED : sender.mayRenumber() ? RENUMBER : GAP;
   }
 }

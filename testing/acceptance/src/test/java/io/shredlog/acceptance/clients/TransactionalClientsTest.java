@@ -3,6 +3,8 @@ package io.shredlog.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -127,6 +129,30 @@ class TransactionalClientsTest extends SharedCluster {
       cluster.shredlog().run("transaction", "abort", "late", "--yes");
       assertThat(consumer.committed(Set.of(late)).get(late).offset()).isEqualTo(4);
     }
+  }
+
+  @Test
+  void librdkafkaGoesOnAfterALateWriteIsRefused() throws Exception {
+    Path policy = Orders.policyIn(cluster.scratch());
+    Path strict =
+        Files.writeString(
+            policy.resolveSibling("strict.yaml"),
+            Files.readString(policy) + "late_writes: refuse\n");
+    cluster.shredlog().run("stream", "create", "strict", "--policy", strict);
+    cluster.shredlog().run("erase", "17", "--until", "key-destroyed", "--yes");
+    String living = Orders.order("w", 1, "18");
+    List<String> command =
+        List.of(
+            "/usr/bin/python3",
+            Program.CLIENTS.resolve("refused_in_transaction.py").toString(),
+            "strict",
+            living,
+            Orders.order("w", 2, "17"),
+            living,
+            living);
+
+    assertThat(start(Account.on(cluster, "strict"), command).succeed().lines())
+        .containsExactly("committed", "INVALID_RECORD", "UNKNOWN_PRODUCER_ID", "committed");
   }
 
   @Test
