@@ -11,8 +11,11 @@ import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command.Notice;
 import io.shredlog.keeper.ledger.Command.Spelling;
 import io.shredlog.keeper.ledger.Erasures.Run;
+import io.shredlog.keeper.ledger.Erasures.Sequel;
 import io.shredlog.keeper.ledger.Erasures.Story;
+import io.shredlog.keeper.ledger.Keeps.Kept;
 import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.keeper.ledger.PurposeStates;
 import io.shredlog.keeper.ledger.Terms;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
@@ -33,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -56,6 +60,11 @@ final class Publisher {
       var key = new KeyId(entries.hi(index), entries.lo(index));
       String purpose = storyAt(entries.position(index)).run().termsInForce().purpose();
       return purpose == null ? key : new Purpose(purpose).ownersOf(key).getFirst();
+    }
+
+    KeyIds ownersOf(ErasureEntries entries) {
+      return KeyIds.of(
+          IntStream.range(0, entries.size()).mapToObj(i -> ownerOf(entries, i)).toList());
     }
   }
 
@@ -143,10 +152,11 @@ final class Publisher {
         .thenComposeAsync(
             erasureEntries ->
                 ownPositions(page, erasureEntries)
-                    .thenComposeAsync(
-                        own ->
-                            partitions.appender().load(loadOf(streamId, page, erasureEntries, own)),
+                    .thenCombineAsync(
+                        keptOf(page, erasureEntries),
+                        (own, kept) -> loadOf(streamId, page, erasureEntries, own, kept),
                         workers)
+                    .thenCompose(load -> partitions.appender().load(load))
                     .thenCompose(
                         result -> {
                           if (result.outcome() != Outcome.OK) {
@@ -163,11 +173,37 @@ final class Publisher {
         .noneMatch(story -> story.run().termsInForce().kind() == Terms.Kind.END_OF_KEEP)) {
       return CompletableFuture.completedFuture(new long[entries.size()]);
     }
-    KeyIds owners =
-        KeyIds.of(
-            IntStream.range(0, entries.size()).mapToObj(i -> page.ownerOf(entries, i)).toList());
+    return positionsOf(page.ownersOf(entries));
+  }
+
+  /** For each entry, what was kept of its person. */
+  private CompletableFuture<IntFunction<List<Kept>>> keptOf(Page page, ErasureEntries entries) {
+    List<String> purposes =
+        page.runs.values().stream()
+            .flatMap(story -> story.sequels().stream())
+            .map(sequel -> sequel.kept().purpose())
+            .distinct()
+            .toList();
+    return Futures.all(
+            purposes.stream()
+                .map(name -> positionsOf(new Purpose(name).idsOf(page.ownersOf(entries))))
+                .toList())
+        .thenApply(
+            positions ->
+                i ->
+                    page.storyAt(entries.position(i)).sequels().stream()
+                        .map(Sequel::kept)
+                        .filter(
+                            kept ->
+                                PurposeStates.outlives(
+                                    positions.get(purposes.indexOf(kept.purpose()))[i],
+                                    entries.position(i)))
+                        .toList());
+  }
+
+  private CompletableFuture<long[]> positionsOf(KeyIds ids) {
     return ledger
-        .call(LedgerQueries.FIND, new LedgerQueries.Ids(owners))
+        .call(LedgerQueries.FIND, new LedgerQueries.Ids(ids))
         .thenApply(LedgerQueries.Found::positions);
   }
 
@@ -184,12 +220,15 @@ final class Publisher {
   }
 
   private static Appender.Load loadOf(
-      String streamId, Page page, ErasureEntries erasureEntries, long[] own) {
+      String streamId,
+      Page page,
+      ErasureEntries erasureEntries,
+      long[] own,
+      IntFunction<List<Kept>> kept) {
     var events = new EventBatch();
     for (int i = 0; i < erasureEntries.size(); i++) {
       long position = erasureEntries.position(i);
-      Story story = page.storyAt(position);
-      Run run = story.run();
+      Run run = page.storyAt(position).run();
       Notice notice = run.context().notice();
       KeyId key = page.ownerOf(erasureEntries, i);
       boolean isPerson =
@@ -201,7 +240,9 @@ final class Publisher {
           };
       // A run may have only case-blind ids, and a commit must be able to reach its end.
       if (notice != null && (isPerson || position == run.through())) {
-        events.add(Topic.eventOf(position, page.ids.get(key), own[i], story, notice.secret()));
+        events.add(
+            Topic.eventOf(
+                position, page.ids.get(key), own[i], run, kept.apply(i), notice.secret()));
       }
     }
     List<ByteBuffer> batches =

@@ -6,6 +6,7 @@ import io.shredlog.env.Words;
 import io.shredlog.erasureapi.Notices;
 import io.shredlog.erasureapi.Purges;
 import io.shredlog.keeper.ledger.Erasures;
+import io.shredlog.keeper.ledger.Keeps;
 import io.shredlog.keeper.ledger.Terms;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.Event;
@@ -56,8 +57,12 @@ final class Topic {
    * @param ofPosition where a keep ends, that of the person's own notice
    */
   static Event eventOf(
-      long position, @Nullable String id, long ofPosition, Erasures.Story story, String secret) {
-    Erasures.Run run = story.run();
+      long position,
+      @Nullable String id,
+      long ofPosition,
+      Erasures.Run run,
+      List<Keeps.Kept> kept,
+      String secret) {
     String purpose = run.termsInForce().purpose();
     ObjectNode value =
         JsonMapper.shared()
@@ -73,12 +78,12 @@ final class Topic {
     } else if (purpose != null) {
       value.put("purpose", purpose).put("person", id);
     }
-    for (Erasures.Sequel sequel : story.sequels()) {
+    for (Keeps.Kept one : kept) {
       value
           .withArrayProperty("kept")
           .addObject()
-          .put("purpose", sequel.kept().purpose())
-          .put("until", Words.time(sequel.kept().untilMillis()));
+          .put("purpose", one.purpose())
+          .put("until", Words.time(one.untilMillis()));
     }
     byte[] json = JsonMapper.shared().writeValueAsBytes(value);
     // Retention goes by this. The request was dated by one keeper's clock, and its day by several.

@@ -74,6 +74,16 @@ class KeptPurposesTest {
   }
 
   @Test
+  void norIsAnythingShownAsKeptOfThemMeanwhile() {
+    registry.cluster.machine(3).kill();
+    registry.erase(ErasureState.ACCEPTED, "ada", "cy");
+
+    var cy = registry.show("cy").people().getFirst();
+    assertThat(cy.state()).isEqualTo(ErasureState.ACCEPTED);
+    assertThat(cy.kept()).isNull();
+  }
+
+  @Test
   void aSpellingIsNotErasedWhileItSharesWhatIsKeptOfAnother() {
     registry.enrol(SimRegistry.ANY_CASE + "dee" + FOR + "tax");
     assertThat(registry.erase(ERASED, "Dee").state()).isEqualTo(ERASED_IN_PART);

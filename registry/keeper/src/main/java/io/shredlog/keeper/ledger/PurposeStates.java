@@ -43,6 +43,14 @@ public record PurposeStates(
     }
   }
 
+  /**
+   * Whether a purpose was left when its person was erased, by their entries' positions. A keep
+   * spans a whole list, also those in it who had nothing to keep.
+   */
+  public static boolean outlives(long ofPurpose, long ofPerson) {
+    return ofPurpose <= 0 || ofPurpose > ofPerson;
+  }
+
   public static PurposeStates of(Erasures erasures, KeyId own) {
     ErasureTable entries = erasures.erasureEntries();
     long position = entries.positionOf(own);
@@ -50,13 +58,11 @@ public record PurposeStates(
     var kept = new ArrayList<Keeps.Kept>();
     var asked = new TreeMap<String, ErasureState>();
     for (Purpose purpose : erasures.purposes().all()) {
+      long ofPurpose = entries.positionOf(purpose.idOf(own));
       ErasureState state =
-          ErasureState.at(
-              entries.positionOf(purpose.idOf(own)),
-              erasures.keyDestroyedThrough(),
-              erasures.erasedThrough());
+          ErasureState.at(ofPurpose, erasures.keyDestroyedThrough(), erasures.erasedThrough());
       Keeps.Keep keep = erasures.keeps().at(position, purpose.name());
-      if (keep != null && state != ErasureState.ERASED) {
+      if (keep != null && outlives(ofPurpose, position) && state != ErasureState.ERASED) {
         kept.add(keep.what());
       } else if (position == 0 && state != ErasureState.NONE) {
         asked.put(purpose.name(), state);
