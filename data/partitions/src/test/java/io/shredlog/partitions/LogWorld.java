@@ -68,8 +68,17 @@ final class LogWorld {
   final SimCluster<Optional<Services>> cluster;
 
   private LogWorld(long seed, @Nullable String policy, long retentionMillis, long retentionBytes) {
+    this(seed, policy, retentionMillis, retentionBytes, UnaryOperator.identity());
+  }
+
+  private LogWorld(
+      long seed,
+      @Nullable String policy,
+      long retentionMillis,
+      long retentionBytes,
+      UnaryOperator<NodeContext> altered) {
     world = new SimWorld(seed);
-    cluster = new SimCluster<>(world, LogWorld::start);
+    cluster = new SimCluster<>(world, node -> start(altered.apply(node)));
     var contents = policy == null ? StreamInfo.Contents.PLAINTEXT : StreamInfo.Contents.SEALED;
     var stream =
         new Streams.NewStream("orders", 2, contents, policy, retentionMillis, retentionBytes);
@@ -92,6 +101,10 @@ final class LogWorld {
 
   static LogWorld quarantining() {
     return new LogWorld(1, POLICY + "unattributed: quarantine\n", 0, 0);
+  }
+
+  static LogWorld withMemory(long bytes) {
+    return new LogWorld(1, null, 0, 0, node -> AlteredNodes.withMemory(node, bytes));
   }
 
   static LogWorld retaining(long millis, long bytes) {

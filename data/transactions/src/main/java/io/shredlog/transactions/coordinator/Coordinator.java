@@ -178,7 +178,7 @@ final class Coordinator {
     if (participants.size() > TransactionLimits.MOST_PARTICIPANTS) {
       return tooManyParticipants();
     }
-    if (underway.size() >= host.limits.mostOpen() && !underway.containsKey(state.id())) {
+    if (isFull()) {
       return overLimit("open transactions", "See `shredlog transaction list`.");
     }
     ProducerEpoch producer = state.holder().producer();
@@ -195,6 +195,13 @@ final class Coordinator {
             state.latestOf(producer) == null),
         participants,
         caller);
+  }
+
+  /** One that has ended is listed until the next tick, and takes no place. */
+  private boolean isFull() {
+    int most = host.limits.mostOpen();
+    return underway.size() >= most
+        && underway.values().stream().filter(one -> !one.hasEnded()).count() >= most;
   }
 
   /**
