@@ -75,3 +75,14 @@ No difference shows through that noise, and the stored size is the same.
 
 With purposes, a block stores each purpose's key id in full, and such events miss the writer's quickest path. That has not been timed.
 In one run with seven processes on four shared cores, 200,000 people with two purposes took 14 s from `accepted` to `erased-in-part`.
+
+## Suspects that were cleared
+
+A model that wrote none of this tried these last.
+
+| suspect | what happened |
+|---|---|
+| "No key" is taken for "nothing to keep" while keys are lost | A shard that has lost rows answers no such question until it is recovered, so the purpose is kept, and a backup brings its key back. Afterwards the lost slots are destroyed, so `erased` is true (`KeyRecoveryTest`). |
+| An erasure before the import has reached the person | Her invoices arrive and are kept (`ImportedPurposesTest`). |
+| Midnight, with clocks 4 s apart | No append was refused, and each side expired on its own day (`AnonymousExpiryTest`). |
+| An erasure topic that 0.3.0 made | In one run it served all three new notices whole. Its policy doesn't declare their members, so those should expire with the day's ids, where a new topic keeps them. No test has it. |

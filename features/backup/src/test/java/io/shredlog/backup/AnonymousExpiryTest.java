@@ -6,6 +6,8 @@ import io.shredlog.erasureapi.ReceiptHandler;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
+import io.shredlog.partitions.Outcome;
+import io.shredlog.sealing.AnonymousKey;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,6 +47,37 @@ class AnonymousExpiryTest {
     assertThat(heir.cities()).containsExactly(false, false, true, false);
     assertThat(heir.hasAlarm("erasure-blocked")).as("though the old disks are listed").isFalse();
     assertThat(heir.attached().restore(store).cities()).containsExactly(false, false, true, false);
+  }
+
+  /** The nodes' clocks differ by a few seconds, so they reach midnight one after another. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2, 4})
+  void appendsABackupAndABackfillGoOnThroughMidnight(int secondsBefore) {
+    Site owner = Site.owner(secondsBefore, null).visit("", "ada");
+    owner.migrate(POLICY, Step.READERS, Step.WRITERS);
+    long now = owner.node().time().bestGuess();
+    Duration left = Duration.ofDays(AnonymousKey.dayOf(now) + 1).minusMillis(now);
+    owner.world.machines().forEach(one -> one.jumpWallClock(left.minusSeconds(45 + secondsBefore)));
+    owner.cluster.machine(1).jumpWallClock(Duration.ofSeconds(2));
+    owner.cluster.machine(3).jumpWallClock(Duration.ofSeconds(-2));
+    owner.sleep(Duration.ofSeconds(30));
+    owner.visit("").sleep(Duration.ofSeconds(14));
+
+    owner.call(MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(Site.STREAM, null, null));
+    owner.backUp(store);
+    for (int visit = 0; visit < 40; visit++) {
+      assertThat(owner.tryVisit("")).isEqualTo(Outcome.OK);
+      owner.sleep(Duration.ofMillis(250));
+    }
+    owner.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+
+    pass(owner, 2);
+    assertThat(owner.cities()).hasSize(43).containsOnly(true);
+    pass(owner, 1);
+    assertThat(owner.cities().subList(2, 43)).startsWith(false).endsWith(true).isSorted();
+    pass(owner, 1);
+    assertThat(owner.cities()).startsWith(false, true).containsOnlyOnce(true);
+    assertThat(owner.attached().restore(store).cities()).containsExactly(false, true, false);
   }
 
   @ParameterizedTest

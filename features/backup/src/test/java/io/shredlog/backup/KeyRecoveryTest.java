@@ -4,6 +4,7 @@ import static io.shredlog.backup.Site.POLICY;
 import static io.shredlog.env.Nothing.NOTHING;
 import static io.shredlog.keeper.ErasureState.ACCEPTED;
 import static io.shredlog.keeper.ErasureState.ERASED;
+import static io.shredlog.keeper.ErasureState.ERASED_IN_PART;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,7 +13,9 @@ import io.shredlog.backup.client.KeyRecoveryJob;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimDisk;
+import io.shredlog.envsim.SimWorld;
 import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -77,6 +80,33 @@ class KeyRecoveryTest {
 
     site.logNodes().forEach(node -> site.cluster.machine(node).replaceDisk(later.get(node - 1)));
     assertThat(new Burglar(site).everyDisk().opens()).containsExactly("ADA");
+  }
+
+  /** Until they are recovered, the shards have no row for either person's purpose. */
+  @Test
+  void aKeptPurposeIsNotTakenForUnusedWhileItsKeyMayStillBeFound() {
+    Site site = Site.owner(new SimWorld(18), 32 << 20);
+    site.call(PurposeHandler.SET, new PurposeHandler.Row("tax", "10y", null));
+    site.withStream(POLICY + "        purpose: tax\n").visit("ada");
+    List<SimDisk> images = site.images();
+    site.visit("ben", "cat").backUp(store);
+    site.visit("dan").sleep(Duration.ofSeconds(2));
+    List<Event> kept = site.readSealed();
+    List<SimDisk> later = site.images();
+
+    restore(site, images, 1);
+    accept(site, "ben");
+    site.beginKeyRecovery(null);
+    accept(site, "cat");
+    site.beginKeyRecovery(store).complete();
+    site.erase("dan", ERASED);
+
+    assertThat(List.of("ben", "cat")).map(site::erasure).containsOnly(ERASED_IN_PART);
+    assertThat(site.open(kept))
+        .map(KeyRecoveryTest::fate)
+        .containsExactly("ADA", "BEN", "CAT", "erased");
+    site.logNodes().forEach(node -> site.cluster.machine(node).replaceDisk(later.get(node - 1)));
+    assertThat(new Burglar(site).everyDisk().opens()).contains("BEN").doesNotContain("DAN");
   }
 
   @Test

@@ -219,6 +219,19 @@ class WholeTransactionsTest {
   }
 
   @Test
+  void anAbortedEventInQuarantineIsNotListedAndItsKeyHoldsErasures() {
+    Site owner = Site.owner(11, QUARANTINING).visit("ada");
+    new Writer(owner).write("{\"type\":\"call\",\"from\":\"ada\"}").end(false);
+
+    assertThat(
+            owner
+                .call(QuarantineRoutes.LIST, new QuarantineRoutes.Search(Site.STREAM, START))
+                .events())
+        .isEmpty();
+    owner.eraseAndSeeHeld("ada");
+  }
+
+  @Test
   void noOverrideDeletesAHeldEventBehindAnOpenOne() {
     Site owner = Site.owner(6, Site.POLICY).visit("ada");
     Writer writer = new Writer(owner).visit("bea");

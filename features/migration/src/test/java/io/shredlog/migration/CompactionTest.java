@@ -36,6 +36,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.NullSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -163,6 +164,19 @@ class CompactionTest {
     table.write(tombstone(1));
     table.compact().compact();
     assertThat(table.site.read("new", 0, 0)).isEqualTo(table.rows());
+  }
+
+  @Test
+  void anOpenOrAbortedValueOrTombstoneSupersedesNothing() {
+    var table = new Customers(23, CLEAR_KEYS, ON_DEMAND, "delete.retention.ms=0");
+    table.write(row(1, 0), row(1, 1), row(2, 0));
+    var transaction = new TableTransaction(table.site, "job");
+    transaction.write(List.of(row(1, 2), tombstone(2)));
+    assertThat(table.compact().read()).isEqualTo(table.last());
+
+    transaction.end(false);
+    table.write(row(3, 0));
+    assertThat(table.compact().compact().read()).isEqualTo(table.last());
   }
 
   @Test
@@ -341,6 +355,34 @@ class CompactionTest {
     table.sleep(20);
     assertThat(table.progress().waitsFor()).contains("no room");
     table.assertTableIsRight();
+
+    disks.forEach(disk -> disk.setCapacity(1L << 40));
+    assertThat(table.awaitPass().read()).isEqualTo(table.last());
+  }
+
+  /**
+   * Something else fills so many disks, the leader's first or last, into their reserve or to the
+   * last byte. A majority with no byte left can commit nothing, and so can't be asked.
+   */
+  @ParameterizedTest
+  @CsvSource({"0,1,0", "1,1,0", "0,2,0", "1,2,0", "0,3,0", "0,2,1", "1,2,1", "0,3,1"})
+  void aPassOutlivesDisksThatFillInTheMiddleOfIt(int first, int count, int percentFree) {
+    var table = new Customers(22, CLEAR_KEYS, ON_DEMAND).churn(3000, 2000);
+    int leader = table.site.leader(0);
+    var disks =
+        IntStream.range(first, first + count)
+            .mapToObj(n -> table.site.machine((leader - 1 + n) % 3 + 1).disk())
+            .toList();
+    table.beginPass();
+    table.awaitEntry();
+    disks.forEach(disk -> disk.setCapacity(disk.usedBytes() * (100 + percentFree) / 100));
+    table.sleep(20);
+    if (count == 1) {
+      assertThat(table.progress().goal()).isNull();
+    } else if (percentFree > 0) {
+      assertThat(table.progress().waitsFor()).contains("no room");
+      table.assertTableIsRight();
+    }
 
     disks.forEach(disk -> disk.setCapacity(1L << 40));
     assertThat(table.awaitPass().read()).isEqualTo(table.last());
