@@ -54,7 +54,7 @@ No promise was broken. Each cell is one second's append p99 / tail lag p99 / era
 | A log node is killed before cutover, for 72 s | 3.3 / 5.0 / 5.4 | 0.2 / 0.6 / 0.1 | 1.8 / 3.3 / 0.7 |
 
 - **One producer of the eight that lost their leader waited out the whole cut of a zone.** Every partition had a new leader after 1.7 s. By its correlation ids, that producer sent only three requests in 28 s, and went back to the old leader when the cut healed.
-  So it either reached nobody, or took one stale answer and never asked again. The controller's leader was in that zone, which makes a stale answer likelier. We first blamed a node that kept giving stale answers, which the ids rule out. The cause is not known.
+  So it either reached nobody, or took one stale answer and never asked again. The controller's leader was in that zone, which makes a stale answer likelier. We first blamed a node that kept giving stale answers, which the ids rule out. [The cause](bugs/cli/zones-1-producer-dials-its-old-leader.md) was found later.
 - **With a node down, each `sealed` cutover took 5.5 s,** as the simulator had said: 17 consumers moved in 31 s.
 - **The storm took 19 s, and 21 with two leaders killed.** Other erasures waited up to 14 s behind it. We have no profile of it.
 

@@ -50,6 +50,8 @@ record ClientFiles(ClusterFolder folder, ClusterSettings settings, Secrets secre
             request.timeout.ms=3000
             socket.connection.setup.timeout.ms=1500
             socket.connection.setup.timeout.max.ms=3000
+            # With a longer rest, it may dial that leader again and again before it asks for the new one.
+            retry.backoff.max.ms=100
             """
                 .formatted(values));
     PrivateFiles.write(
