@@ -112,7 +112,8 @@ class JavaSettingsTest {
   private ProducerConfig shippedSettings() throws IOException {
     var settings = ClusterSettings.local("test", 3, 4, 9092, true);
     var machines =
-        settings.founders().stream().map(node -> new ClusterFolder.Machine(node, node.name(), 0, 1, 0));
+        settings.founders().stream()
+            .map(node -> new ClusterFolder.Machine(node, node.name(), 0, 1, 0));
     new ClusterFolder(path).found(settings, machines.toList(), null);
     Properties shipped = Utils.loadProps(path.resolve("java.properties").toString());
     shipped.put("key.serializer", StringSerializer.class);

@@ -88,6 +88,7 @@ public final class ConsumerWatch {
 
   public void start() {
     node.env().rpc().serve(POSITIONS, (_, positions) -> loop.submit(() -> adopt(positions)));
+    GatheredCommits.serve(node);
     ServedReport.serve(node.env(), replicas, fetches);
     scheduleRound();
   }

@@ -6,6 +6,8 @@ import io.shredlog.env.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,11 +36,7 @@ public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
   /** Asks for the groups of the stream's consumers. It never fails. */
   static CompletableFuture<GroupCommits> ask(
       NodeContext node, String streamId, String stream, @Nullable List<Integer> partitions) {
-    List<String> groups =
-        Readership.of(node.metadata().image(), streamId).stream()
-            .flatMap(row -> row.groups().stream())
-            .distinct()
-            .toList();
+    List<String> groups = groupsOn(node, streamId);
     return groups.isEmpty()
         ? CompletableFuture.completedFuture(NONE)
         : node.env()
@@ -49,5 +47,26 @@ public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
                 new Question(streamId, stream, groups, partitions),
                 LIMIT.plusSeconds(1))
             .exceptionally(_ -> NONE);
+  }
+
+  static List<String> groupsOn(NodeContext node, String streamId) {
+    return Readership.of(node.metadata().image(), streamId).stream()
+        .flatMap(row -> row.groups().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** The answer to a {@link Question} about some of these partitions. */
+  GroupCommits about(List<Integer> partitions) {
+    Set<Integer> wanted = Set.copyOf(partitions);
+    Map<String, Map<Integer, Long>> narrowed = new TreeMap<>();
+    byGroup.forEach(
+        (group, offsets) -> {
+          var these = new TreeMap<>(offsets);
+          var any = these.firstEntry();
+          these.keySet().retainAll(wanted);
+          narrowed.put(group, these.isEmpty() && any != null ? Map.ofEntries(any) : these);
+        });
+    return new GroupCommits(narrowed);
   }
 }
