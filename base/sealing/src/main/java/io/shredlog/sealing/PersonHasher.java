@@ -26,7 +26,6 @@ public final class PersonHasher {
   private static final byte[] DAY_PREFIX = (DAY_KIND + ":").getBytes(StandardCharsets.UTF_8);
   private static final int DAY_BYTES = DAY_PREFIX.length + "2027-01-05".length();
 
-  private static final Pattern MAY_HAVE_FURTHER_IDS = Pattern.compile("[sS][sS]|\\?|0[xX]");
   private static final Pattern READABLE_WITH_AS =
       Pattern.compile("(^|:)0[xX](\\p{XDigit}{8}|\\p{XDigit}{16}|\\p{XDigit}{32})\\z");
 
@@ -104,7 +103,7 @@ public final class PersonHasher {
    */
   public List<KeyId> furtherIds(PersonId person) {
     String text = person.text();
-    if (CaseFolding.isAscii(text) && !MAY_HAVE_FURTHER_IDS.matcher(text).find()) {
+    if (!mayHaveFurtherIds(text)) {
       return List.of();
     }
     var ids = new LinkedHashSet<KeyId>();
@@ -115,6 +114,14 @@ public final class PersonHasher {
     CaseFolding.spellings(text).forEach(other -> ids.add(hashInLowerCase(new PersonId(other))));
     ids.remove(hashInLowerCase(person));
     return ids.stream().filter(KeyId::caseBlind).toList();
+  }
+
+  private static boolean mayHaveFurtherIds(String text) {
+    if (!CaseFolding.isAscii(text)) {
+      return true;
+    }
+    String lower = text.toLowerCase(Locale.ROOT);
+    return lower.contains("ss") || lower.contains("?") || lower.contains("0x");
   }
 
   /**

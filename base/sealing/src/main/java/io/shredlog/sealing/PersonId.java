@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * A person as an operator names them: {@code 17}, or {@code courier:17} in another id space.
@@ -46,10 +45,16 @@ public record PersonId(String text) {
    * reaches.
    */
   public List<PersonId> forms() {
+    PersonId plain = text.endsWith("0") ? asWholeNumber() : unquoted();
+    return plain.text.equals(text) ? List.of(this) : List.of(this, plain);
+  }
+
+  private PersonId asWholeNumber() {
+    if (!text.contains(".0")) {
+      return this;
+    }
     Matcher whole = WHOLE_NUMBER.matcher(text);
-    return text.endsWith("0") && whole.matches()
-        ? List.of(this, new PersonId(whole.group(1)))
-        : Stream.of(this, unquoted()).distinct().toList();
+    return whole.matches() ? new PersonId(whole.group(1)) : this;
   }
 
   /** The id with a question mark for each half of a surrogate pair, as release 0.1.0 read it. */
@@ -67,7 +72,7 @@ public record PersonId(String text) {
       var quoted = new StringBuilder(text.substring(0, start));
       JsonText.quote(text.substring(start), quoted);
       var id = new PersonId(quoted.toString());
-      if (id.unquoted().equals(this)) {
+      if (start == 0 ? !text.isEmpty() : id.unquoted().equals(this)) {
         ids.add(id);
       }
     }

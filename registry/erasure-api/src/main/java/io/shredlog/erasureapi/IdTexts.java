@@ -1,12 +1,13 @@
 package io.shredlog.erasureapi;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * The bytes of a list of ids. UTF-8 has no form for half a surrogate pair, so an id with one is
@@ -20,10 +21,15 @@ final class IdTexts {
   private IdTexts() {}
 
   static byte[] encode(List<String> ids) {
-    return FORMAT.encode(
-        ids.stream()
-            .flatMap(id -> hasHalf(id) ? Stream.of("", unitsOf(id)) : Stream.of(id))
-            .toArray(String[]::new));
+    var texts = new ArrayList<String>(ids.size());
+    for (String id : ids) {
+      if (hasHalf(id)) {
+        texts.addAll(List.of("", unitsOf(id)));
+      } else {
+        texts.add(id);
+      }
+    }
+    return FORMAT.encode(texts.toArray(String[]::new));
   }
 
   static List<String> decode(byte[] bytes) {
@@ -36,7 +42,7 @@ final class IdTexts {
   }
 
   private static boolean hasHalf(String id) {
-    return id.codePoints().anyMatch(c -> Character.getType(c) == Character.SURROGATE);
+    return !new String(id.getBytes(UTF_8), UTF_8).equals(id);
   }
 
   private static String unitsOf(String id) {

@@ -26,10 +26,12 @@ import java.util.stream.Stream;
 /**
  * The other ids by which the person that an operator means may be known, though each may as well be
  * someone else's. The registry has only hashes, so they must be guessed and then looked up.
+ *
+ * <p>A storm brings 200,000 ids to this code while it is cold. So a plain number meets no pattern
+ * and no stream.
  */
 final class OtherForms {
   private static final Pattern HEX = Pattern.compile("0[xX](\\p{XDigit}{2})+");
-  private static final Pattern INTEGER = Pattern.compile("-?\\d{1,19}");
   private static final Pattern UUID_TEXT =
       Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final Pattern UUID_IN_ANY_FORM =
@@ -43,6 +45,9 @@ final class OtherForms {
   /** With less room than this, as in a long list, only the usual forms are tried. */
   private static final int ROOM_FOR_RARE_FORMS = 16;
 
+  private static final int UUID_DIGITS = 32;
+  private static final int MOST_DIGITS_OF_LONG = 19;
+
   private OtherForms() {}
 
   /** The id's other forms, with up to about {@code mostCases} that differ in letter case. */
@@ -53,37 +58,55 @@ final class OtherForms {
     forms.add(id.toLowerCase(Locale.ROOT));
     String lowerKind = kind.toLowerCase(Locale.ROOT);
     forms.add(lowerKind + own);
-    if (!UUID_TEXT.matcher(own).matches()) {
+    boolean integer = isInteger(own);
+    if (!integer && (own.length() < UUID_DIGITS || !UUID_TEXT.matcher(own).matches())) {
       cases(own, mostCases).forEach(other -> forms.add(lowerKind + other));
     }
     forms.add(NormalForms.composed(id));
     forms.add(NormalForms.decomposed(id));
     boolean rareToo = mostCases >= ROOM_FOR_RARE_FORMS;
-    bytesOf(own)
-        .flatMap(bytes -> readings(bytes, rareToo))
-        .forEach(other -> forms.add(kind + other));
-    if (rareToo && INTEGER.matcher(own).matches()) {
+    for (byte[] bytes : integer ? bytesOfInteger(own) : bytesOf(own)) {
+      readings(bytes, rareToo).forEach(other -> forms.add(kind + other));
+    }
+    if (rareToo && integer) {
       // A decimal column's value, as JSON and as Avro have it.
       byte[] fewest = new BigInteger(own).toByteArray();
       forms.add(kind + Base64.getEncoder().encodeToString(fewest));
       forms.add(kind + inHexadecimal(fewest));
     }
     new PersonId(id).inQuotes().forEach(quoted -> forms.add(quoted.text()));
-    String halved =
-        SURROGATE
-            .matcher(id)
-            .replaceAll(unit -> (char) HexFormat.fromHexDigits(unit.group(1)) + "");
+    String halved = id.contains("\\u") ? withHalvesUnescaped(id) : id;
     forms.add(halved);
     forms.add(new PersonId(halved).withQuestionMarks().text());
     forms.remove(id);
     return forms;
   }
 
+  private static String withHalvesUnescaped(String id) {
+    return SURROGATE
+        .matcher(id)
+        .replaceAll(unit -> (char) HexFormat.fromHexDigits(unit.group(1)) + "");
+  }
+
+  private static boolean isInteger(String own) {
+    int first = own.startsWith("-") ? 1 : 0;
+    for (int at = first; at < own.length(); at++) {
+      if (own.charAt(at) < '0' || own.charAt(at) > '9') {
+        return false;
+      }
+    }
+    return own.length() > first && own.length() - first <= MOST_DIGITS_OF_LONG;
+  }
+
+  private static boolean isHexadecimal(String own) {
+    return own.startsWith("0") && HEX.matcher(own).matches();
+  }
+
   /** What a record key or header is named, if its bytes are this hexadecimal id and spell text. */
   static Optional<String> asText(String id) {
     String kind = kindOf(id);
     String own = id.substring(kind.length());
-    return HEX.matcher(own).matches()
+    return isHexadecimal(own)
         ? text(HexFormat.of().parseHex(own, 2, own.length())).map(text -> kind + text)
         : Optional.empty();
   }
@@ -107,9 +130,6 @@ final class OtherForms {
 
   /** Every mix of cases that there is room for: by letter, by word, or else of the whole. */
   private static List<String> cases(String own, int most) {
-    if (INTEGER.matcher(own).matches()) {
-      return List.of(own);
-    }
     for (Pattern unit : List.of(LETTER, WORD)) {
       List<MatchResult> parts = unit.matcher(own).results().toList();
       if (Math.pow(unit == LETTER ? 2 : 3, parts.size()) <= most) {
@@ -141,31 +161,34 @@ final class OtherForms {
   }
 
   /** The binary record keys that an id may have come from. */
-  private static Stream<byte[]> bytesOf(String own) {
-    if (HEX.matcher(own).matches()) {
-      return Stream.of(HexFormat.of().parseHex(own, 2, own.length()));
+  private static List<byte[]> bytesOf(String own) {
+    if (isHexadecimal(own)) {
+      return List.of(HexFormat.of().parseHex(own, 2, own.length()));
     }
     Matcher uuid = UUID_IN_ANY_FORM.matcher(own);
-    if (uuid.matches()) {
-      return Stream.of(HexFormat.of().parseHex(uuid.group(1).replace("-", "")));
-    }
-    if (!INTEGER.matcher(own).matches() || new BigInteger(own).bitLength() >= Long.SIZE) {
-      return Stream.empty();
+    return uuid.matches()
+        ? List.of(HexFormat.of().parseHex(uuid.group(1).replace("-", "")))
+        : List.of();
+  }
+
+  private static List<byte[]> bytesOfInteger(String own) {
+    if (own.length() >= MOST_DIGITS_OF_LONG && new BigInteger(own).bitLength() >= Long.SIZE) {
+      return List.of();
     }
     long number = Long.parseLong(own);
     byte[] wide = ByteBuffer.allocate(Long.BYTES).putLong(number).array();
     return number == (int) number
-        ? Stream.of(wide, Arrays.copyOfRange(wide, Integer.BYTES, Long.BYTES))
-        : Stream.of(wide);
+        ? List.of(wide, Arrays.copyOfRange(wide, Integer.BYTES, Long.BYTES))
+        : List.of(wide);
   }
 
   /** The names that policies can give to a binary id. */
-  private static Stream<String> readings(byte[] bytes, boolean rareToo) {
+  private static List<String> readings(byte[] bytes, boolean rareToo) {
     return switch (bytes.length) {
       case Integer.BYTES, Long.BYTES ->
-          Stream.of(asKey(bytes), Long.toString(new BigInteger(bytes).longValue()));
-      case 2 * Long.BYTES -> uuidForms(bytes, rareToo);
-      default -> Stream.of(asKey(bytes));
+          List.of(asKey(bytes), Long.toString(new BigInteger(bytes).longValue()));
+      case 2 * Long.BYTES -> uuidForms(bytes, rareToo).toList();
+      default -> List.of(asKey(bytes));
     };
   }
 
@@ -230,8 +253,12 @@ final class OtherForms {
   }
 
   private static Optional<String> text(byte[] bytes) {
+    for (byte each : bytes) {
+      if (each >= 0 && each < ' ') {
+        return Optional.empty();
+      }
+    }
     return Optional.of(new String(bytes, UTF_8))
-        .filter(text -> text.chars().allMatch(c -> c >= ' '))
         .filter(text -> Arrays.equals(bytes, text.getBytes(UTF_8)));
   }
 }
