@@ -8,6 +8,7 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys.Need;
+import io.shredlog.sealing.KeyBatch;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -81,6 +82,18 @@ class RecordedKeysTest {
     assertThat(told).hasValueBetween(2, 30);
     assertThat(registry.ask(Registry.otherThan(leader), Need.FIND, people.getLast()))
         .isCompletedWithValue(keys.getLast());
+  }
+
+  @Test
+  void aBackfillWithMoreToAskDoesNotWaitForTheBeat() {
+    registry.create(1, "ada");
+    // A shard's share fills five rounds of questions and begins a sixth.
+    KeyBatch crowd = registry.batchOf(Registry.people(0, 256_000));
+
+    CompletableFuture<?> found = registry.keys(1).resolve(crowd, Need.CREATE, Keys.Urgency.BULK);
+    registry.world.runFor(Duration.ofMillis(5 * 50));
+
+    assertThat(found).isCompleted();
   }
 
   @Test

@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class ShardQueue {
-  private static final int MAX_IN_FLIGHT = 4;
   private static final int MAX_WAITING_IDS = 1 << 20;
   private static final Duration LIVE_PATIENCE = Duration.ofSeconds(5);
   private static final Duration AFTER_BULK_TRY = Duration.ofSeconds(2);
@@ -113,7 +112,7 @@ final class ShardQueue {
   }
 
   private synchronized List<PendingLookup> takeQuestion() {
-    if (waiting.isEmpty() || inFlight == MAX_IN_FLIGHT) {
+    if (waiting.isEmpty() || inFlight == LookupRequest.MAX_IN_FLIGHT) {
       return List.of();
     }
     inFlight++;

@@ -24,6 +24,9 @@ final class ExtentCheck {
    */
   private static final long BULK_BEAT_NANOS = Duration.ofMillis(50).toNanos();
 
+  /** A node that waits for this many can ask no more, so a beat would limit its rate. */
+  private static final int MOST_PEOPLE_A_BEAT = LookupRequest.MAX_IN_FLIGHT * LookupRequest.MAX_IDS;
+
   private final Clock clock;
   private final int shard;
   private final LedgerView view;
@@ -39,6 +42,7 @@ final class ExtentCheck {
   // Whoever comes while one record is under way shares the next.
   private boolean recording;
   private boolean nextIsDue;
+  private int peopleWaiting;
   private @Nullable CompletableFuture<Void> nextRecord;
 
   ExtentCheck(
@@ -83,10 +87,15 @@ final class ExtentCheck {
     return check;
   }
 
-  /** Succeeds once the table is whole, and the keepers would notice the loss of that much of it. */
-  CompletableFuture<Void> requireRecorded(ShardExtent extent, Keys.Urgency urgency) {
+  /**
+   * Succeeds once the table is whole, and the keepers would notice the loss of that much of it.
+   *
+   * @param people how many people's keys wait for that
+   */
+  CompletableFuture<Void> requireRecorded(ShardExtent extent, Keys.Urgency urgency, int people) {
     return requireWhole()
-        .thenCompose(_ -> isIdle() || hasRecorded(extent) ? Futures.done() : recordInTurn(urgency));
+        .thenCompose(
+            _ -> isIdle() || hasRecorded(extent) ? Futures.done() : recordInTurn(urgency, people));
   }
 
   private boolean isIdle() {
@@ -101,10 +110,12 @@ final class ExtentCheck {
    * A record waits for the end of the loop's turn, so that all of the node's share one packet and
    * one commit.
    */
-  private synchronized CompletableFuture<Void> recordInTurn(Keys.Urgency urgency) {
+  private synchronized CompletableFuture<Void> recordInTurn(Keys.Urgency urgency, int people) {
     CompletableFuture<Void> turn = nextRecord == null ? new CompletableFuture<>() : nextRecord;
     nextRecord = turn;
-    long rest = urgency == Keys.Urgency.LIVE ? 0 : Math.floorMod(-clock.nanos(), BULK_BEAT_NANOS);
+    peopleWaiting += people;
+    boolean now = urgency == Keys.Urgency.LIVE || peopleWaiting >= MOST_PEOPLE_A_BEAT;
+    long rest = now ? 0 : Math.floorMod(-clock.nanos(), BULK_BEAT_NANOS);
     if (rest > 0) {
       replica.loop().after(Duration.ofNanos(rest), () -> callFor(turn));
     } else {
@@ -143,6 +154,7 @@ final class ExtentCheck {
     CompletableFuture<Void> turn = nextRecord;
     nextRecord = null;
     nextIsDue = false;
+    peopleWaiting = 0;
     recording = true;
     return turn;
   }

@@ -14,6 +14,9 @@ public record LookupRequest(int shard, Kind kind, KeyIds ids) {
   /** The most ids in one question, so that none holds a thread or a loop for long. */
   public static final int MAX_IDS = 2048;
 
+  /** The most questions of one kind that a node has on their way to a shard. */
+  public static final int MAX_IN_FLIGHT = 4;
+
   private static final Duration SHORTEST_BULK_TRY = Duration.ofSeconds(3);
   private static final Duration LONGEST_BULK_TRY = Duration.ofSeconds(30);
   private static final Duration BULK_TRY_PER_NODE = Duration.ofMillis(50);

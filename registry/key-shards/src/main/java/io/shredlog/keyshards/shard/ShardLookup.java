@@ -75,7 +75,8 @@ final class ShardLookup {
         settled =
             commits
                 .admit(strangers.size(), () -> create(strangers))
-                .thenCompose(_ -> shard.requireRecorded(shard.table().extent(), urgency));
+                .thenCompose(
+                    _ -> shard.requireRecorded(shard.table().extent(), urgency, question.size()));
       } else {
         settled = confirmWhole().thenCompose(_ -> shard.requireRecorded(slots));
       }

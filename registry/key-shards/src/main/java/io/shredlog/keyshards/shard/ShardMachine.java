@@ -167,17 +167,17 @@ final class ShardMachine implements StateMachine<Optional<long[]>>, Ledger.Shard
 
   /** See {@link ExtentCheck#requireRecorded}. */
   CompletableFuture<Void> requireRecorded(ShardExtent extent) {
-    return requireRecorded(extent, Keys.Urgency.LIVE);
+    return requireRecorded(extent, Keys.Urgency.LIVE, 0);
   }
 
-  CompletableFuture<Void> requireRecorded(ShardExtent extent, Keys.Urgency urgency) {
+  CompletableFuture<Void> requireRecorded(ShardExtent extent, Keys.Urgency urgency, int people) {
     ExtentCheck witnessing = leading;
     if (witnessing == null) {
       return notLeader();
     }
     return foreign()
         ? CompletableFuture.failedFuture(foreignRefusal())
-        : witnessing.requireRecorded(extent, urgency);
+        : witnessing.requireRecorded(extent, urgency, people);
   }
 
   /** Succeeds once the keys in those slots may be handed out. Only a leader can see to that. */
