@@ -26,6 +26,9 @@ import java.util.stream.LongStream;
 final class TableCheck {
   private static final int STEP = 1 << 14;
 
+  /** Every partition brings its own marks, and each is hashed on from the link before it. */
+  private static final int ROWS_A_LINK = STEP / 64;
+
   /** The keyring in use, and the one that the keepers have just given. */
   record Keyrings(ShardKeyring held, ShardKeyring fresh) {}
 
@@ -39,7 +42,7 @@ final class TableCheck {
   private final Keyrings keyrings;
   private final Erasures erasures;
 
-  /** The chain before each step's first row, worked out again from the rows themselves. */
+  /** The chain before each link's first row, worked out again from the rows themselves. */
   private final long[] chains;
 
   private final Queue<KeyId> keyless = new ArrayBlockingQueue<>(KeyProof.MOST_KEYLESS);
@@ -51,7 +54,7 @@ final class TableCheck {
     this.rows = rows;
     this.keyrings = keyrings;
     this.erasures = erasures;
-    this.chains = new long[rows / STEP + 2];
+    this.chains = new long[rows / ROWS_A_LINK + 1];
   }
 
   /** Does the work in steps of a few milliseconds, on so many threads at once. */
@@ -92,14 +95,15 @@ final class TableCheck {
   }
 
   private boolean beginsWith(TableMark mark) {
-    int step = mark.rows() / STEP;
+    int link = mark.rows() / ROWS_A_LINK;
     return mark.rows() <= rows
-        && table.chain(chains[step], step * STEP, mark.rows()) == mark.chain();
+        && table.chain(chains[link], link * ROWS_A_LINK, mark.rows()) == mark.chain();
   }
 
   private void chain(long from, long to) {
-    int step = (int) (from / STEP);
-    chains[step + 1] = table.chain(chains[step], (int) from, (int) to);
+    for (int link = (int) (from / ROWS_A_LINK); link < to / ROWS_A_LINK; link++) {
+      chains[link + 1] = table.chain(chains[link], link * ROWS_A_LINK, (link + 1) * ROWS_A_LINK);
+    }
   }
 
   private void checkRows(long from, long to) {
