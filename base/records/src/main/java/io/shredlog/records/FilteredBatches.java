@@ -48,11 +48,14 @@ public final class FilteredBatches {
     return out.putInt(BatchHeader.CRC_AT, BatchHeader.checksum(out));
   }
 
-  /** A batch with no records, which moves its reader from one offset to another. */
-  public static ByteBuffer empty(long baseOffset, long endOffset) {
+  /**
+   * A batch with no records, which moves its reader from one offset to another. Of a gap that is
+   * longer than any batch can be, it covers the end.
+   */
+  public static ByteBuffer empty(long fromOffset, long endOffset) {
     var out = ByteBuffer.allocate(BatchHeader.SIZE);
     int none = -1;
-    out.putLong(baseOffset)
+    out.putLong(Math.max(fromOffset, endOffset - Integer.MAX_VALUE))
         .putInt(0)
         .putInt(none)
         .put(BatchHeader.MAGIC)

@@ -338,6 +338,19 @@ class SkippingTest {
   }
 
   @Test
+  void oneEmptyBatchTakesAReaderOverTheLongestGap() {
+    var log = LogWorld.plaintext(15);
+    var load =
+        new Appender.Load(
+            log.streamId(), ORDERS, 0, List.of(batch("only")), LostOffsets.SKIP, false);
+    assertThat(log.world.await(log.appender().load(load)).outcome()).isEqualTo(Outcome.OK);
+
+    Fetch.Part part = log.fetch(LogWorld.fetchOf("reader", 1, 1 << 20, true));
+
+    assertThat(part.batches()).map(BatchHeader::lastOffset).containsExactly(LostOffsets.SKIP - 1);
+  }
+
+  @Test
   void theOffsetsThatAStreamHadYetToSkipCountAsUsed() {
     var log = LogWorld.plaintext(9);
     Metadata metadata = log.cluster.context(1).metadata();

@@ -180,7 +180,7 @@ final class TableClients {
               node -> Site.partitions(node).fetch(fetch).thenApply(Fetch.Answer::release))
           .thenApply(parts -> take(site, parts.getFirst()))
           .thenCompose(
-              // A recovery's gap takes hundreds of empty batches, between which no client rests.
+              // No client rests after the empty batch that takes it over a recovery's gap.
               ended ->
                   !ended && position - from > GAP_OFFSETS
                       ? fetchFrom(site)
