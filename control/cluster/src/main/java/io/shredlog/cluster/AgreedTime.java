@@ -90,23 +90,26 @@ public final class AgreedTime {
   }
 
   /**
-   * The {@link #known} time. If there is none, or this node's clock is far from it, the others are
-   * asked first: they may have been set too.
+   * The {@link #known} time. If there is none, or this node's clock is far from it, the others may
+   * have been set too, so only those count who answer again.
    */
   public CompletableFuture<Long> awaitKnown() {
-    return awaitKnown(URGENT_TRIES);
+    OptionalLong known = known();
+    return known.isPresent() && !isSkewed(known.getAsLong())
+        ? CompletableFuture.completedFuture(known.getAsLong())
+        : awaitHeardSince(env.clock().nanos(), URGENT_TRIES);
   }
 
-  private CompletableFuture<Long> awaitKnown(int tries) {
-    OptionalLong known = known();
-    if (known.isPresent() && (tries < URGENT_TRIES || !isSkewed(known.getAsLong()))) {
-      return CompletableFuture.completedFuture(known.getAsLong());
+  private CompletableFuture<Long> awaitHeardSince(long sinceNanos, int tries) {
+    long[] times = timesSince(sinceNanos);
+    if (isSound(times)) {
+      return CompletableFuture.completedFuture(median(times));
     } else if (tries == 0) {
       return CompletableFuture.failedFuture(Refusal.unavailable(UNKNOWN));
     }
     Loop loop = env.threads().controlLoop();
-    loop.execute(this::ask);
-    return loop.sleep(URGENTLY_ASK_EVERY).thenCompose(_ -> awaitKnown(tries - 1));
+    loop.execute(() -> ask(tries < URGENT_TRIES ? 1 : 0));
+    return loop.sleep(URGENTLY_ASK_EVERY).thenCompose(_ -> awaitHeardSince(sinceNanos, tries - 1));
   }
 
   /** Where a wrong time does no harm: the {@link #known} time, or else this node's own. */
@@ -116,11 +119,15 @@ public final class AgreedTime {
 
   /** This node's clock and those lately heard, in order. */
   private long[] times() {
+    return timesSince(env.clock().nanos() - TRUSTED_NANOS);
+  }
+
+  private long[] timesSince(long sinceNanos) {
     long now = env.clock().nanos();
     return LongStream.concat(
             LongStream.of(env.clock().epochMillis()),
             readings.values().stream()
-                .filter(reading -> now - reading.atNanos < TRUSTED_NANOS)
+                .filter(reading -> reading.atNanos - sinceNanos > 0)
                 .mapToLong(reading -> reading.at(now)))
         .sorted()
         .toArray();
@@ -135,14 +142,19 @@ public final class AgreedTime {
     return times.length > 2 || (times.length == 2 && times[1] - times[0] <= MOST_SKEW.toMillis());
   }
 
-  /** Asks those who answered last time and, in place of the silent, the next nodes in turn. */
   private void ask() {
+    ask(0);
+  }
+
+  /** Asks those who answered last time and, in place of the silent, the next nodes in turn. */
+  private void ask(int leastOthers) {
     long now = env.clock().nanos();
     readings.values().removeIf(reading -> now - reading.atNanos >= TRUSTED_NANOS);
     checkOwnClock();
     List<NodeId> known = readings.keySet().stream().sorted().toList();
     known.forEach(this::ask);
-    if (known.size() < WITNESSES) {
+    int wanted = Math.max(leastOthers, WITNESSES - known.size());
+    if (wanted > 0) {
       List<NodeId> others =
           Stream.concat(metadata.image().all(NodeInfo.TABLE).stream(), keepers.all().stream())
               .map(NodeInfo::id)
@@ -152,7 +164,7 @@ public final class AgreedTime {
                   Comparator.comparing((NodeId id) -> id.compareTo(env.self()) < 0)
                       .thenComparing(id -> id))
               .toList();
-      for (int more = Math.min(WITNESSES - known.size(), others.size()); more > 0; more--) {
+      for (int more = Math.min(wanted, others.size()); more > 0; more--) {
         ask(others.get(Math.floorMod(turn++, others.size())));
       }
     }

@@ -107,6 +107,22 @@ class KeptPurposesTest {
   }
 
   @Test
+  void theLastReadingsOfSilentNodesBringNoDateForward() {
+    registry.world.runFor(Duration.ofSeconds(15));
+    List<Integer> silent = List.of(2, 3, 101, 102);
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, to, method, _) ->
+                method.equals("clock.now") && silent.contains(to.value()) ? null : Duration.ZERO);
+    pass(Duration.ofDays(365));
+
+    assertThat(registry.erase(ERASED, "ada").kept().getFirst().words())
+        .startsWith("tax until 2038-01-15");
+  }
+
+  @Test
   void onePurposeGoesAloneAndAKeptOneOnlyOnTheRecord() {
     assertThat(erase("ada", "ads", false, null).state()).isEqualTo(ERASED);
     assertThat(receipt("T-2").purpose()).isEqualTo("ads");
