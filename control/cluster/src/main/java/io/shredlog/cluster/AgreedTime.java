@@ -1,6 +1,7 @@
 package io.shredlog.cluster;
 
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
@@ -91,7 +92,7 @@ public final class AgreedTime {
 
   /**
    * The {@link #known} time. If there is none, or this node's clock is far from it, the others may
-   * have been set too, so only those count who answer again.
+   * have been set too, so those who answer again count first.
    */
   public CompletableFuture<Long> awaitKnown() {
     OptionalLong known = known();
@@ -105,7 +106,7 @@ public final class AgreedTime {
     if (isSound(times)) {
       return CompletableFuture.completedFuture(median(times));
     } else if (tries == 0) {
-      return CompletableFuture.failedFuture(Refusal.unavailable(UNKNOWN));
+      return Futures.done().thenApply(_ -> known().orElseThrow(() -> Refusal.unavailable(UNKNOWN)));
     }
     Loop loop = env.threads().controlLoop();
     loop.execute(() -> ask(tries < URGENT_TRIES ? 1 : 0));
