@@ -70,6 +70,29 @@ class TransactionTest {
         .openingOf(producer.epoch.id());
   }
 
+  private void handOverTo(int node) {
+    log.world.runFor(ofSeconds(1));
+    log.world.await(log.replica(log.leader()).replica().transferLeadership(new NodeId(node)));
+    log.world.runUntil("it leads", () -> log.leaderNow().orElse(0) == node);
+  }
+
+  @Test
+  void aReturningLeaderDoesNotWaitForABatchThatWasSentAgainToAnother() {
+    producer.write(0, order("ada"));
+    assertThat(producer.end(false)).isEqualTo(Verdict.OK);
+    assertThat(producer.add(0)).isEqualTo(Verdict.OK);
+    assertThat(producer.send(0, order("ben"), 1)).isNotEqualTo(Outcome.OK);
+    int first = log.leader();
+
+    handOverTo(first % 3 + 1);
+    producer.write(0, order("ben"));
+    handOverTo(first);
+    producer.write(0, order("cy"));
+
+    assertThat(producer.end(true)).isEqualTo(Verdict.OK);
+    assertReads("ben", "cy");
+  }
+
   @Test
   void readersWaitAtAnOpenOneThroughAnElectionAndThenMissNothing() {
     log.append(order("ada"));

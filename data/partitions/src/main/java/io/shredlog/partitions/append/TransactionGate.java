@@ -26,8 +26,11 @@ final class TransactionGate {
           "The batch may be left over from an aborted transaction. Send it again.");
   private static final int MOST = 8192;
 
-  /** The refusal that the connection has given since an abort, and whether it was answered. */
-  private record Asked(short epoch, int aborts, int sequence, boolean answered) {}
+  /**
+   * The refusal that the connection has given since an abort, and whether it was answered. After
+   * its term, the answer may have gone to another leader.
+   */
+  private record Asked(short epoch, int aborts, int sequence, long term, boolean answered) {}
 
   private final LinkedHashMap<Producer, Asked> asked = new LinkedHashMap<>();
   private final long connection;
@@ -52,10 +55,11 @@ final class TransactionGate {
     }
     Opening opening =
         Objects.requireNonNull(partition.participant().openingOf(sequence.producerId()));
-    return opening.aborts() == 0 || isHeard(batch, opening.aborts()) ? null : SEND_AGAIN;
+    long term = partition.replica().status().term();
+    return opening.aborts() == 0 || isHeard(batch, opening.aborts(), term) ? null : SEND_AGAIN;
   }
 
-  private synchronized boolean isHeard(Submission batch, int aborts) {
+  private synchronized boolean isHeard(Submission batch, int aborts, long term) {
     Producer producer = Producer.of(batch);
     Sequence sequence = batch.sequence();
     Asked last = asked.get(producer);
@@ -63,8 +67,8 @@ final class TransactionGate {
     int past = last != null && current ? Sequence.distance(last.sequence, sequence.first()) : -1;
     boolean heard = past == 0 || (last != null && current && last.answered);
     batch.resumesAfterAbort = past == 0 && !sequence.mayBeReused();
-    if (heard || past < 0) {
-      asked.putLast(producer, new Asked(sequence.epoch(), aborts, sequence.first(), heard));
+    if (heard || past < 0 || (last != null && last.term != term)) {
+      asked.putLast(producer, new Asked(sequence.epoch(), aborts, sequence.first(), term, heard));
     }
     if (asked.size() > MOST) {
       asked.pollFirstEntry();
