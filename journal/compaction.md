@@ -96,3 +96,15 @@ One run each, with `memory_mb` at 4,096 and builds on the same cores. They are t
 | Sealed keys | 1 million each | 59 | 10,720 | 2,589 |
 
 Not built: making a piece while the last is committed, and a bitmap of superseded offsets, which would spare the second opening of sealed keys.
+
+## A disk that fills during a pass
+
+Three nodes had 600 MB each, and a table of 342 MB. The pass stopped at the reserve, and `stream compact` said why. The table read right then, and again once there was room and the pass had finished.
+In the simulator, "Group is not available" came only when something else took the last byte of two or three disks. That too ended with the right table.
+
+But the half-made copy raised `disk-full` on all three nodes, which stops every stream's appends. Neither cure was built:
+
+| option | why not |
+|---|---|
+| Begin only with room for the whole log | A log that is mostly superseded would never be compacted on the disk that most needs it. |
+| Estimate the survivors from the map | Likely right, but the leader would need its followers' free space too. |
