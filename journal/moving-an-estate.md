@@ -117,5 +117,17 @@ The first move found [trial-1](bugs/import/trial-1-connect-at-the-source.md) and
 
 **Wrong guess.** In the first, one group missed two payments, and we suspected the copied position. It had itself committed past them at the source as it closed (librdkafka 2.0.2, storing offsets by itself). In the second it stored its own, and missed none.
 
-The second ran on overloaded cores. Its first promotion was refused, since a group's position "could not be stored here yet", and the next succeeded. We did not find why that write failed.
+The second ran on overloaded cores. Its first promotion was refused, since a group's position "could not be stored here yet", and the next succeeded. That is [trial-3](bugs/import/trial-3-a-busy-group-refused-promotion.md).
 The transactional producer timed out in the four minutes between.
+
+### Last orders that were not the newest
+
+After the move, a Streams job's "last order" was not the newest for some buyers. The trial's job regroups six partitions, keyed by order, by their buyers, and keeps whichever order comes last. Nothing orders two partitions, so it can only promise the last of *some* partition.
+We ran it on Kafka alone, then moved it with its 16 topics, and sent 4,000 more orders. This is one run; the first trial's data was not kept.
+
+| | buyers | not the newest | not the last of any partition | an order from before the move, though they have a later one |
+|---|---|---|---|---|
+| Kafka alone | 1,999 | 1,031 | 0 | |
+| After the move | 2,000 | 736 | 0 | 0 |
+
+So it is the job's own doing.

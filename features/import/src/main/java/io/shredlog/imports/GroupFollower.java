@@ -43,6 +43,9 @@ final class GroupFollower implements ImportTask {
   /** Longer than the usual session of a member. */
   private static final long WRITE_ALL_NANOS = Duration.ofMinutes(2).toNanos();
 
+  /** The group is rebalancing or committing here, or its shard is slow. */
+  private static final String UNSTORED = "Its position could not be stored here yet.";
+
   private static final String GONE =
       "The source no longer has it. If that was for a replay, delete the group here too.";
 
@@ -63,6 +66,10 @@ final class GroupFollower implements ImportTask {
       @Nullable Set<String> gone) {
     static Pass failed(String why) {
       return new Pass(why, Map.of(), List.of(), null, null);
+    }
+
+    boolean leftSomeUnstored() {
+      return doubts.containsValue(UNSTORED);
     }
 
     /** A group that was accepted by name before its position went needs the word again. */
@@ -228,7 +235,7 @@ final class GroupFollower implements ImportTask {
         byStream.values().stream().flatMap(of -> of.offsets.stream()).toList();
     for (Committed missed :
         source.await(book.follow(offsets, at -> owner.apply(at).due.contains(at.group())))) {
-      owner.apply(missed).doubts.put(missed.group(), "Its position could not be stored here yet.");
+      owner.apply(missed).doubts.put(missed.group(), UNSTORED);
     }
     if (byStream.values().stream().anyMatch(of -> !of.doubts.isEmpty())) {
       Map<String, Standing> now = source.await(book.standingsHere());

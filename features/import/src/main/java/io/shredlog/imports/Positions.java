@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class Positions implements GroupGate.Voucher {
   // Long enough for a first login to the source, and within clients' request timeouts.
   private static final Duration PASS_WAIT = Duration.ofSeconds(15);
+
+  /** Applications move just before promotion, so their groups are often busy here then. */
+  private static final Duration STORING_WAIT = Duration.ofSeconds(10);
+
   private static final Duration ALARM_LIFE = Duration.ofSeconds(20);
   private static final int GROUPS_NAMED = 10;
   private static final Method<Shard, Pass> SETTLE =
@@ -174,15 +178,25 @@ final class Positions implements GroupGate.Voucher {
       throw Refusal.unavailable("This node has not heard of the import yet. Try again.");
     }
     List<Long> ends = Objects.requireNonNullElse(shard.ends(), row.startOffsets());
-    // The second pass names the doubtful groups, so that those with members here are written too.
+    long deadlineNanos = System.nanoTime() + STORING_WAIT.toNanos();
     return pass(shard.stream(), List.of())
         .thenCompose(
             first ->
                 first.doubts().isEmpty()
                     ? completedFuture(first)
-                    : pass(shard.stream(), first.doubts().keySet()))
+                    : passAgain(shard.stream(), first, deadlineNanos))
         .thenApply(pass -> pass.withUnfinished(row.startOffsets(), ends))
         .whenComplete((_, _) -> book.requireLeading(shard.number()));
+  }
+
+  /** Names the doubtful groups, so that those with members here are written too. */
+  private CompletableFuture<Pass> passAgain(String stream, Pass last, long deadlineNanos) {
+    return pass(stream, last.doubts().keySet())
+        .thenCompose(
+            next ->
+                next.leftSomeUnstored() && System.nanoTime() - deadlineNanos < 0
+                    ? passAgain(stream, next, deadlineNanos)
+                    : completedFuture(next));
   }
 
   private CompletableFuture<Pass> pass(String stream, Collection<String> groups) {

@@ -265,9 +265,12 @@ public final class CommittedOffsets {
     Set<Assignment> moved =
         stored.stream().filter(Stored::own).map(Stored::reading).collect(Collectors.toSet());
     List<CompletableFuture<List<Committed>>> missed = new ArrayList<>();
-    source.stream()
+    var byPending = source.stream()
         .filter(offset -> !moved.contains(new Assignment(offset.group(), offset.stream())))
         .filter(offset -> !present.contains(offset))
+        .collect(Collectors.partitioningBy(offset -> coordinator.hasPendingOffsets(offset.group(), offset.stream())));
+    missed.add(CompletableFuture.completedFuture(byPending.getOrDefault(true, List.of())));
+    byPending.getOrDefault(false, List.of()).stream()
         .collect(Collectors.groupingBy(Committed::group))
         .forEach(
             (group, offsets) -> {
@@ -276,7 +279,7 @@ public final class CommittedOffsets {
                       ? Committer.anyIn(group, rows)
                       : Committer.ADMIN;
               missed.add(
-                  committing.containsKey(group) || coordinator.hasPendingOffsets(group)
+                  committing.containsKey(group)
                       ? CompletableFuture.completedFuture(offsets)
                       : write(offsets, COPIED, as)
                           .handle((error, _) -> error == Errors.NONE ? List.of() : offsets));

@@ -191,15 +191,15 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
         .orElseThrow(Errors.NOT_COORDINATOR::exception);
   }
 
-  /** Whether an open transaction has offsets of the group. Call it on the shard's loop. */
-  boolean hasPendingOffsets(String group) {
+  /** Whether an open transaction has offsets of the group on the stream. Call it on the shard's loop. */
+  boolean hasPendingOffsets(String group, String stream) {
     GroupShard shard = led.get(shardOf(group));
     return shard != null
         && shard.pending().saved().pending().stream()
             .anyMatch(
                 write ->
                     write.row().decoded().key() instanceof OffsetCommitKey key
-                        && key.group().equals(group));
+                        && key.group().equals(group) && key.topic().equals(stream));
   }
 
   /** Whether committed offsets have used up their share of this node's memory. */

@@ -252,6 +252,37 @@ class ImportFaultsTest extends Importing {
   }
 
   @Test
+  void aGroupThatIsCommittingHereDoesNotRefusePromotion() throws Exception {
+    TopicPartition idle = create("job-idle", 1);
+    TopicPartition busy = create("job-busy", 1);
+    for (TopicPartition partition : List.of(idle, busy)) {
+      write(kafka.account("w"), partition.topic(), 0, 10);
+      importTopic(partition.topic());
+      awaitCaughtUp(partition.topic());
+    }
+    Account job = Account.on(cluster, "job");
+    try (var consumer = job.consumer();
+        var producer = job.producer("transactional.id=job", "transaction.timeout.ms=600000")) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(
+          Map.of(busy, new OffsetAndMetadata(9)), consumer.groupMetadata());
+      commitAtSource("job", busy, 6);
+      commitAtSource("job", idle, 7);
+
+      shredlog.run("stream", "promote", "job-idle", "--yes");
+      long began = System.nanoTime();
+      assertThat(shredlog.attempt("stream", "promote", "job-busy", "--yes").text())
+          .contains("could not be stored here yet");
+      assertThat(System.nanoTime() - began).as("its patience").isGreaterThan(10_000_000_000L);
+      producer.abortTransaction();
+      shredlog.run("stream", "promote", "job-busy", "--yes");
+    }
+    assertThat(committedHere("job", idle)).isEqualTo(7);
+    assertThat(committedHere("job", busy)).isEqualTo(6);
+  }
+
+  @Test
   void aGroupThatHasMembersHereIsStillFollowedAfterPromotion() throws Exception {
     shredlog.run("stream", "create", "moved", "--partitions", 1, "--plaintext");
     write(Account.on(cluster, "w"), "moved", 0, 1);
