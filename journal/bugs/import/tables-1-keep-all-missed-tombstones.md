@@ -14,6 +14,6 @@
 **Fix.** A compacted topic's stream always gets its `delete.retention.ms`, and the watch goes by that. The repeated command is refused, as it is for retention.
 A source that denies DescribeConfigs is still not watched, and `import-status` says that its settings are unknown.
 
-**Tests.** `ImportedTableTest`: `anImportThatMayHaveMissedATombstoneStops` and `keepAllIsRefusedForAnImportThatWillBeCompacted`.
+**Tests.** `ImportedTableTest`: `anImportThatMissedATombstoneStops` and `keepAllIsRefusedForAnImportThatWillBeCompacted`.
 
-**Cost.** Such an import asks where the source ends, eight times in each `delete.retention.ms`.
+**Cost.** Such an import asks where the source ends, eight times in each `delete.retention.ms`. [tables-5](tables-5-the-watch-trusted-old-settings.md) later replaced the watch.

@@ -25,7 +25,7 @@ public record Cleanup(
   public static final String COMPACT = "compact";
   public static final String DELETE = "delete";
   public static final String BOTH = COMPACT + "," + DELETE;
-  public static final String TOMBSTONE_TIME = "delete.retention.ms";
+  private static final String TOMBSTONE_TIME = "delete.retention.ms";
 
   private static final String DIRTY_RATIO = "min.cleanable.dirty.ratio";
   private static final String LEAST_LAG = "min.compaction.lag.ms";
@@ -59,11 +59,6 @@ public record Cleanup(
     return !compacts(settings) || valueOf(settings, POLICY).contains(DELETE);
   }
 
-  /** How long a tombstone stays, whatever the other settings are. */
-  public static long tombstoneMillisIn(Map<String, String> settings) {
-    return millis(settings, TOMBSTONE_TIME);
-  }
-
   /** Refuses settings that can't work. */
   public static Cleanup of(Map<String, String> settings) {
     if (!valueOf(settings, POLICY).matches("(compact|delete)( *, *(compact|delete))?")) {
@@ -71,7 +66,7 @@ public record Cleanup(
     }
     var cleanup =
         new Cleanup(
-            tombstoneMillisIn(settings),
+            millis(settings, TOMBSTONE_TIME),
             ratio(settings),
             millis(settings, LEAST_LAG),
             millis(settings, MOST_LAG),

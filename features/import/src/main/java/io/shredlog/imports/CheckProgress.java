@@ -1,7 +1,10 @@
 package io.shredlog.imports;
 
+import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
+import io.shredlog.env.Release;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -14,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param events how many events of each entity type were found equal
  * @param skipped offsets that retention or compaction removed before they could be compared
  * @param last the last event that was compared, if any
+ * @param holes absent if release 0.3.0 may have written the row
  */
 public record CheckProgress(
     String streamId,
@@ -21,7 +25,20 @@ public record CheckProgress(
     long through,
     Map<String, Long> events,
     long skipped,
-    @Nullable Mark last) {
+    @Nullable Mark last,
+    @Nullable Holes holes) {
+
+  /**
+   * The gaps here that the source's compaction made, any of which may have been a tombstone.
+   *
+   * @param end all are below this offset
+   * @param harmlessTo those below this one have left no deleted row here
+   */
+  public record Holes(long end, long harmlessTo) {
+    boolean areInDoubt() {
+      return harmlessTo < end;
+    }
+  }
 
   /**
    * What tells one of the source's events from another that has since taken its offset.
@@ -45,6 +62,7 @@ public record CheckProgress(
             row.startOffsets().get(partition),
             Map.of(),
             0,
+            null,
             null);
     CheckProgress stored = rows.get(TABLE, start.key());
     // Release 0.1.0 kept no mark, so nothing shows that the source still has what it compared.
@@ -64,17 +82,49 @@ public record CheckProgress(
     return through - row.startOffsets().get(partition) > found + skipped;
   }
 
+  /** Release 0.3.0 didn't tell holes from transactions' gaps, so all that it met count. */
+  Holes holesOf(Import row) {
+    return holes != null ? holes : new Holes(metGaps(row) ? through : 0, 0);
+  }
+
+  /** Adds to what is known of the holes. */
+  CheckProgress knowing(Import row, Holes more) {
+    Holes known = holesOf(row);
+    return with(
+        new Holes(Math.max(known.end, more.end), Math.max(known.harmlessTo, more.harmlessTo)));
+  }
+
+  private CheckProgress with(@Nullable Holes other) {
+    return new CheckProgress(streamId, partition, through, events, skipped, last, other);
+  }
+
+  /** As {@link #through}, but short of the last hole while that holds up promotion. */
+  long vouchedThrough(Import row) {
+    return row.finalOffsets() == null && holesOf(row).areInDoubt() ? holesOf(row).end - 1 : through;
+  }
+
+  void store(MetadataEdit tx) {
+    tx.put(TABLE, key(), Releases.allows(tx.unchecked(), Release.V0_4) ? this : with(null));
+  }
+
   CheckProgress advanced(
       long offset, Map<String, Long> more, long unmatched, @Nullable Mark newest) {
     Map<String, Long> sum = new TreeMap<>(events);
     more.forEach((type, count) -> sum.merge(type, count, Long::sum));
     return new CheckProgress(
-        streamId, partition, offset, sum, skipped + unmatched, newest == null ? last : newest);
+        streamId,
+        partition,
+        offset,
+        sum,
+        skipped + unmatched,
+        newest == null ? last : newest,
+        holes);
   }
 
   CheckProgress skippedTo(long offset) {
     return offset <= through
         ? this
-        : new CheckProgress(streamId, partition, offset, events, skipped + offset - through, last);
+        : new CheckProgress(
+            streamId, partition, offset, events, skipped + offset - through, last, holes);
   }
 }

@@ -2,7 +2,6 @@ package io.shredlog.imports;
 
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.env.Clock;
 import io.shredlog.env.Refusal;
 import io.shredlog.imports.Shares.Share;
 import io.shredlog.imports.SourceReader.Run;
@@ -57,7 +56,6 @@ final class Copier implements ImportTask {
   private final Source source;
   private final Shares shares;
   private final CopyPace pace;
-  private final TombstoneWatch tombstones;
   private final Metadata metadata;
   private final Appender appender;
   private final BatchWriter writer = new BatchWriter(Compression.NONE);
@@ -71,8 +69,7 @@ final class Copier implements ImportTask {
   private @Nullable SourceReader reader;
   private volatile boolean catchingUp;
 
-  Copier(Source source, Shares shares, Metadata metadata, CopyPace pace, Clock clock) {
-    tombstones = new TombstoneWatch(source, metadata, clock);
+  Copier(Source source, Shares shares, Metadata metadata, CopyPace pace) {
     this.pace = pace;
     this.metadata = metadata;
     this.source = source;
@@ -115,7 +112,6 @@ final class Copier implements ImportTask {
   private void copyFrom(SourceReader from, Setbacks setbacks) throws InterruptedException {
     List<Run> runs = from.poll(setbacks);
     pace.count(from.gatheredBytes());
-    tombstones.check(runs, shares, setbacks);
     for (Run run : runs) {
       Import row = shares.of(run.topic()).row();
       setbacks.attempt(row, () -> copy(row, run, setbacks));
@@ -136,6 +132,8 @@ final class Copier implements ImportTask {
     try (var history = new HistoryCheck(source)) {
       history.require(compared, setbacks);
     }
+    begun.forEach(
+        share -> setbacks.attempt(share.row(), () -> share.forgetLostChecks(source, metadata)));
     var purged = Repartitions.purgedTo(source, compared.keySet());
     Map<Import, Map<Integer, Long>> points = new HashMap<>();
     begun.forEach(

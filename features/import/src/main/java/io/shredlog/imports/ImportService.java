@@ -122,7 +122,6 @@ public final class ImportService implements KafkaService.Imports {
       tx.delete(Import.TABLE, row.stream());
       tx.delete(SourceStarts.TABLE, String.valueOf(row.streamId()));
       MovedGroups.forget(tx, row);
-      Level.forget(tx, row);
       tx.unchecked()
           .withPrefix(CheckProgress.TABLE, row.streamId() + "/")
           .forEach(checked -> tx.delete(CheckProgress.TABLE, checked.key()));

@@ -92,12 +92,12 @@ final class ImportWork {
       tasks.add(new SourceMembersWatch(node, source, led));
       tasks.add(new NewPartitionsWatch(node, source, led));
       tasks.add(new LateWriteWatch(source, led, node.alarms()));
-      tasks.add(new LevelWatch(source, led, node.metadata(), node.env().clock()));
+      tasks.add(new TableChecker(node, source, led));
       var pace = new CopyPace(node.metadata(), link);
       int cores = node.env().threads().cores();
       List<Copier> copiers =
           lanes(led, cores / CORES_PER_COPIER)
-              .map(shares -> new Copier(source, shares, node.metadata(), pace, node.env().clock()))
+              .map(shares -> new Copier(source, shares, node.metadata(), pace))
               .toList();
       tasks.addAll(copiers);
       BooleanSupplier copying = () -> copiers.stream().anyMatch(Copier::isCatchingUp);

@@ -32,8 +32,6 @@ record NewPartitionsWatch(NodeContext node, Source source, LedPartitions led)
     List<Long> added = topic.starts(partitions).subList(row.startOffsets().size(), partitions);
     row.requireOf(topic.describe());
     Import grown = row.at(row.source(), joined(row.startOffsets(), added));
-    long now = node.env().clock().epochMillis();
-    long tombstoneMillis = topic.settings().tombstoneMillis();
     source.await(
         node.streams()
             .growMirror(
@@ -45,7 +43,6 @@ record NewPartitionsWatch(NodeContext node, Source source, LedPartitions led)
                     StreamInfo stream = StreamInfo.require(tx, row.stream());
                     tx.put(Import.TABLE, row.stream(), grown);
                     UsedOffsets.noteImport(tx, stream);
-                    Level.begin(tx, grown, row.startOffsets().size(), now, tombstoneMillis);
                     SourceStarts starts = tx.get(SourceStarts.TABLE, stream.id());
                     tx.put(
                         SourceStarts.TABLE,

@@ -5,9 +5,11 @@ import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Objections;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.access.NamePatterns;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.imports.ImportRoutes.Status;
 import io.shredlog.kafka.topics.TopicConfigs;
 import io.shredlog.partitions.SourceStarts;
@@ -133,6 +135,7 @@ final class Promoter implements AutoCloseable {
    */
   List<Status> drain() throws InterruptedException {
     connect();
+    requireGapsCanBeJudged();
     ends.putAll(sourceEnds());
     lap("asking the source");
     awaitCaughtUp();
@@ -245,6 +248,15 @@ final class Promoter implements AutoCloseable {
     return found;
   }
 
+  private void requireGapsCanBeJudged() {
+    Image image = node.metadata().image();
+    for (Import row : rows) {
+      if (Reach.recorded(image, row).checks().stream().anyMatch(checked -> checked.metGaps(row))) {
+        Releases.require(image, Release.V0_4, "Promoting an import whose offsets have gaps");
+      }
+    }
+  }
+
   /** The leaders are asked only about the imports that the metadata says are done. */
   private void awaitCaughtUp() throws InterruptedException {
     long deadlineNanos = System.nanoTime() + DRAIN_WAIT.toNanos();
@@ -301,7 +313,6 @@ final class Promoter implements AutoCloseable {
           setbacks);
     }
     source.requireWhole(some, setbacks);
-    new TombstoneWatch(source, node.metadata(), node.env().clock()).checkUnwatched(some, setbacks);
   }
 
   private void requireNoGrowth() {

@@ -91,7 +91,10 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
   long toCompare(List<Long> ends) {
     List<Long> copied = copied();
     return shortOf(
-        ends, checks.stream().map(c -> Math.min(c.through(), copied.get(c.partition()))).toList());
+        ends,
+        checks.stream()
+            .map(c -> Math.min(c.vouchedThrough(row), copied.get(c.partition())))
+            .toList());
   }
 
   private static long shortOf(List<Long> ends, List<Long> reached) {

@@ -1,5 +1,6 @@
 package io.shredlog.imports;
 
+import io.shredlog.cluster.Metadata;
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.Partition;
 import java.time.Duration;
@@ -33,6 +34,19 @@ final class Shares {
       if (partition(index).state().appendedEnd() > offset) {
         throw Refusal.unavailable("The log has gone on without this reader, which starts again.");
       }
+    }
+
+    /** A log that was recovered or restored is copied again, so its comparison starts afresh. */
+    void forgetLostChecks(Source source, Metadata metadata) {
+      partitions.forEach(
+          (index, partition) -> {
+            CheckProgress checked = CheckProgress.of(metadata.image(), row, index);
+            if (checked.through()
+                > Math.max(partition.state().appendedEnd(), row.startOffsets().get(index))) {
+              source.await(partition.replica().confirmLeadership());
+              source.await(metadata.update(tx -> tx.delete(CheckProgress.TABLE, checked.key())));
+            }
+          });
     }
   }
 

@@ -19,10 +19,16 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.kafka.clients.ApiVersions;
+import org.apache.kafka.clients.ClientUtils;
+import org.apache.kafka.clients.DefaultHostResolver;
+import org.apache.kafka.clients.ManualMetadataUpdater;
+import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
@@ -37,8 +43,11 @@ import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
+import org.apache.kafka.common.utils.Time;
 import org.apache.kafka.common.utils.Utils;
+import org.apache.kafka.common.utils.internals.LogContext;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -263,6 +272,32 @@ final class Source implements AutoCloseable {
   private KafkaConsumer<ByteBuffer, ByteBuffer> consumer(Map<String, ?> more) {
     return new KafkaConsumer<>(
         settings(more), new ByteBufferDeserializer(), new ByteBufferDeserializer());
+  }
+
+  /** A client that sends requests to the brokers that it is told of, with a consumer's settings. */
+  NetworkClient networkClient(Metrics metrics) {
+    var config =
+        new ConsumerConfig(
+            ConsumerConfig.appendDeserializerToConfig(
+                settings(Map.of("receive.buffer.bytes", -1)),
+                new ByteBufferDeserializer(),
+                new ByteBufferDeserializer()));
+    return ClientUtils.createNetworkClient(
+        config,
+        config.getList(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG),
+        config.getString(ConsumerConfig.CLIENT_ID_CONFIG),
+        metrics,
+        "import",
+        new LogContext(),
+        new ApiVersions(),
+        Time.SYSTEM,
+        1,
+        config.getInt(ConsumerConfig.REQUEST_TIMEOUT_MS_CONFIG),
+        null,
+        new ManualMetadataUpdater(),
+        new DefaultHostResolver(),
+        null,
+        null);
   }
 
   /** Whether a consumer's failure may come from one topic's bytes, though it names none. */

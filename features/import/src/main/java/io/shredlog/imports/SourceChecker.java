@@ -1,9 +1,12 @@
 package io.shredlog.imports;
 
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.imports.CheckProgress.Holes;
 import io.shredlog.imports.Shares.Share;
 import io.shredlog.imports.SourceReader.Run;
 import io.shredlog.partitions.EventPage;
@@ -82,6 +85,7 @@ final class SourceChecker implements ImportTask {
   private final Map<String, Checking> byTopic = new HashMap<>();
   private final Map<Integer, Spell> spellsByBroker = new HashMap<>();
   private final HistoryCheck history;
+  private final HoleFinder holes;
   private @Nullable SourceReader reader;
   private CompletableFuture<Void> saving = Futures.done();
   private long savedAtNanos = System.nanoTime();
@@ -93,6 +97,7 @@ final class SourceChecker implements ImportTask {
     this.partitions = shares.led().partitions();
     this.metadata = metadata;
     this.history = new HistoryCheck(source);
+    this.holes = new HoleFinder(source);
   }
 
   @Override
@@ -112,12 +117,18 @@ final class SourceChecker implements ImportTask {
     byTopic.values().forEach(checking -> resumeIfCopied(checking, open));
     long beganNanos = System.nanoTime();
     List<Run> runs = open.poll(setbacks);
+    Set<Run> holed = holedAmong(runs, open, setbacks);
     requireSameHistory(runs, open, setbacks);
     long deadlineNanos = System.nanoTime() + COPY_WAIT_NANOS;
     for (Run run : runs) {
       Checking checking = checkingOf(run);
       setbacks.attempt(
-          checking.share.row(), () -> checkOnceCopied(checking, run, open, deadlineNanos));
+          checking.share.row(),
+          () -> {
+            if (isCopied(checking, run, open, deadlineNanos)) {
+              check(checking, run, holed.contains(run));
+            }
+          });
     }
     if (saving.isDone()
         && System.nanoTime() - savedAtNanos
@@ -145,6 +156,11 @@ final class SourceChecker implements ImportTask {
     return HistoryCheck.truncated(loss.partition());
   }
 
+  private Set<Run> holedAmong(List<Run> runs, SourceReader from, Setbacks setbacks) {
+    return holes.among(
+        runs, from::leaderOf, (run, failure) -> setbacks.add(checkingOf(run).share.row(), failure));
+  }
+
   /** Comes after the reading, so that the source can't change unseen between the two. */
   private void requireSameHistory(List<Run> runs, SourceReader from, Setbacks setbacks) {
     spellsByBroker
@@ -156,7 +172,7 @@ final class SourceChecker implements ImportTask {
       Checking checking = checkingOf(run);
       Spell spell =
           from.leaderOf(run)
-              .map(broker -> spellsByBroker.computeIfAbsent(broker, _ -> new Spell()))
+              .map(broker -> spellsByBroker.computeIfAbsent(broker.id(), _ -> new Spell()))
               .orElseGet(Spell::new);
       heard.add(spell);
       if (!spell.equals(checking.trusted.put(run.partition(), spell))) {
@@ -169,18 +185,18 @@ final class SourceChecker implements ImportTask {
   }
 
   /** A copier that is stuck in one partition must not keep the others from being compared. */
-  private void checkOnceCopied(Checking checking, Run run, SourceReader from, long deadlineNanos) {
+  private static boolean isCopied(
+      Checking checking, Run run, SourceReader from, long deadlineNanos) {
     if (checking.waiting.containsKey(run.partition())) {
-      return;
+      return false;
     }
     long copied = awaitCopied(checking.share.partition(run.partition()), run.to(), deadlineNanos);
-    if (copied >= run.to()) {
-      check(checking, run);
-    } else {
+    if (copied < run.to()) {
       checking.waiting.put(run.partition(), copied);
       checking.trusted.remove(run.partition());
       from.putBack(run);
     }
+    return copied >= run.to();
   }
 
   private static void resumeIfCopied(Checking checking, SourceReader from) {
@@ -217,36 +233,35 @@ final class SourceChecker implements ImportTask {
   private Map<Integer, Long> resumePoints(Checking checking, List<Long> earliest) {
     Import row = checking.share.row();
     Map<Integer, Long> points = new HashMap<>();
+    checking.share.forgetLostChecks(source, metadata);
     checking
         .share
         .partitions()
         .forEach(
             (index, partition) -> {
               checking.copiedFirst.put(index, partition.state().appendedEnd());
-              forgetIfLost(row, partition);
               // Only what was copied may be skipped: the copier must be left to notice a loss.
               long trimmed = Math.min(earliest.get(index), partition.state().appendedEnd());
               CheckProgress checked =
-                  CheckProgress.of(metadata.image(), row, index)
-                      .skippedTo(Math.max(trimmed, partition.state().movedOffset()));
+                  skip(row, index, Math.max(trimmed, partition.state().movedOffset()));
               checking.progress.put(index, checked);
               points.put(index, checked.through());
             });
     return points;
   }
 
-  /** A log that was recovered or restored is copied again, so its comparison starts afresh. */
-  private void forgetIfLost(Import row, Partition partition) {
-    int index = partition.id().index();
+  /** The source can't say any more whether what it has trimmed had holes. */
+  private CheckProgress skip(Import row, int index, long offset) {
     CheckProgress checked = CheckProgress.of(metadata.image(), row, index);
-    if (checked.through()
-        > Math.max(partition.state().appendedEnd(), row.startOffsets().get(index))) {
-      source.await(partition.replica().confirmLeadership());
-      source.await(metadata.update(tx -> tx.delete(CheckProgress.TABLE, checked.key())));
-    }
+    boolean doubtful =
+        offset > checked.through()
+            && source
+                .topic(row.topic())
+                .isOutlivedBy(StreamInfo.require(metadata.image(), row.stream()));
+    return checked.knowing(row, new Holes(doubtful ? offset : 0, 0)).skippedTo(offset);
   }
 
-  private void check(Checking checking, Run run) {
+  private void check(Checking checking, Run run, boolean holed) {
     Partition partition = checking.share.partition(run.partition());
     var view = new View(partition.state().oldestGeneration(), true, true);
     var comparison =
@@ -268,9 +283,14 @@ final class SourceChecker implements ImportTask {
     if (comparison.unmatched() > 0 && !source.topic(run.topic()).settings().mayCompact()) {
       throw HistoryCheck.truncated(run.partition());
     }
+    // A hole that was made after the copy has taken nothing from us.
+    var met = new Holes(holed && run.gaps() > comparison.unmatched() ? run.to() : 0, 0);
     checking.progress.computeIfPresent(
         run.partition(),
-        (_, checked) -> checked.advanced(run.to(), equal, comparison.unmatched(), run.last()));
+        (_, checked) ->
+            checked
+                .knowing(checking.share.row(), met)
+                .advanced(run.to(), equal, comparison.unmatched(), run.last()));
   }
 
   /** Gives where the log ends, once that is at the offset or the time is up. */
@@ -287,6 +307,11 @@ final class SourceChecker implements ImportTask {
   private record News(Import row, CheckProgress checked) {
     boolean isAheadOf(Rows rows) {
       return checked.through() > CheckProgress.of(rows, row, checked.partition()).through();
+    }
+
+    /** Keeps what the {@link TableChecker} has found meanwhile. */
+    void store(MetadataEdit tx) {
+      checked.knowing(row, CheckProgress.of(tx, row, checked.partition()).holesOf(row)).store(tx);
     }
   }
 
@@ -308,7 +333,7 @@ final class SourceChecker implements ImportTask {
             tx -> {
               for (News one : news) {
                 if (one.isAheadOf(tx)) {
-                  tx.put(CheckProgress.TABLE, one.checked.key(), one.checked);
+                  one.store(tx);
                 }
               }
             });
@@ -319,7 +344,8 @@ final class SourceChecker implements ImportTask {
     byTopic.clear();
     shares.forget();
     try (var _ = reader;
-        var _ = history) {
+        var _ = history;
+        var _ = holes) {
       reader = null;
     }
   }

@@ -22,6 +22,8 @@ import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
 import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.Node;
+import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.apache.kafka.common.header.Header;
@@ -50,6 +52,11 @@ final class SourceReader implements AutoCloseable {
       CheckProgress.@Nullable Mark last) {
     TopicPartition place() {
       return new TopicPartition(topic, partition);
+    }
+
+    /** How many of its offsets have no event. */
+    long gaps() {
+      return (to - from) - (end - first);
     }
   }
 
@@ -161,10 +168,10 @@ final class SourceReader implements AutoCloseable {
   }
 
   /** The broker that a run's partition is being read from, if the client knows of one. */
-  Optional<Integer> leaderOf(Run run) {
+  Optional<Node> leaderOf(Run run) {
     return consumer.partitionsFor(run.topic).stream()
         .filter(info -> info.partition() == run.partition && info.leader() != null)
-        .map(info -> info.leader().id())
+        .map(PartitionInfo::leader)
         .findAny();
   }
 
@@ -179,6 +186,11 @@ final class SourceReader implements AutoCloseable {
           REST_PER_PARTITION.multipliedBy(
               Math.min(MOST_PARTITIONS_RESTED_FOR, readers * positions.size())));
     }
+  }
+
+  /** Where a partition's committed events end now. The source compacts nothing past that. */
+  long endOf(TopicPartition partition) {
+    return Objects.requireNonNull(consumer.endOffsets(List.of(partition)).get(partition));
   }
 
   /** The size of what the last poll gave. */

@@ -1,5 +1,6 @@
 package io.shredlog.imports;
 
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,11 @@ record SourceTopic(Source source, String name) {
 
   TopicSettings settings() {
     return source.settingsOf(List.of(name)).apply(name);
+  }
+
+  /** Whether the topic may be a table, of which that stream keeps even the rows that it trims. */
+  boolean isOutlivedBy(StreamInfo stream) {
+    return stream.keptMillis() == 0 && stream.keptBytes() == 0 && settings().mayCompact();
   }
 
   List<Long> starts(int partitions) {

@@ -1,6 +1,5 @@
 package io.shredlog.imports;
 
-import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
@@ -142,15 +141,6 @@ final class Starter {
     Import following = row.following(stream.id(), address, topicId);
     tx.put(Import.TABLE, stream.name(), following);
     UsedOffsets.noteImport(tx, stream);
-    if (row.streamId() == null) {
-      String kept = stream.topicSettings().get(Cleanup.TOMBSTONE_TIME);
-      Level.begin(
-          tx,
-          following,
-          0,
-          row.claimedAtMillis(),
-          kept == null ? Long.MAX_VALUE : Long.parseLong(kept));
-    }
     if (tx.get(SourceStarts.TABLE, stream.id()) == null) {
       tx.put(SourceStarts.TABLE, stream.id(), new SourceStarts(row.startOffsets()));
     }

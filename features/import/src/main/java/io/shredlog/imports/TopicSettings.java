@@ -54,21 +54,13 @@ record TopicSettings(@Nullable Config config) {
         keepAll ? 0 : retentionMillis(),
         keepAll ? 0 : retentionBytes(),
         appendTime(),
-        isCompacted() ? compaction(keepAll) : null);
+        isCompacted() && !keepAll ? compaction() : null);
   }
 
-  /**
-   * The tombstones' time is always there, since the first {@link Level}s take it from the stream.
-   */
-  private Map<String, String> compaction(boolean keepAll) {
+  private Map<String, String> compaction() {
     var settings = new TreeMap<>(Cleanup.DEFAULTS);
     settings.replaceAll(this::value);
-    settings
-        .entrySet()
-        .removeIf(
-            one ->
-                !one.getKey().equals(Cleanup.TOMBSTONE_TIME)
-                    && (keepAll || Cleanup.DEFAULTS.entrySet().contains(one)));
+    settings.entrySet().removeAll(Cleanup.DEFAULTS.entrySet());
     return settings;
   }
 
@@ -90,11 +82,6 @@ record TopicSettings(@Nullable Config config) {
 
   boolean areHidden() {
     return config == null;
-  }
-
-  /** How long the source keeps a tombstone, which is for ever unless it is known to compact. */
-  long tombstoneMillis() {
-    return isCompacted() ? Cleanup.tombstoneMillisIn(compaction(true)) : Long.MAX_VALUE;
   }
 
   boolean mayCompact() {

@@ -279,7 +279,7 @@ class SourceTopicTest {
 
   private static List<CheckProgress> comparedThrough(long end) {
     return List.of(
-        new CheckProgress("ab", 0, end, Map.of(), 0, new CheckProgress.Mark(end - 1, 1, 0)));
+        new CheckProgress("ab", 0, end, Map.of(), 0, new CheckProgress.Mark(end - 1, 1, 0), null));
   }
 
   private void lead(int id, long end) {

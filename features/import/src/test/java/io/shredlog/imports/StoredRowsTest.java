@@ -71,14 +71,14 @@ class StoredRowsTest {
   @Test
   void itsComparisonStillOpens() {
     assertStored(
-        new CheckProgress("ab", 2, 9, Map.of("order", 5L), 3, null),
+        new CheckProgress("ab", 2, 9, Map.of("order", 5L), 3, null, null),
         CheckProgress.class,
         "v2hzdHJlYW1JZGJhYmlwYXJ0aXRpb24CZ3Rocm91Z2gJZmV2ZW50c79lb3JkZXIF/2dza2lwcGVkA/8=");
   }
 
   @Test
   void aComparisonThatKeptNoLastEventStartsAgainUnlessItsImportIsPromoted() {
-    var stored = new CheckProgress("ab", 0, 9, Map.of("order", 5L), 3, null);
+    var stored = new CheckProgress("ab", 0, 9, Map.of("order", 5L), 3, null, null);
     var rows =
         new Rows() {
           @Override
@@ -108,7 +108,7 @@ class StoredRowsTest {
             null);
 
     assertThat(CheckProgress.of(rows, row, 0))
-        .isEqualTo(new CheckProgress("ab", 0, 1, Map.of(), 0, null));
+        .isEqualTo(new CheckProgress("ab", 0, 1, Map.of(), 0, null, null));
     assertThat(CheckProgress.of(rows, row.promotedAt(List.of(9L), row.groups()), 0))
         .isEqualTo(stored);
   }

@@ -265,10 +265,13 @@ public final class CommittedOffsets {
     Set<Assignment> moved =
         stored.stream().filter(Stored::own).map(Stored::reading).collect(Collectors.toSet());
     List<CompletableFuture<List<Committed>>> missed = new ArrayList<>();
-    var byPending = source.stream()
-        .filter(offset -> !moved.contains(new Assignment(offset.group(), offset.stream())))
-        .filter(offset -> !present.contains(offset))
-        .collect(Collectors.partitioningBy(offset -> coordinator.hasPendingOffsets(offset.group(), offset.stream())));
+    var byPending =
+        source.stream()
+            .filter(offset -> !moved.contains(new Assignment(offset.group(), offset.stream())))
+            .filter(offset -> !present.contains(offset))
+            .collect(
+                Collectors.partitioningBy(
+                    offset -> coordinator.hasPendingOffsets(offset.group(), offset.stream())));
     missed.add(CompletableFuture.completedFuture(byPending.getOrDefault(true, List.of())));
     byPending.getOrDefault(false, List.of()).stream()
         .collect(Collectors.groupingBy(Committed::group))

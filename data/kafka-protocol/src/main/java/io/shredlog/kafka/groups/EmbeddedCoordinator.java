@@ -191,7 +191,10 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
         .orElseThrow(Errors.NOT_COORDINATOR::exception);
   }
 
-  /** Whether an open transaction has offsets of the group on the stream. Call it on the shard's loop. */
+  /**
+   * Whether an open transaction has offsets of the group on the stream. Call it on the shard's
+   * loop.
+   */
   boolean hasPendingOffsets(String group, String stream) {
     GroupShard shard = led.get(shardOf(group));
     return shard != null
@@ -199,7 +202,8 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
             .anyMatch(
                 write ->
                     write.row().decoded().key() instanceof OffsetCommitKey key
-                        && key.group().equals(group) && key.topic().equals(stream));
+                        && key.group().equals(group)
+                        && key.topic().equals(stream));
   }
 
   /** Whether committed offsets have used up their share of this node's memory. */

@@ -39,7 +39,7 @@ public final class KeyMap {
   }
 
   /** Forgets every key, for a stretch that starts at an offset. */
-  void clear(long start) {
+  public void clear(long start) {
     from = start;
     room = (int) (slots * MOST_LOAD);
     Stream.of(pieces).forEach(piece -> Arrays.fill(piece, 0));
@@ -61,7 +61,7 @@ public final class KeyMap {
   }
 
   /** Notes a key's later offset. Gives false if there is no room for the key, or for the offset. */
-  boolean put(long hi, long lo, long offset) {
+  public boolean put(long hi, long lo, long offset) {
     int slot = find(hi, lo);
     long[] piece = pieces[slot >>> PIECE_SHIFT];
     int at = 2 * (slot & (PIECE_SLOTS - 1));
@@ -74,7 +74,7 @@ public final class KeyMap {
   }
 
   /** The key's last offset, or -1. */
-  long get(long hi, long lo) {
+  public long get(long hi, long lo) {
     int slot = find(hi, lo);
     long stored = pieces[slot >>> PIECE_SHIFT][2 * (slot & (PIECE_SLOTS - 1)) + 1];
     return stored == 0 ? -1 : from + (stored & OFFSET_BITS) - 1;

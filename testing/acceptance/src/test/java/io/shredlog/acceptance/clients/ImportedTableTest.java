@@ -9,6 +9,7 @@ import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -16,9 +17,10 @@ import java.util.function.Supplier;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.admin.RecordsToDelete;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.resource.ResourceType;
@@ -121,65 +123,141 @@ class ImportedTableTest extends SharedCluster {
     Tables.run(cluster, "stream delete regretted --yes");
   }
 
+  private static void set(String topic, String name, String value) throws Exception {
+    try (var admin = source.admin()) {
+      var change = new AlterConfigOp(new ConfigEntry(name, value), AlterConfigOp.OpType.SET);
+      var resource = new ConfigResource(ConfigResource.Type.TOPIC, topic);
+      admin.incrementalAlterConfigs(Map.of(resource, List.of(change))).all().get();
+    }
+  }
+
+  private static void requireStop(String topic) {
+    Program.await(
+        () -> {
+          assertThat(cluster.shredlog().attempt("stream", "promote", topic, "--yes").exitCode())
+              .as("the promotion of " + topic)
+              .isNotZero();
+          return status(topic).contains("A deleted row could come back");
+        },
+        () -> status(topic));
+    Tables.run(cluster, "stream delete " + topic + " --yes");
+  }
+
   @Test
-  void anImportThatMayHaveMissedATombstoneStops() throws Exception {
-    List<String> topics = List.of("hasty", "kept-whole", "altered", "lowered", "hidden");
+  void anImportThatMissedATombstoneStops() throws Exception {
+    List<String> topics =
+        List.of("raised", "uncompacted", "sealed", "kept-whole", "trimmed", "altered", "hidden");
     var secured = kafka.securedAddress() + " --source-config " + kafka.securedSettings("right");
     try (var admin = source.admin()) {
       ApacheKafka.deny(admin, ResourceType.TOPIC, "hidden", AclOperation.DESCRIBE_CONFIGS);
     }
     for (String topic : topics) {
-      create(topic, topic.equals("lowered") ? 600_000 : 2000);
-      if (topic.equals("hidden")) {
-        try (var producer = source.producer()) {
-          producer.send(new ProducerRecord<>(topic, "8", "row")).get();
-        }
-        Tables.run(cluster, "stream import hidden --topic hidden --from " + secured);
-      } else {
-        Tables.churn(source, topic, -1);
-        awaitCleaning(topic, row -> row.offset() < 200);
-        importTopic(topic, topic.equals("kept-whole") ? " --keep-all" : "");
+      create(topic, 600_000);
+      Tables.churn(source, topic, -1);
+      awaitCleaning(topic, row -> row.offset() < 200);
+      switch (topic) {
+        case "hidden" ->
+            Tables.run(cluster, "stream import hidden --topic hidden --from " + secured);
+        case "sealed" -> importTopic(topic, " --policy " + Tables.file(cluster, Tables.BY_KEY));
+        case "kept-whole", "trimmed" -> importTopic(topic, " --keep-all");
+        default -> importTopic(topic, "");
       }
       awaitCopy(topic);
     }
     Tables.run(cluster, "stream alter altered --no-compact");
 
     Server.killTogether(cluster.nodes());
-    try (var admin = source.admin()) {
-      var lower =
-          new AlterConfigOp(
-              new ConfigEntry("delete.retention.ms", "2000"), AlterConfigOp.OpType.SET);
-      var topic = new ConfigResource(ConfigResource.Type.TOPIC, "lowered");
-      admin.incrementalAlterConfigs(Map.of(topic, List.of(lower))).all().get();
-    }
-    try (var producer = source.producer()) {
-      topics.forEach(topic -> producer.send(new ProducerRecord<>(topic, "8", null)));
-    }
-    topics.forEach(topic -> awaitCleaning(topic, row -> row.key().equals("8")));
-    cluster.restart();
-    Program.await(
-        () ->
-            cluster
-                .shredlog()
-                .attempt("alarms")
-                .text()
-                .contains("Allow the import DescribeConfigs"),
-        () -> status("hidden"));
-    assertThat(here("hidden")).doesNotContainKey("tick");
-    try (var admin = source.admin()) {
-      admin.deleteAcls(List.of(AclBindingFilter.ANY)).all().get();
-    }
-    for (String topic : topics) {
+    try (var producer = source.producer();
+        var admin = source.admin()) {
+      for (String topic : topics) {
+        set(topic, "delete.retention.ms", "100");
+        producer.send(new ProducerRecord<>(topic, "8", null)).get();
+        awaitCleaning(topic, row -> row.key().equals("8"));
+        set(topic, "delete.retention.ms", "600000");
+      }
+      set("uncompacted", "cleanup.policy", "delete");
+      set("trimmed", "cleanup.policy", "compact,delete");
+      var pastTheRow = Map.of(new TopicPartition("trimmed", 0), RecordsToDelete.beforeOffset(250));
       Program.await(
-          () -> status(topic).contains("A deleted row could come back"), () -> status(topic));
-      assertThat(cluster.shredlog().attempt("stream", "promote", topic, "--yes").exitCode())
-          .isNotZero();
-      Tables.run(cluster, "stream delete " + topic + " --yes");
+          () ->
+              admin
+                  .deleteRecords(pastTheRow)
+                  .all()
+                  .toCompletionStage()
+                  .handle((_, failure) -> failure == null)
+                  .toCompletableFuture()
+                  .join(),
+          () -> "the trim");
+    } finally {
+      cluster.restart();
     }
+    topics.forEach(ImportedTableTest::requireStop);
   }
 
   @Test
-  void anImportThatMayHaveMissedOneBeforeAnUpgradeStops() throws Exception {
+  void anImportThatMissedOnlyWhatNoLongerMattersIsPromoted() throws Exception {
+    create("lucky", 100);
+    Tables.churn(source, "lucky", -1);
+    importTopic("lucky", "");
+    awaitCopy("lucky");
+
+    Server.killTogether(cluster.nodes());
+    try (var producer = source.producer()) {
+      producer.send(new ProducerRecord<>("lucky", "8", null));
+      producer.send(new ProducerRecord<>("lucky", "brief", "row"));
+      producer.send(new ProducerRecord<>("lucky", "brief", null));
+      producer.send(new ProducerRecord<>("lucky", "8", "again")).get();
+      awaitCleaning("lucky", row -> row.value() == null);
+    } finally {
+      cluster.restart();
+    }
+    Program.await(
+        () -> cluster.shredlog().attempt("stream", "promote", "lucky", "--yes").exitCode() == 0,
+        () -> status("lucky"));
+    assertThat(here("lucky")).isEqualTo(Tables.fold(source, "lucky"));
+    Tables.run(cluster, "stream delete lucky --yes");
+  }
+
+  /** Such a reading would fall in the stop of writes, since the log ends with a marker. */
+  @Test
+  void transactionsGapsCostNoReadingOfTheTable() throws Exception {
+    create("ledger", 600_000);
+    set("ledger", "min.compaction.lag.ms", "3600000");
+    create("cleaned", 600_000);
+    Tables.churn(source, "cleaned", -1);
+    awaitCleaning("cleaned", row -> row.offset() < 200);
+    try (var producer = source.producer("transactional.id=ledger")) {
+      producer.initTransactions();
+      for (int n = 0; n < 6; n++) {
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>("ledger", "" + n, "row")).get();
+        if (n % 2 == 0) {
+          producer.abortTransaction();
+        } else {
+          producer.commitTransaction();
+        }
+      }
+    }
+    for (String topic : List.of("ledger", "cleaned")) {
+      importTopic(topic, "");
+      Program.await(
+          () -> cluster.shredlog().attempt("stream", "promote", topic, "--yes").exitCode() == 0,
+          () -> status(topic));
+      Tables.run(cluster, "stream delete " + topic + " --yes");
+    }
+    assertThat(logs()).contains("the table of cleaned").doesNotContain("the table of ledger");
+  }
+
+  private static String logs() throws IOException {
+    var all = new StringBuilder();
+    for (Server node : cluster.nodes()) {
+      all.append(Files.readString(cluster.folder().resolve("logs/" + node.name() + ".log")));
+    }
+    return all.toString();
+  }
+
+  @Test
+  void anImportThatMissedOneBeforeAnUpgradeStops() throws Exception {
     create("outrun", 2000);
     create("gapless", 2000);
     try (var old = LocalCluster.start(EarlierRelease.require("0.3.0").launcher(), List.of());

@@ -1,0 +1,211 @@
+package io.shredlog.imports;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import io.shredlog.imports.CheckProgress.Holes;
+import io.shredlog.imports.SourceReader.Run;
+import io.shredlog.partitions.EventPage;
+import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.View;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.TopicPartition;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops an import that has missed a tombstone, and so kept a deleted row. It compares a partition's
+ * table with the source's once the {@link SourceChecker} has met {@link Holes} in it, and promotion
+ * waits for that. An import that keeps ahead of the source's cleaner meets no more.
+ */
+final class TableChecker implements ImportTask {
+  private static final Logger LOG = LoggerFactory.getLogger(TableChecker.class);
+  private static final Duration PERIOD = Duration.ofMillis(250);
+  private static final long SILENCE_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final int PAGE_BYTES = 2 << 20;
+  private static final int PARTS_OF_MEMORY = 64;
+
+  private record Doubt(Import row, Partition partition) {
+    int index() {
+      return partition.id().index();
+    }
+  }
+
+  private final NodeContext node;
+  private final Source source;
+  private final LedPartitions led;
+
+  /**
+   * Where the source ended when each doubt arose. Until the log is there, more holes are likely.
+   */
+  private final Map<Doubt, Long> awaitedEnds = new HashMap<>();
+
+  TableChecker(NodeContext node, Source source, LedPartitions led) {
+    this.node = node;
+    this.source = source;
+    this.led = led;
+  }
+
+  @Override
+  public void step(Setbacks setbacks) throws InterruptedException {
+    Thread.sleep(PERIOD);
+    if (!Releases.allows(node.metadata().image(), Release.V0_4)) {
+      return;
+    }
+    List<Doubt> doubts =
+        led.imports().get().stream()
+            .filter(Import::isCopying)
+            .flatMap(row -> led.of(row).stream().map(partition -> new Doubt(row, partition)))
+            .filter(doubt -> progressOf(doubt).holesOf(doubt.row).areInDoubt())
+            .toList();
+    awaitedEnds.keySet().retainAll(doubts);
+    for (Doubt doubt : doubts) {
+      setbacks.attempt(
+          doubt.row,
+          () -> {
+            if (progressOf(doubt).through() >= awaitedEnds.computeIfAbsent(doubt, this::endOf)) {
+              settle(doubt);
+            }
+          });
+    }
+  }
+
+  private CheckProgress progressOf(Doubt doubt) {
+    return CheckProgress.of(node.metadata().image(), doubt.row, doubt.index());
+  }
+
+  private long endOf(Doubt doubt) {
+    return source
+        .offsets(Import.topicsOf(List.of(doubt.row)), OffsetSpec.latest())
+        .apply(doubt.row.topic())
+        .get(doubt.index());
+  }
+
+  private void settle(Doubt doubt) {
+    Import row = doubt.row;
+    long beganNanos = System.nanoTime();
+    long holesEnd = progressOf(doubt).holesOf(row).end();
+    SourceTopic topic = source.topic(row.topic());
+    boolean trimmedToo =
+        topic.isOutlivedBy(StreamInfo.require(node.metadata().image(), row.stream()));
+    // An erasure, or a cleaning that overtakes the reading, can mislead one comparison.
+    for (int tries = 0; tries < 2; tries++) {
+      if (!OrphanRows.exist(
+          node.memoryBytes() / PARTS_OF_MEMORY,
+          holesEnd,
+          orphans -> read(doubt, trimmedToo, orphans))) {
+        acquit(doubt, holesEnd);
+        LOG.info(
+            "Compared the table of {} with its source's in {} ms.",
+            doubt.partition.id(),
+            Duration.ofNanos(System.nanoTime() - beganNanos).toMillis());
+        return;
+      }
+    }
+    source.await(doubt.partition.replica().confirmLeadership());
+    throw verdict(doubt, trimmedToo && sourceStartOf(doubt) > startOf(doubt));
+  }
+
+  private RuntimeException verdict(Doubt doubt, boolean trimmed) {
+    if (!trimmed) {
+      return new ImportStopped(
+          "The source removed a tombstone of partition %d before it was copied. A deleted row could come back. Import into a new stream, with the topic's delete.retention.ms above the time that the copy takes."
+              .formatted(doubt.index()));
+    }
+    if (source.topic(doubt.row.topic()).settings().areHidden()) {
+      return Refusal.conflict(
+          "Partition %d has a gap, which may have been a tombstone if the topic is compacted. Allow the import DescribeConfigs on the topic, so that it can tell."
+              .formatted(doubt.index()));
+    }
+    return new ImportStopped(
+        "Partition %d has a gap, which may have been the tombstone of a row that the source has trimmed since. A deleted row could come back. Import into a new stream, and let the source trim nothing until promotion."
+            .formatted(doubt.index()));
+  }
+
+  private void acquit(Doubt doubt, long holesEnd) {
+    source.await(
+        node.metadata()
+            .update(
+                tx -> {
+                  CheckProgress checked = CheckProgress.of(tx, doubt.row, doubt.index());
+                  if (checked.through() >= holesEnd) {
+                    checked.knowing(doubt.row, new Holes(holesEnd, holesEnd)).store(tx);
+                  }
+                }));
+  }
+
+  private static long startOf(Doubt doubt) {
+    return Math.max(
+        doubt.row.startOffsets().get(doubt.index()), doubt.partition.state().movedOffset());
+  }
+
+  private long sourceStartOf(Doubt doubt) {
+    return source.topic(doubt.row.topic()).starts(doubt.index() + 1).getLast();
+  }
+
+  /**
+   * Reads both logs side by side to the end of ours, and then the source's for as long as helps.
+   */
+  private void read(Doubt doubt, boolean trimmedToo, OrphanRows orphans) {
+    var page = new EventPage();
+    long ourEnd = doubt.partition.state().appendedEnd();
+    long from = Math.max(startOf(doubt), sourceStartOf(doubt));
+    if (trimmedToo) {
+      readOurs(doubt, startOf(doubt), Math.min(from, ourEnd), page, orphans);
+    }
+    try (var reader = new SourceReader(source, _ -> new Setbacks.StartAgain())) {
+      reader.add(Map.of(doubt.row, Map.of(doubt.index(), from)));
+      long position = from;
+      while (position < ourEnd && !orphans.overflowed()) {
+        for (Run run : next(reader, doubt)) {
+          orphans.sourceHas(run);
+          readOurs(doubt, run.from(), Math.min(run.to(), ourEnd), page, orphans);
+          position = run.to();
+        }
+        orphans.finishRun();
+      }
+      long theirEnd =
+          orphans.any() ? reader.endOf(new TopicPartition(doubt.row.topic(), doubt.index())) : 0;
+      while (position < theirEnd && orphans.any() && !orphans.overflowed()) {
+        for (Run run : next(reader, doubt)) {
+          orphans.sourceHas(run);
+          position = run.to();
+        }
+        orphans.finishRun();
+      }
+    }
+  }
+
+  private void readOurs(Doubt doubt, long from, long to, EventPage page, OrphanRows orphans) {
+    Partition partition = doubt.partition;
+    for (long offset = from; offset < to; offset = page.endOffset()) {
+      var view = new View(partition.state().oldestGeneration(), true, true);
+      source.await(partition.readInto(page, view, offset, to, PAGE_BYTES));
+      if (partition.state().movedOffset() > offset || !partition.replica().status().leading()) {
+        throw new Setbacks.StartAgain();
+      }
+      orphans.weHave(page.events(), page.endOffset());
+    }
+  }
+
+  private static List<Run> next(SourceReader reader, Doubt doubt) {
+    var failing =
+        new Setbacks(
+            (_, failure) -> {
+              throw failure;
+            });
+    for (long began = System.nanoTime(); System.nanoTime() - began < SILENCE_NANOS; ) {
+      List<Run> runs = reader.poll(failing);
+      if (!runs.isEmpty()) {
+        return runs;
+      }
+    }
+    throw Refusal.conflict("Can't read " + doubt.row.source() + ". Check that it is up.");
+  }
+}
