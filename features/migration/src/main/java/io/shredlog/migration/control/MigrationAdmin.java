@@ -138,17 +138,15 @@ public final class MigrationAdmin {
     }
     String stream = request.stream();
     List<String> names = named.isEmpty() ? null : named;
-    return onceVerified(
-        by,
-        stream,
-        recent.of(stream),
-        survey -> cutoverOf(survey, names),
-        rows -> names == null || anyReadsSealed(rows, stream, names),
-        record,
-        () ->
-            anyReadsSealed(node.metadata().image(), stream, names)
-                ? node.metadata().awaitEnforced()
-                : node.metadata().awaitSpread());
+    CompletableFuture<MigrationStatus> moved =
+        onceVerified(
+            by,
+            stream,
+            recent.of(stream),
+            survey -> cutoverOf(survey, names),
+            rows -> names == null || anyReadsSealed(rows, StreamInfo.require(rows, stream), names),
+            record);
+    return moved.thenCompose(status -> enforceIfSealed(stream, names).thenApply(_ -> status));
   }
 
   Consumer<Steps> cutoverOf(MigrationState survey, @Nullable List<String> names) {
@@ -161,19 +159,19 @@ public final class MigrationAdmin {
   }
 
   /** A leader that is cut off from the controller would go on giving such a consumer plaintext. */
-  CompletableFuture<Void> enforceIfSealed(String name) {
-    return anyReadsSealed(node.metadata().image(), name, null)
-        ? timed(Part.SPREAD, node.metadata()::awaitEnforced)
-        : Futures.done();
+  CompletableFuture<Void> enforceIfSealed(String name, @Nullable List<String> names) {
+    Rows rows = node.metadata().image();
+    StreamInfo stream = StreamInfo.require(rows, name);
+    boolean anySealed =
+        names == null
+            ? ConsumerInfo.of(rows, stream).stream()
+                .anyMatch(one -> one.reads() != ConsumerInfo.Reads.OPEN)
+            : anyReadsSealed(rows, stream, names);
+    return anySealed ? timed(Part.SPREAD, node.metadata()::awaitEnforced) : Futures.done();
   }
 
   /** An open consumer gets the same bytes from either stream, so it can't tell when it moved. */
-  private static boolean anyReadsSealed(Rows rows, String of, @Nullable List<String> names) {
-    StreamInfo stream = StreamInfo.require(rows, of);
-    if (names == null) {
-      return ConsumerInfo.of(rows, stream).stream()
-          .anyMatch(one -> one.reads() != ConsumerInfo.Reads.OPEN);
-    }
+  private static boolean anyReadsSealed(Rows rows, StreamInfo stream, List<String> names) {
     return names.stream()
         .map(name -> rows.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), name)))
         .anyMatch(consumer -> consumer == null || consumer.reads() != ConsumerInfo.Reads.OPEN);
@@ -186,8 +184,7 @@ public final class MigrationAdmin {
         verified(request.stream()),
         survey -> steps -> steps.retire(roundOf(survey)),
         _ -> true,
-        _ -> {},
-        node.metadata()::awaitSpread);
+        _ -> {});
   }
 
   private CompletableFuture<MigrationStatus> onceVerified(
@@ -196,11 +193,10 @@ public final class MigrationAdmin {
       CompletableFuture<MigrationState> verified,
       Function<MigrationState, Consumer<Steps>> step,
       Predicate<Rows> noticeable,
-      Consumer<MetadataEdit> record,
-      Supplier<CompletableFuture<Void>> spread) {
+      Consumer<MetadataEdit> record) {
     return verified.thenCompose(
         survey ->
-            change(by, name, step.apply(survey), noticeable, record, spread)
+            change(by, name, step.apply(survey), noticeable, record)
                 .thenApply(rows -> survey.under(rows).status()));
   }
 
@@ -306,7 +302,7 @@ public final class MigrationAdmin {
 
   /** Makes a change, and gives the status after it. */
   private CompletableFuture<MigrationStatus> take(String by, String name, Consumer<Steps> step) {
-    return change(by, name, step, _ -> true, _ -> {}, node.metadata()::awaitSpread)
+    return change(by, name, step, _ -> true, _ -> {})
         .thenCompose(rows -> status(rows, StreamInfo.require(rows, name)));
   }
 
@@ -319,8 +315,7 @@ public final class MigrationAdmin {
       String name,
       Consumer<Steps> step,
       Predicate<Rows> noticeable,
-      Consumer<MetadataEdit> record,
-      Supplier<CompletableFuture<Void>> spread) {
+      Consumer<MetadataEdit> record) {
     long now = node.env().clock().epochMillis();
     Consumer<MetadataEdit> changes = tx -> step.accept(new Steps(tx, name, by, now));
     Consumer<MetadataEdit> hurry =
@@ -333,7 +328,7 @@ public final class MigrationAdmin {
         .thenCompose(
             _ ->
                 noticeable.test(node.metadata().image())
-                    ? timed(Part.SPREAD, spread)
+                    ? timed(Part.SPREAD, node.metadata()::awaitSpread)
                     : Futures.done())
         .thenApply(_ -> node.metadata().image());
   }

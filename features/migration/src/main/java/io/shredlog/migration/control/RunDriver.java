@@ -128,7 +128,7 @@ final class RunDriver {
 
   private CompletableFuture<Void> finish(ScheduledRun run, MigrationState survey) {
     return take(run, admin.cutoverOf(survey, null))
-        .thenCompose(_ -> admin.enforceIfSealed(run.stream()))
+        .thenCompose(_ -> admin.enforceIfSealed(run.stream(), null))
         .thenCompose(
             _ ->
                 run.until() == Step.RETIRE
