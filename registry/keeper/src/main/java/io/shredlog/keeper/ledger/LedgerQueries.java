@@ -65,7 +65,12 @@ public final class LedgerQueries {
   private LedgerQueries() {}
 
   /** The reply waits up to a second for a position to reach a state beyond {@code accepted}. */
-  public record Awaited(long position, ErasureState until) {}
+  public record Awaited(long position, ErasureState until) {
+    /** Both erased states wait for the same watermark, and a keeper of 0.3.0 can read only one. */
+    public Awaited {
+      until = until == ErasureState.ERASED_IN_PART ? ErasureState.ERASED : until;
+    }
+  }
 
   /**
    * The ledger's end and its two watermarks, which never fall.
