@@ -84,7 +84,7 @@ These are the servers' CPU-seconds and the seconds of `bench wide --steps migrat
 | `five_people` | 24.0, 23.3; 2.9, 3.1 | 22.1, 21.2; 3.0, 2.8 | 0.92 |
 | `strangers` | 42.9, 44.5; 4.7, 5.2 | 40.3, 38.8; 4.6, 4.5 | 0.91 |
 
-**`crowd` takes longer.** A third pair gave 3.4 s against 2.8, and 3.1 with a beat of 25 ms, which is no clear cure. The cause is not known. That pair's `usual` took 27.8 CPU-seconds against 30.2.
+**`crowd` takes longer.** A third pair gave 3.4 s against 2.8, and 3.1 with a beat of 25 ms, which is no clear cure. It was [mended later](two-regressions-since-0.3.0.md#crowds). That pair's `usual` took 27.8 CPU-seconds against 30.2.
 
 In the first pair, reading the strangers back took 14.2 CPU-seconds against 6.8. We think that their migration had let the open keys close, so that the read opened them all again. New keys now only delay opening, and the second pair's read took 5.9.
 

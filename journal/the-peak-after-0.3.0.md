@@ -44,7 +44,7 @@ The last row is how long the machine's cores waited for their host. It explains 
 
 One more comparison was lost: its host took over a fifth of the cores' time, and the first run did not end in 400 s.
 
-**The quietest runs differ by 15 and 18%, far from twice, and the ranges overlap.** The storm is slower than 0.3.0's in all six pairs, and we don't know why.
+**The quietest runs differ by 15 and 18%, far from twice, and the ranges overlap.** The storm is slower than 0.3.0's in all six pairs, which we [traced later](two-regressions-since-0.3.0.md#the-storm).
 
 **What binds now.**
 

@@ -1,6 +1,6 @@
 # storm-29: a consumer took minutes to cross a recovery's gap
 
-**Found by** the simulation, in `table` seed 707000022 at 219e8694.
+**Found by** the simulation, in `table` seeds 707000022, 707002054 and 707002055 at 219e8694.
 
 **How it showed.** Two nodes were lost, so the partition skipped 10^12 offsets. At the end the table's reader got only empty batches there, 400 ms apart, and was not halfway across after a minute. Nothing was lost or wrong.
 
@@ -9,6 +9,6 @@ With no wanted event after the gap, as in a compacted or filtered stream, each o
 
 **Fix.** The batch covers the end of such a gap. Kafka's own compaction leaves empty batches after gaps too.
 
-**Test.** `SkippingTest.oneEmptyBatchTakesAReaderOverTheLongestGap`. The seed passes with only this change.
+**Test.** `SkippingTest.oneEmptyBatchTakesAReaderOverTheLongestGap`. The seeds pass on that commit with this change.
 
 **Cost.** None.
