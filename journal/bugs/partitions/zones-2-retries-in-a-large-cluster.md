@@ -18,7 +18,8 @@
 | Let a slow node keep its partitions during a migration | No. [Their appends would wait](../../slow-machines.md) for as long as it is slow, to save one retry. |
 | Let the old leader forward appends | Not built. Clients take a leader's name only with a refusal, so appends would go on through the slow machine for up to five minutes. |
 
-**Fix.** The first reason is gone: a coordinator deals with 3 nodes of 40, and so with 19 of 300. **The second is open,** and the README lists it.
+**Fix.** For those questions a coordinator now deals with 3 nodes of 40, and so with 19 of 300. **The bug is still open.** In [the next run on 300](../../the-rack-before-0.4.0.md#the-curve), one coordinator was found slow and not nine, but 1,069 appends were retried.
+Two thirds of the batches followed slow machines' handovers. The rest were refused by leaders that stayed, so the cause above is not the only one.
 
 **Tests.** `DeputiesTest`. `SlowHandoverTest` is expected to fail.
 
