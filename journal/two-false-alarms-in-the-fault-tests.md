@@ -1,6 +1,6 @@
 # Two false alarms in the fault tests
 
-The tester of the main job's changes (a model) traced both. Neither test has been changed, since each obvious change is milder and nobody else had checked it.
+The tester of the main job's changes (a model) traced both. Both rules were later replaced, and [checked by a model that wrote neither](#the-check-of-the-replacements).
 
 ## A rewound reader's rests
 
