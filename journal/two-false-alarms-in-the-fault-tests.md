@@ -27,3 +27,33 @@ At 1038734f, `testing/history/run 41 --rounds 2` broke `P5 erased-but-on-disk` f
 The rule excuses an image only for people who were *seen* to be erased before it was put back. It samples people, so it sees most of them seconds late. The disk that the image replaced was not scanned, so that it was clean is an inference.
 
 A replacement could scan a folder before replacing it, and excuse only the values that it no longer had.
+
+## The check of the replacements
+
+### The reader, 7a3f9fe7
+
+**As strict, but for one small gap.** This is from reading the code: no slow log was planted.
+
+The old rule failed when the reader's rests and all other time passed 60 s together. The new one caps the rests at 55 s. So the verdicts differ only where the rests pass 55 s and all else takes under 5 s. A log that stalls, answers slowly or gives short answers still fails, and the whole wait still ends at three minutes.
+
+The gap: a rest counts as the reader's own whenever it asked a node with no lease while another had one. That includes a deposed leader that goes on claiming to lead, which is the log's fault. It matters only past the 55 s. `astray` should also require that the node doesn't claim to lead. That is not yet done.
+
+### The old image, c214d278
+
+**As strict, but for about 2 s, and it has a false alarm of its own.**
+
+It newly excuses an image's values only for people who are `erased` by the end of the look-up that follows the node's return, and only if the replaced folder lacked those values. That look-up took 1.5 to 2.9 s in nine images. Elsewhere it is stricter: it scans the replaced folder, and excuses no keeper, no scan before the return, and nothing at all if its watcher dies.
+
+At 5c12cd46, `testing/history/run 909 --rounds 2 --faults old_leader,kill_keepers` broke `P5 erased-but-on-disk` for 4,064 values of 37 people, all in one replaced folder. No other rule broke.
+
+| seconds | |
+|---|---|
+| 38.0 | The node is killed during `migrate writers`, before any scrub. |
+| 43.4 | It listens again, on the image. |
+| 44.7 | Nobody who is sampled is `erased` yet. |
+| 45.6 | The 37 are seen to be `erased`. |
+| 45.8 | The look-up ends, so they are held against the replaced folder. |
+
+The erasures did wait for the node, and it may well have scrubbed the image in those 2 s. But that run didn't scan the image then. So a script repeated the fault at f7032a39, froze the node at the first `erased`, and scanned it. Runs that finished: 4, on an overloaded machine. The disk had 0 values of the 73 people who were erased. That supports a false alarm, though at other timing.
+
+A mend would hold the replaced folder against those who were seen `erased` before the node listened, and against the others only the values that the running folder has too. That is not yet done, so the rule can still fail a right cluster in this way.
