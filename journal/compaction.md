@@ -97,6 +97,13 @@ One run each, with `memory_mb` at 4,096 and builds on the same cores. They are t
 
 Not built: making a piece while the last is committed, and a bitmap of superseded offsets, which would spare the second opening of sealed keys.
 
+### On an idle machine
+
+[The manual's runs](../docs/benchmarks.md#compaction) used the command [above](#cost), pinned to four cores of an otherwise idle machine. The leader took 0.53 and 0.73 of Kafka's CPU in the two quiet rounds.
+It took 1.11 in the first, when the cores waited 152 s for their host and our 400 s limit ended the round before its last system.
+
+Ten times the keys took 10.6, 14.9 and 4.1 times as long, and 0.98, 1.37 and 0.64 times the CPU a record. With `memory_mb` at 4,096 the largest node was resident in 2,239 to 2,264 MB at both sizes, which is the heap's fixed size, and in up to 3,223 MB on sealed streams.
+
 ## A disk that fills during a pass
 
 Three nodes had 600 MB each, and a table of 342 MB. The pass stopped at the reserve, and `stream compact` said why. The table read right then, and again once there was room and the pass had finished.

@@ -80,3 +80,11 @@ With that fixed, and [a cheaper backfill](a-cheaper-backfill.md), on another suc
 | The storm, s | 8.3; 5.9; 7.5 | 5.9; 6.1; 5.3 |
 
 Two runs of three passed every gate. The live load still takes three quarters of the two cores.
+
+## Before 0.4.0
+
+[The manual](../docs/benchmarks.md#the-main-job) has the runs of `f7032a39`. At `machine` its median was 1.02 of 0.3.0's, and no run passed the lag gate.
+An hour earlier, on another machine, [a build with the same backfill](two-regressions-since-0.3.0.md) scored 11,685, 10,144 and 11,294 against 9,256, 6,463 and 6,994, which is 1.6 times, and passed twice.
+
+The live load took the same cores in both, but the median append took 182 to 240 ms against 97 to 148. That fits a slower disk holding the throttle down, as seen above. We took no profile there, so it is a guess.
+On [the rack](the-rack-before-0.4.0.md), `f7032a39` was ahead of 0.3.0 in all three pairs.

@@ -42,7 +42,10 @@ That was [atoms-5](bugs/kafka-protocol/atoms-5-kafkajs-skips-a-partition.md).
 
 ## Speed
 
-The aim is twice the rate of Kafka that syncs, and that has not been shown. `bench transactions` has had one warmed pair of runs, with 16 producers and the servers on three cores that other work kept busy.
+The aim is twice the rate of Kafka that syncs. On an idle machine it was [2.2 to 2.6 times](../docs/benchmarks.md#transactions), with commits' p50 at 51, 59 and 50 ms against 124, 116 and 120, and 3.8 to 4.3 ms of CPU each against 21 to 22.
+`a6860da4`, on another such machine, gave 614, 596 and 610 a second against 230, 242 and 252.
+
+The first warmed pair of runs had 16 producers and the servers on three cores that other work kept busy.
 
 | | transactions a second | a commit's p50 | p99 | servers' CPU each |
 |---|---|---|---|---|
@@ -54,4 +57,5 @@ Each partition commits three entries for a transaction: its opening, its batch a
 
 ## Cost to other streams
 
-They store no more bytes and make no more calls. An append tests an empty map twice and an empty list once, and a read compares two numbers for each entry. This was not timed.
+They store no more bytes and make no more calls. An append tests an empty map twice and an empty list once, and a read compares two numbers for each entry. This was not timed by itself.
+With every change since 0.3.0 together, [small appends](../docs/benchmarks.md#small-appends) take less CPU, but Java's take longer. We have not traced that.
