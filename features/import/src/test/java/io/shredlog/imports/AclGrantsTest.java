@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.access.UserRoutes.Change;
+import io.shredlog.envsim.KnownBug;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.Stream;
@@ -77,6 +78,18 @@ class AclGrantsTest {
         .containsExactly(reading("logs"), on("logs", Grant.DESCRIBE), on("logs", Grant.MANAGE));
     assertThat(mapped.notCarried())
         .anyMatch(line -> line.contains("read on group *") && line.contains("denies"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"describe topic", "describe_configs topic", "delete group"})
+  @KnownBug("final-6")
+  void soDoesADenialOfWhatAGrantImplies(String denied) {
+    var mapped =
+        map(
+            "allow User:app * read %s literal logs".formatted(denied.replaceFirst(".* ", "")),
+            "deny User:app * %s literal logs".formatted(denied));
+
+    assertThat(mapped.grants()).isEmpty();
   }
 
   private static Change on(String topic, Grant grant) {
