@@ -18,14 +18,6 @@ On the first rack it used 9% less CPU, and its lag over the whole clock was 811 
 | The median second's append p99, ms | 337; 922; 944 | 336; 518; 659 |
 | The median second's tail lag p99, ms | 700; 2,114; 1,622 | 721; 1,409; 1,196 |
 
-| first; second; third rack | 0.3.0 | `68d5a420` |
-|---|---|---|
-| Seconds | 111; 163; 230 | 106; 104; 256 |
-| **Events a second for each server core** | 12,504; 8,505; 6,044 | **13,107**; 13,342; 5,434 |
-| Server CPU-seconds a million | 40; 48; 60 | 36; 36; 59 |
-| The median second's append p99, ms | 337; 922; 944 | 336; 518; 659 |
-| The median second's tail lag p99, ms | 700; 2,114; 1,622 | 721; 1,409; 1,196 |
-
 The machines differed far more than the builds. Loading the same history took 66, 103 and 149 s on the three racks. At one look during the final checks, the host was taking 55% of a client machine of the second, and 60% of a server of the third.
 Those checks were then so slow that we stopped all four. So the 19,400 that [0.2.0 scored on other machines](the-rack-before-0.2.0.md) can't be compared with these. One server of each rack was profiled for 15 s in the first turn, which on the second and third fell within the clock.
 
