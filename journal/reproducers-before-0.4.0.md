@@ -48,9 +48,9 @@ These were run again, with no change for the purpose. At f7032a39 they then had 
 | f7032a39 | disks-11, known-7, and registry-3, 4, 6, 7, 10, 11 and 19 | A start or a restore timed out. | `fixed` |
 | f7032a39 | stress-2, stress-9 | A commit got `NOT_COORDINATOR`, and a long list of holds timed out. | `fixed` |
 | Both | leads-5 | It said `fixed`, but `keeper recover` had been refused, as only one keeper answered. | `fixed` at f7032a39, with the recovery |
-| f7032a39 | erasure-13, registry-16 | An erasure of 200,000 ids and a restore timed out. | Not known |
+| f7032a39 | erasure-13, registry-16 | An erasure of 200,000 ids timed out, and a restore failed. | `fixed` |
 
-promises-3 and promises-4 had no verdict at f7032a39, since their copies could not find a file of their own.
+promises-3 and promises-4 first had no verdict at f7032a39, since their copies could not find a file of their own. With it they said `fixed`.
 
 **known-3** tries four clusters. At 219e8694 it twice had no verdict, as a start failed. At f7032a39 it was **open** once, on crowded cores. In its third cluster, the two emptied keepers were down after `keeper recover`, and the restarted log nodes served nothing for 60 s, with `disk-unvouched`.
 The master key was open, so that is not the bug. The command says to start any keeper that stops, which the script doesn't do. Those keepers' logs were not kept, so whether they had stopped or were starved is not known.
@@ -74,4 +74,4 @@ known-4's tests passed. The other eight no longer apply. The project has their t
 By reading, each has a page with its fix or the reason for its limit, and every test that those pages name by its class exists. But:
 
 - access-11, lead-3 and lead-4 were never repeated or explained, and have no fix, test or line in the known issues.
-- Two small limits were in the journal and not in the manual at f7032a39. A removed administrator can read the status of restored nodes while the keepers are away (vigil-5). A program that hangs before its first commit looks well while its client fetches (estate-2, flocks-4).
+- Two small limits were in the journal and not in the manual at f7032a39. A removed administrator can read the status of restored nodes while the keepers are away (vigil-5). A program that hangs before its first commit looks well while its client fetches (estate-2, flocks-4). The manual now has both.
