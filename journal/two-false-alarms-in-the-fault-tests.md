@@ -8,7 +8,16 @@ At 0f50dada, `system` seed 23 failed on "readers catch up". After a rollback, th
 
 At 3925ab7c, 70 seeds from 20 passed, but none rewound over more than 5,262 events. That one took 27 s, which is the same pace, so a log of 12,000 would run out of time there too.
 
-A replacement could count only the time that a rewound reader spends in fetches, or resting after answers that weren't full, against a limit well under a minute.
+**The replacement (7a3f9fe7).** Excusing all of a reader's rests would have given the log a whole minute to stall. Instead, a rewound reader's own rests count for at most 55 s. They are those after a full answer, or after it chose a node other than the leader. So the rule differs only where it used to leave the log under 5 s.
+
+Seeds 20 to 23, with a rollback and a log of over 16,000 events forced by a temporary edit:
+
+| rule | log | passed |
+|---|---|---|
+| Old | Sound | 0 of 4 |
+| New | Sound | 4 of 4, in 77 to 87 s |
+| New | Planted: each fetch takes 30 ms more | 0 of 4, at 60.2 s |
+| New | Planted: each fetch within 300 offsets takes 2 s more | 0 of 4, at 60.2 s |
 
 ## An old image, and an erasure that was seen late
 
