@@ -158,6 +158,9 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Checks of the promises before 0.3.0](checks-before-0.3.0.md)
 - [One queue of tests](one-queue-of-tests.md)
 - [Showing that a simulation reaches what matters](reaching-the-traps.md)
+- [The earlier bugs' reproducers, before 0.4.0](reproducers-before-0.4.0.md)
+- [The recorded history before 0.4.0](checks-before-0.4.0.md)
+- [The simulator's seeds before 0.4.0](seeds-before-0.4.0.md)
 - [Two false alarms in the fault tests](two-false-alarms-in-the-fault-tests.md)
 - [What simulation found](simulation-findings.md)
 - [What the promise check missed, and its earlier runs](promise-runs.md)
@@ -168,11 +171,13 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Making the comparison with the peer fair](a-fair-peer.md)
 - [Measuring overload](measuring-overload.md)
 - [Readers are checked against the seed, record by record](checking-from-the-seed.md)
+- [Release 0.2.0's figures on one machine](second-release-figures.md)
 - [The baseline](baseline.md)
 - [The first release's figures](first-release-figures.md)
 - [The peak, against 0.3.0](the-peak-after-0.3.0.md)
 - [The whole job on 1,000 node processes](a-thousand-processes.md)
 - [Timing what the main job leaves out](going-wide.md)
+- [Two regressions since 0.3.0](two-regressions-since-0.3.0.md)
 
 ## Runs on many machines
 
@@ -184,5 +189,6 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [The first runs on real machines](real-machines.md)
 - [The rack against 0.3.0](the-rack-against-0.3.0.md)
 - [The rack and its faults, shortly before release 0.2.0](the-rack-before-0.2.0.md)
+- [The rack and the curve, just before release 0.4.0](the-rack-before-0.4.0.md)
 - [The stand-in on 128 cores, and through faults](the-stand-in-on-128-cores.md)
 - [Three times as much for each core: where we got to](the-rack.md)

@@ -89,6 +89,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [shelves-5: a backup with guessed keys passed for sound](backup/shelves-5-backup-with-guessed-keys.md)
 - [sparks-1: a drill that had taken a namesake's policy could not take over](backup/sparks-1-drill-with-a-namesakes-policy-could-not-take-over.md)
 - [storm-22: a clock that was ahead made an earlier release's backup pass for sound](backup/storm-22-backup-dated-by-a-wrong-clock.md)
+- [storm-32: a takeover was refused at its end (open)](backup/storm-32-takeover-refused-its-own-end.md)
 - [stress-1: one large batch made a backup that could never be restored](backup/stress-1-large-chunk.md)
 - [stress-2: a backup with 300,000 committed offsets could never be restored](backup/stress-2-many-offsets.md)
 - [tools-2: a drill that was cut off from the keepers served an erased person](backup/tools-2-drill-cut-off.md)
@@ -120,6 +121,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [operator-3: a stray comma made `erase --file` erase a stranger](cli/operator-3-shifted-row.md)
 - [operator-6: `erase --file` took `12.000` for customer 12](cli/operator-6-grouped-digits.md)
 - [rescue-9: during an upgrade from 0.2.0, `hold add` crashed](cli/rescue-9-hold-add-through-old-node.md)
+- [zones-1: a Java producer waits out a zone's cut](cli/zones-1-producer-dials-its-old-leader.md)
 
 ## cluster
 
@@ -190,6 +192,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [storm-20: a busy node that was far from its witnesses ran out of memory](cluster/storm-20-rounds-multiplied.md)
 - [storm-26: a controller stopped when a recovery overruled the copy that it was making](cluster/storm-26-controller-stops-after-a-recovery.md)
 - [storm-27: a group's former voters elected a leader that lacked committed entries](cluster/storm-27-former-voters-elect-a-leader.md)
+- [storm-30: after all clocks were set forward, a kept purpose was erased early](cluster/storm-30-silent-clocks-outvoted-the-rest.md)
 - [sweep-4: a user's removal was left unenforced](cluster/sweep-4-a-removal-was-left-unenforced.md)
 - [tally-1: a removed administrator ran `node vouch` on a node that was cut off](cluster/tally-1-removed-administrator-vouched.md)
 - [tally-4: `erasure-blocked` still vanished for half a second after the controller had been away](cluster/tally-4-alarm-gone-after-the-followers-froze.md)
@@ -218,6 +221,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 ## erasure
 
 - [apps-6: a purging consumer missed the first erasures, and confirmed them](erasure/apps-6-first-notices.md)
+- [checks-2: an upgraded node asked old keepers about a state that they lack](erasure/checks-2-a-state-that-old-keepers-lack.md)
+- [checks-3: people may be called erased just after an old image returns (open)](erasure/checks-3-erased-beside-an-old-image.md)
 - [defaults-4: `POST /v1/erase` skipped the search for other forms](erasure/defaults-4-other-forms-over-http.md)
 - [drifts-2: with one log node, a slow clock still destroyed erasure notices just after a start](erasure/drifts-2-one-log-node-and-a-slow-clock.md)
 - [embers-3: just after a cut, one slow clock had erased people's ids expire at once](erasure/embers-3-notice-dated-by-a-slow-clock.md)
@@ -228,6 +233,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [erasure-11: erasing `shredlog-notices:DATE` emptied that day's notices](erasure/erasure-11-namesake-of-a-day.md)
 - [erasure-12: a receipt with an altered number was called valid](erasure/erasure-12-coerced-receipt.md)
 - [errands-3: releases in doubt were not finished if a node stopped after `hold add`](erasure/errands-3-release-in-doubt-forgotten.md)
+- [final-3: a purpose was said to be kept of everyone in a list](erasure/final-3-kept-for-the-whole-list.md)
 - [forms-3: an erasure that waited for a migration missed the forms in its history](erasure/forms-3-a-form-in-unsealed-history.md)
 - [lead-21, defaults-2: any commit was certified as a purge](erasure/lead-21-commit-taken-for-a-purge.md)
 - [leads-8: the erasure topic could not be recovered](erasure/leads-8-refilled-topic.md)
@@ -248,6 +254,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [apps-3: a leader that had been paused stopped the import as trimmed](import/apps-3-paused-leader.md)
 - [apps-7: a group that was deleted here got its old position back from the source](import/apps-7-deleted-group.md)
 - [apps-8: an import deleted events that a group at the source had yet to read](import/apps-8-retention-ahead-of-source.md)
+- [checks-1: a cluster that imported its own stream waited for itself](import/checks-1-own-source.md)
 - [connectors-1: the position of a Kafka Streams group was never copied](import/connectors-1-streams-groups.md)
 - [connectors-2: a group that moved after promotion skipped acknowledged events](import/connectors-2-position-past-promotion.md)
 - [connectors-3: a group that the import might not describe lost its position](import/connectors-3-hidden-groups.md)
@@ -268,6 +275,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [feeds-8: after promotion, a group with a member here was no longer followed](import/feeds-8-group-with-members-not-followed.md)
 - [feeds-9: a position that was deleted at the source stayed here](import/feeds-9-deleted-position-stays.md)
 - [feeds-11: an import with a policy stopped for good on small Protobuf events](import/feeds-11-import-batch-too-large-sealed.md)
+- [final-6: an imported grant allows what the source denied (open)](import/final-6-grants-imply-what-was-denied.md)
 - [frames-2: with the controller away, a group that moved to an import read nothing](import/frames-2-import-waited-for-the-controller.md)
 - [frames-3: one look by a tool kept a position that the source had deleted](import/frames-3-look-kept-a-position.md)
 - [frames-5: refused promotions raised a false `import-stalled`](import/frames-5-refused-promotions.md)
@@ -289,6 +297,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [tables-5: the watch for missed tombstones trusted the settings of the import's first day](import/tables-5-the-watch-trusted-old-settings.md)
 - [trial-1: a Connect cluster at the source failed the plan](import/trial-1-connect-at-the-source.md)
 - [trial-2: Kafka Streams purged its repartition topic past the import](import/trial-2-streams-purged-past-the-import.md)
+- [trial-3: a group that was committing here refused a promotion](import/trial-3-a-busy-group-refused-promotion.md)
 
 ## kafka-protocol
 
@@ -309,6 +318,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [errands-2: a request that was held up in its sender's own network was carried out](kafka-protocol/errands-2-request-ahead-of-its-closing.md)
 - [feeds-7: kafka-python stalled for as long as its node was cut off](kafka-protocol/feeds-7-kafka-python-stalls-at-cut-off-node.md)
 - [feeds-10: a filtered kafkajs consumer had no commit until its first wanted event](kafka-protocol/feeds-10-no-commit-before-first-event.md)
+- [final-4: transactions that had ended counted towards the limit](kafka-protocol/final-4-ended-transactions-took-a-place.md)
+- [final-7: a producer under a quota stored events twice (open)](kafka-protocol/final-7-a-quota-made-a-producer-repeat.md)
 - [flocks-1: a group that waited for its `--start` skipped what came meanwhile](kafka-protocol/flocks-1-events-skipped-while-waiting-for-a-start.md)
 - [frames-1: a filtered kafkajs group's seek to the end sent it back to where it had joined](kafka-protocol/frames-1-seek-taken-for-a-reset.md)
 - [frames-4: a skip that was soon undone never reached the audit trail](kafka-protocol/frames-4-undone-skip-not-recorded.md)
@@ -335,6 +346,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [relays-4: a member on the newer protocol kept a classic group from forming](kafka-protocol/relays-4-newcomer-stops-a-forming-group.md)
 - [squalls-1: after one bad event, librdkafka's equal events were refused](kafka-protocol/squalls-1-equal-events-refused.md)
 - [squalls-3: kafkajs runs out of retries in an outage of the keepers](kafka-protocol/squalls-3-kafkajs-runs-out-of-retries.md)
+- [storm-31: a transactional producer was refused without end after its leader came back](kafka-protocol/storm-31-refused-until-it-aborted.md)
 - [stress-5: committed offsets grew until the cluster hung](kafka-protocol/stress-5-endless-offsets.md)
 - [stress-10: idle connections used up a node's files](kafka-protocol/stress-10-open-files.md)
 - [taps-5: static members that went back to the classic protocol left a partition with no reader](kafka-protocol/taps-5-static-member-goes-back.md)
@@ -396,6 +408,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [amend-5: an assignment that 0.2.0's second migration ignored was not mended](migration/amend-5-ignored-assignment-not-mended.md)
 - [amend-7: an added entity made valueless records' keys personal, and live ones stayed clear](migration/amend-7-valueless-key-left-clear.md)
 - [amend-11: every erasure in a first migration undid a quarantine key's write-off](migration/amend-11-scrub-undid-write-off.md)
+- [checks-4: `consumer-missed-type` is raised beside transactions (open)](migration/checks-4-missed-type-alarm-beside-transactions.md)
 - [cinders-1: receipts left out the consumers of a stream that was deleted before the switch](migration/cinders-1-stream-deleted-before-the-switch.md)
 - [core-2: a leader with no room for the new stream stranded its consumers](migration/core-2-leader-without-ranges.md)
 - [core-4: an amendment between two replicas' scrubs made them differ for good](migration/core-4-scrubs-under-two-versions.md)
@@ -406,6 +419,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [erasure-14: a follower that was behind was listed as clean](migration/erasure-14-empty-follower-called-clean.md)
 - [estate-10: a refused deletion advised a command that does not exist](migration/estate-10-advice-named-no-command.md)
 - [field-1: a JavaScript producer's Protobuf event was read as its neighbour](migration/field-1-descriptor-did-not-settle-the-index.md)
+- [final-1: an aborted event from before an amendment held up no erasure](migration/final-1-aborted-event-outlives-an-amendment.md)
 - [flakes-1: receipts still left out some consumers that an earlier release had removed](migration/flakes-1-removed-but-never-declared-open.md)
 - [flakes-2: the switch undid a `consumer purged` that was run during the upgrade](migration/flakes-2-purge-undone-by-the-switch.md)
 - [haste-1: after an amendment, an erasure missed an id's other form](migration/haste-1-an-amended-scrub-made-no-keys.md)
@@ -497,6 +511,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [estate-2, screens-1: lag went by what was sent, and not by what was handled](partitions/estate-2-lag-ignored-commits.md)
 - [feeds-3: a wanted event that a hold kept made a filtered consumer skip it](partitions/feeds-3-kept-event-counted-as-deleted.md)
 - [feeds-4: a filtered Sarama consumer skipped wanted events after retention](partitions/feeds-4-sarama-resets-below-start.md)
+- [final-2: one refused event stalled a transactional librdkafka producer](partitions/final-2-librdkafka-stalls-after-a-refusal.md)
+- [final-5: a pass of compaction that can't fit stops its nodes' appends (open)](partitions/final-5-pass-fills-the-disks.md)
 - [flocks-2: a member with nothing to commit gave its group a false lag](partitions/flocks-2-idle-member-gave-its-group-a-false-lag.md)
 - [flocks-4: a consumer that stopped before its first commit had no lag](partitions/flocks-4-exit-before-the-first-commit.md)
 - [haste-2: on busy cores, a migration makes producers retry](partitions/haste-2-slow-keepers-move-leaders.md)
@@ -541,12 +557,14 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [squalls-2: a long trim said that its partition was not available](partitions/squalls-2-long-trim-blamed-the-cluster.md)
 - [storm-21: an answer from before an assignment was sent after its person's erasure](partitions/storm-21-answer-from-before-an-assignment.md)
 - [storm-24: a leader whose clock was behind refused events that were stamped rightly](partitions/storm-24-refused-by-a-slow-clock.md)
+- [storm-29: a consumer took minutes to cross a recovery's gap](partitions/storm-29-a-gap-took-minutes-to-cross.md)
 - [stress-3: one consumer of many large events stopped every node](partitions/stress-3-many-large-pages.md)
 - [stress-4: two batches that named many people stopped the cluster](partitions/stress-4-many-mentions.md)
 - [stress-8: with two disks full, retention could not make room](partitions/stress-8-two-full-disks.md)
 - [tables-2: a cached page brought a deleted row back](partitions/tables-2-cached-page-outlived-a-pass.md)
 - [tables-4: a record with an erased key was hidden with other people's values](partitions/tables-4-hidden-rows.md)
 - [wire-5: a filtered kafkajs consumer skipped events at a change of leader](partitions/wire-5-filtered-commit-under-another-leader.md)
+- [zones-2: on hundreds of small nodes, producers retry](partitions/zones-2-retries-in-a-large-cluster.md)
 
 ## policy-tools
 

@@ -6,7 +6,7 @@
 
 **Cause.** A pass stops only where appends stop. Its pieces are entries of the log, so it can't give them back. A backfill's check is for files that each replica writes by itself, and does not carry over.
 
-**A fix that was tried** is on the branch `compaction-room`. Before a round, the leader claims room on each replica. Without room for four times the log, it first sifts with no writes, to weigh what stays.
+**A fix that was tried** is commit 82b74a2c, which the history keeps without its changes. Before a round, the leader claims room on each replica. Without room for four times the log, it first sifts with no writes, to weigh what stays.
 It passed 81 of 82 tests of compaction. The failure was not understood until the release's code was frozen, so the fix was left out. It has not run on real processes or under the scenarios' seeds.
 
 The failure was `aPassOutlivesDisksThatFillInTheMiddleOfIt`, with two disks left 1% free: "Group is not available". The same steps fail so on 5 of 10 other seeds without the fix.
