@@ -17,6 +17,7 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.EventPage;
@@ -360,6 +361,46 @@ class CompactionTest {
     assertThat(table.awaitPass().read()).isEqualTo(table.last());
   }
 
+  /** So many disks, the leader's first or last, have room for a third of the log. */
+  @ParameterizedTest
+  @CsvSource({"0,1", "1,1", "0,3"})
+  void aPassThatCannotFitWritesNothingAndStopsNoAppend(int first, int count) {
+    var table = new Customers(24, CLEAR_KEYS, OFF).churn(6000, 1_000_000);
+    var disks = leaveRoomForAThirdOfTheLog(table, first, count);
+    table.alter(null, ON);
+    table.site.awaitAlarm("compaction-overdue");
+    assertThat(table.site.alarms()).anyMatch(alarm -> alarm.toString().contains("has no room"));
+    assertThat(table.site.hasAlarm("disk-full")).isFalse();
+    assertThat(table.leader().files().rewrites()).isZero();
+    table.churn(10, 10).assertTableIsRight();
+
+    disks.forEach(disk -> disk.setCapacity(1L << 40));
+    assertThat(table.compact().read()).isEqualTo(table.last());
+  }
+
+  @Test
+  void aLogThatIsMostlySupersededNeedsRoomOnlyForWhatStays() {
+    var table = new Customers(25, CLEAR_KEYS, OFF).churn(6000, 500);
+    leaveRoomForAThirdOfTheLog(table, 0, 3);
+    table.alter(null, ON);
+    assertThat(table.compact().read()).isEqualTo(table.last());
+  }
+
+  private static List<SimDisk> leaveRoomForAThirdOfTheLog(Customers table, int first, int count) {
+    table.sleep(5);
+    long room = table.logBytes(1) / 3;
+    var disks = disksFromLeader(table, first, count);
+    disks.forEach(disk -> disk.setCapacity((disk.usedBytes() + room) * 25 / 24));
+    return disks;
+  }
+
+  private static List<SimDisk> disksFromLeader(Customers table, int first, int count) {
+    int leader = table.site.leader(0);
+    return IntStream.range(first, first + count)
+        .mapToObj(n -> table.site.machine((leader - 1 + n) % 3 + 1).disk())
+        .toList();
+  }
+
   /**
    * Something else fills so many disks, the leader's first or last, into their reserve or to the
    * last byte. A majority with no byte left can commit nothing, and so can't be asked.
@@ -368,11 +409,7 @@ class CompactionTest {
   @CsvSource({"0,1,0", "1,1,0", "0,2,0", "1,2,0", "0,3,0", "0,2,1", "1,2,1", "0,3,1"})
   void aPassOutlivesDisksThatFillInTheMiddleOfIt(int first, int count, int percentFree) {
     var table = new Customers(22, CLEAR_KEYS, ON_DEMAND).churn(3000, 2000);
-    int leader = table.site.leader(0);
-    var disks =
-        IntStream.range(first, first + count)
-            .mapToObj(n -> table.site.machine((leader - 1 + n) % 3 + 1).disk())
-            .toList();
+    var disks = disksFromLeader(table, first, count);
     table.beginPass();
     table.awaitEntry();
     disks.forEach(disk -> disk.setCapacity(disk.usedBytes() * (100 + percentFree) / 100));

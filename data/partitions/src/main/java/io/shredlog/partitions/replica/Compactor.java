@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,6 +53,7 @@ final class Compactor {
   private final Loop loop;
   private final Workers bulk;
   private final CompactionSchedule schedule;
+  private final CopyRoom room;
 
   private final long electedAtNanos;
   private final long ledBeforeMillis;
@@ -70,6 +72,7 @@ final class Compactor {
     loop = partition.replica().loop();
     bulk = node.env().threads().bulk();
     schedule = new CompactionSchedule(host.layout.segmentBytes(), this::ledMillis);
+    room = new CopyRoom(host, partition);
     electedAtNanos = node.env().clock().nanos();
     ledBeforeMillis = machine.applied().compaction().ledMillis();
   }
@@ -204,10 +207,12 @@ final class Compactor {
     // This node's metadata may be of any age.
     return node.metadata()
         .latest()
+        .thenCompose(_ -> room.requireForLastCopy())
         .thenCompose(_ -> heldIn(stream, host.holds::refresh))
         .thenComposeAsync(
             held -> new Pass(stream, cleanup, held.people(), state.mapFrom()).run(mapBytes), loop)
-        .whenComplete((_, _) -> host.passMemory.giveBack(mapBytes));
+        .whenComplete((_, _) -> host.passMemory.giveBack(mapBytes))
+        .whenComplete((_, _) -> room.giveBack());
   }
 
   private CompletableFuture<LegalHolds.Held> heldIn(
@@ -289,8 +294,9 @@ final class Compactor {
 
     private CompletableFuture<Boolean> sift(Sieve sieve, Sieve.Round round, long goal) {
       mappedTo = round.through();
-      return sieve
-          .sift(round, piece -> propose(() -> sequencer.propose(piece)))
+      return room.take(() -> bulk.compose(() -> weigh(sieve, round)))
+          .thenComposeAsync(
+              _ -> sieve.sift(round, piece -> ifWanted(() -> sequencer.propose(piece))), bulk)
           .thenApplyAsync(
               _ ->
                   new StateChange.Compacted(
@@ -302,18 +308,27 @@ final class Compactor {
                       round.spentBelow(),
                       sieve.firstSuperseder()),
               bulk)
-          .thenCompose(ended -> propose(() -> sequencer.propose(ended)))
+          .thenCompose(ended -> ifWanted(() -> sequencer.propose(ended)))
           .thenApply(_ -> mappedTo < goal);
     }
 
-    private CompletableFuture<PartitionState> propose(
-        Supplier<CompletableFuture<PartitionState>> proposal) {
+    /** Sifts, and only counts the bytes that would be written. */
+    private CompletableFuture<Long> weigh(Sieve sieve, Sieve.Round round) {
+      var bytes = new AtomicLong();
+      return sieve
+          .sift(
+              round,
+              piece -> ifWanted(Futures::done).thenRun(() -> bytes.addAndGet(piece.batch().length)))
+          .thenApply(_ -> bytes.get());
+    }
+
+    private <T> CompletableFuture<T> ifWanted(Supplier<CompletableFuture<T>> step) {
       return heldIn(stream, host.holds::recent)
           .thenComposeAsync(
               now -> {
                 host.holds.requireNoneBut(held, now);
                 requireWanted();
-                return proposal.get();
+                return step.get();
               },
               loop);
     }
