@@ -57,6 +57,9 @@ For these the partitions were filled one after another. Filled side by side they
 
 ## 500 topics
 
+With the code of f7032a39 and 32 nearly idle cores, `./shredlog test EstateRunbookTest -Dtopics=500` passed in its one run, of 158 s. The import's command took 18 s and the migration's 14. Promotion stopped writes for **2.9 s**.
+An hour before, on a machine with a load over 800, its import had not finished, and we didn't trace why. The rest of this section is from earlier tries.
+
 `EstateRunbookTest -Dtopics=500` has 1,000 partitions, with Kafka on the same three cores. Through a kill of the controller in each, the import made its streams in 105 s and the migration took 248 s. Drafting took 75 s, and the plan 31 s. One node had 122 threads.
 
 Promotion was then refused. With two events a second in each topic, the import was behind, and 5 s did not drain it.
