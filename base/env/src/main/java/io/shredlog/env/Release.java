@@ -6,16 +6,17 @@ import org.jspecify.annotations.Nullable;
  * A release that added stored formats or calls between nodes.
  *
  * @param level rises by one with each such release. A release reads what every level before its own
- *     has stored, and runs beside the one just before.
+ *     has stored, and runs beside those from {@link #PREVIOUS} on.
  */
 public record Release(int level, String version) {
   public static final Release V0_1 = new Release(1, "0.1.0");
   public static final Release V0_2 = new Release(2, "0.2.0");
   public static final Release V0_3 = new Release(3, "0.3.0");
   public static final Release V0_4 = new Release(4, "0.4.0");
+  public static final Release V0_5 = new Release(5, "0.5.0");
 
   /** This build. */
-  public static final Release CURRENT = V0_4;
+  public static final Release CURRENT = V0_5;
 
   /** The oldest release that this build runs beside, and the least that it takes for granted. */
   public static final Release PREVIOUS = V0_3;
