@@ -1,46 +1,55 @@
 package io.shredlog.cluster;
 
 import io.shredlog.env.Env;
-import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import java.time.Duration;
-import java.util.Comparator;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The time by which things expire: one that most of this node and a few others have reached, so
- * that no one wrong clock destroys anything. Thread-safe.
+ * The time by which things are dated and expire, in milliseconds since the epoch. It takes a
+ * majority of this node's {@link ClockPanel}, whose silent members keep their seats. So neither one
+ * zone nor a minority of clocks decides it, whichever nodes are down. Thread-safe.
  */
 public final class AgreedTime {
   /** Why a request must be sent again while no time is {@link #known}. */
   public static final String UNKNOWN =
-      "This node has yet to hear another's clock that agrees with its own. Try again.";
+      "This node has yet to hear most nodes' clocks agree on the time. Try again.";
 
   private static final Method<Nothing, Long> NOW =
       Method.of("clock.now", Method.Lane.CONTROL, Nothing.class, Long.class);
-  private static final int WITNESSES = 4;
   private static final Duration ASK_EVERY = Duration.ofSeconds(5);
-  private static final Duration FIRST_ASKED_AFTER = Duration.ofSeconds(1);
+  private static final Duration AT_FIRST_ASK_EVERY = Duration.ofMillis(500);
   private static final Duration URGENTLY_ASK_EVERY = Duration.ofMillis(100);
   private static final int URGENT_TRIES = 20;
-  private static final long TRUSTED_NANOS = Duration.ofSeconds(30).toNanos();
+  private static final long TRUSTED_NANOS = Duration.ofSeconds(15).toNanos();
   private static final Duration MOST_SKEW = Duration.ofMinutes(5);
 
   /** Another node's clock, and this one's steady time when that was heard. */
-  private record Reading(long epochMillis, long atNanos) {
-    long at(long nanos) {
-      return epochMillis + Duration.ofNanos(nanos - atNanos).toMillis();
+  private record Reading(long epochMillis, long atNanos) {}
+
+  /**
+   * What the clocks said at a steady time. A majority had reached the earliest, and a majority had
+   * not passed the latest. So the true time lay between them, unless a majority was wrong.
+   */
+  private record Vote(long earliest, long median, long latest, long atNanos) {
+    boolean isSound() {
+      return latest - earliest <= MOST_SKEW.toMillis();
+    }
+
+    Vote at(long nanos) {
+      long since = millisOf(nanos - atNanos);
+      return new Vote(earliest + since, median + since, latest + since, nanos);
     }
   }
 
@@ -49,8 +58,8 @@ public final class AgreedTime {
   private final KeeperDirectory keepers;
   private final Alarms alarms;
   private final Map<NodeId, Reading> readings = new ConcurrentHashMap<>();
-  private volatile @Nullable Reading lastSound;
-  private int turn;
+  private volatile List<NodeId> panel = List.of();
+  private volatile @Nullable Vote lastSound;
 
   AgreedTime(Env env, Metadata metadata, KeeperDirectory keepers, Alarms alarms) {
     this.keepers = keepers;
@@ -59,130 +68,153 @@ public final class AgreedTime {
     this.alarms = alarms;
     env.rpc().serve(NOW, (_, _) -> CompletableFuture.completedFuture(env.clock().epochMillis()));
     Loop loop = env.threads().controlLoop();
-    loop.after(FIRST_ASKED_AFTER, this::ask);
+    loop.execute(this::askUntilKnown);
     loop.every(ASK_EVERY, this::ask);
   }
 
-  /**
-   * In milliseconds since the epoch, or nothing while no other node is heard. If there is no other,
-   * this node's clock is all that there is to go by.
-   */
+  /** For deleting: a time that a majority has reached, or nothing while none is heard. */
   public OptionalLong reached() {
-    long[] times = times();
-    Image image = metadata.image();
-    return times.length == 1 && image.sizeOf(NodeInfo.TABLE) > 1
-        ? OptionalLong.empty()
-        : OptionalLong.of(median(times));
+    Vote vote = voteSince(env.clock().nanos() - TRUSTED_NANOS);
+    return vote == null ? OptionalLong.empty() : OptionalLong.of(vote.earliest);
   }
 
   /**
-   * For dating what will expire. While too few clocks are heard to outvote a wrong one, it runs on
-   * from the last time that enough were. Before that there is none.
+   * For dating what will expire. While no majority agrees, it runs on from the last time that one
+   * did. Before that there is none.
    */
   public OptionalLong known() {
-    long[] times = times();
-    Reading last = lastSound;
-    if (isSound(times)) {
-      return OptionalLong.of(median(times));
-    } else if (last != null) {
-      return OptionalLong.of(last.at(env.clock().nanos()));
-    }
-    return OptionalLong.empty();
+    Vote vote = sound();
+    return vote == null ? OptionalLong.empty() : OptionalLong.of(vote.median);
+  }
+
+  /** For stamping an event: the {@link #known} time, or this node's if that is a little later. */
+  public OptionalLong stamp() {
+    OptionalLong known = known();
+    return known.isEmpty() || isSkewed(known.getAsLong())
+        ? known
+        : OptionalLong.of(Math.max(known.getAsLong(), env.clock().epochMillis()));
   }
 
   /**
-   * The {@link #known} time. If there is none, or this node's clock is far from it, the others may
-   * have been set too, so those who answer again count first.
+   * For the start of a period that must not end early. If no time is {@link #known}, or this node's
+   * clock is far from it, the others may have been set too. It then asks them again, and refuses
+   * unless a majority agrees.
    */
   public CompletableFuture<Long> awaitKnown() {
-    OptionalLong known = known();
-    return known.isPresent() && !isSkewed(known.getAsLong())
-        ? CompletableFuture.completedFuture(known.getAsLong())
-        : awaitHeardSince(env.clock().nanos(), URGENT_TRIES);
+    return awaitSound().thenApply(Vote::latest);
   }
 
-  private CompletableFuture<Long> awaitHeardSince(long sinceNanos, int tries) {
-    long[] times = timesSince(sinceNanos);
-    if (isSound(times)) {
-      return CompletableFuture.completedFuture(median(times));
+  /** As {@link #awaitKnown}, for deleting. */
+  public CompletableFuture<Long> awaitReached() {
+    return awaitSound().thenApply(Vote::earliest);
+  }
+
+  /** Where a wrong time does no harm: the {@link #known} time, or the median of those heard. */
+  public long bestGuess() {
+    return known().orElseGet(this::medianHeard);
+  }
+
+  private CompletableFuture<Vote> awaitSound() {
+    Vote vote = sound();
+    return vote != null && !isSkewed(vote.median)
+        ? CompletableFuture.completedFuture(vote)
+        : awaitSoundSince(env.clock().nanos(), URGENT_TRIES);
+  }
+
+  private CompletableFuture<Vote> awaitSoundSince(long sinceNanos, int tries) {
+    Vote vote = voteSince(sinceNanos);
+    if (vote != null && vote.isSound()) {
+      return CompletableFuture.completedFuture(vote);
     } else if (tries == 0) {
-      return Futures.done().thenApply(_ -> known().orElseThrow(() -> Refusal.unavailable(UNKNOWN)));
+      return CompletableFuture.failedFuture(Refusal.unavailable(UNKNOWN));
     }
     Loop loop = env.threads().controlLoop();
-    loop.execute(() -> ask(tries < URGENT_TRIES ? 1 : 0));
-    return loop.sleep(URGENTLY_ASK_EVERY).thenCompose(_ -> awaitHeardSince(sinceNanos, tries - 1));
+    loop.execute(this::ask);
+    return loop.sleep(URGENTLY_ASK_EVERY).thenCompose(_ -> awaitSoundSince(sinceNanos, tries - 1));
   }
 
-  /** Where a wrong time does no harm: the {@link #known} time, or else this node's own. */
-  public long bestGuess() {
-    return known().orElseGet(env.clock()::epochMillis);
-  }
-
-  /** This node's clock and those lately heard, in order. */
-  private long[] times() {
-    return timesSince(env.clock().nanos() - TRUSTED_NANOS);
-  }
-
-  private long[] timesSince(long sinceNanos) {
+  private @Nullable Vote sound() {
     long now = env.clock().nanos();
-    return LongStream.concat(
-            LongStream.of(env.clock().epochMillis()),
-            readings.values().stream()
-                .filter(reading -> reading.atNanos - sinceNanos > 0)
-                .mapToLong(reading -> reading.at(now)))
-        .sorted()
-        .toArray();
+    Vote vote = voteSince(now - TRUSTED_NANOS);
+    if (vote != null && vote.isSound()) {
+      return vote;
+    }
+    Vote last = lastSound;
+    return last == null ? null : last.at(now);
+  }
+
+  /** Null unless a majority has been heard since then. */
+  private @Nullable Vote voteSince(long sinceNanos) {
+    List<NodeId> seats = panel;
+    long now = env.clock().nanos();
+    long[] times = timesOf(seats, sinceNanos, now);
+    int majority = seats.size() / 2 + 1;
+    return times.length < majority
+        ? null
+        : new Vote(times[times.length - majority], median(times), times[majority - 1], now);
+  }
+
+  /** This node's clock and those of the others that were heard since then, in order. */
+  private long[] timesOf(List<NodeId> seats, long sinceNanos, long now) {
+    long[] times = new long[seats.size()];
+    int heard = 0;
+    for (NodeId seat : seats) {
+      Reading reading = readings.get(seat);
+      if (seat.equals(env.self())) {
+        times[heard++] = env.clock().epochMillis();
+      } else if (reading != null && reading.atNanos - sinceNanos > 0) {
+        times[heard++] = reading.epochMillis + millisOf(now - reading.atNanos);
+      }
+    }
+    Arrays.sort(times, 0, heard);
+    return Arrays.copyOf(times, heard);
+  }
+
+  private long medianHeard() {
+    long now = env.clock().nanos();
+    long[] times = timesOf(panel, now - TRUSTED_NANOS, now);
+    return times.length == 0 ? env.clock().epochMillis() : median(times);
   }
 
   private static long median(long[] times) {
     return times[(times.length - 1) / 2];
   }
 
-  /** Whether their median is right even if one of them is wrong. */
-  private static boolean isSound(long[] times) {
-    return times.length > 2 || (times.length == 2 && times[1] - times[0] <= MOST_SKEW.toMillis());
+  private static long millisOf(long nanos) {
+    return Duration.ofNanos(nanos).toMillis();
+  }
+
+  private void askUntilKnown() {
+    if (sound() == null) {
+      ask();
+      env.threads().controlLoop().after(AT_FIRST_ASK_EVERY, this::askUntilKnown);
+    }
   }
 
   private void ask() {
-    ask(0);
-  }
-
-  /** Asks those who answered last time and, in place of the silent, the next nodes in turn. */
-  private void ask(int leastOthers) {
-    long now = env.clock().nanos();
-    readings.values().removeIf(reading -> now - reading.atNanos >= TRUSTED_NANOS);
-    checkOwnClock();
-    List<NodeId> known = readings.keySet().stream().sorted().toList();
-    known.forEach(this::ask);
-    int wanted = Math.max(leastOthers, WITNESSES - known.size());
-    if (wanted > 0) {
-      List<NodeId> others =
-          Stream.concat(metadata.image().all(NodeInfo.TABLE).stream(), keepers.all().stream())
-              .map(NodeInfo::id)
-              .distinct()
-              .filter(id -> !id.equals(env.self()) && !known.contains(id))
-              .sorted(
-                  Comparator.comparing((NodeId id) -> id.compareTo(env.self()) < 0)
-                      .thenComparing(id -> id))
-              .toList();
-      for (int more = Math.min(wanted, others.size()); more > 0; more--) {
-        ask(others.get(Math.floorMod(turn++, others.size())));
-      }
+    var nodes = new HashMap<NodeId, NodeInfo>();
+    keepers.all().forEach(node -> nodes.put(node.id(), node));
+    metadata.image().all(NodeInfo.TABLE).forEach(node -> nodes.put(node.id(), node));
+    // Metadata that lacks this node may lack most of the others too.
+    if (nodes.containsKey(env.self())) {
+      panel = ClockPanel.of(env.self(), nodes.values());
     }
+    readings.keySet().retainAll(panel);
+    checkOwnClock();
+    panel.stream().filter(seat -> !seat.equals(env.self())).forEach(this::ask);
   }
 
   private void ask(NodeId other) {
     env.rpc()
         .call(other, NOW, Nothing.NOTHING, ASK_EVERY)
-        .thenAccept(millis -> heard(other, new Reading(millis, env.clock().nanos())));
-  }
-
-  private void heard(NodeId other, Reading reading) {
-    readings.put(other, reading);
-    long[] times = times();
-    if (isSound(times)) {
-      lastSound = new Reading(median(times), env.clock().nanos());
-    }
+        .thenAccept(
+            millis -> {
+              readings.put(other, new Reading(millis, env.clock().nanos()));
+              Vote vote = voteSince(env.clock().nanos() - TRUSTED_NANOS);
+              if (vote != null && vote.isSound()) {
+                lastSound = vote;
+              }
+            });
   }
 
   private boolean isSkewed(long agreed) {
@@ -190,7 +222,7 @@ public final class AgreedTime {
   }
 
   private void checkOwnClock() {
-    long agreed = median(times());
+    long agreed = bestGuess();
     if (isSkewed(agreed)) {
       Duration skew = Duration.ofMillis(env.clock().epochMillis() - agreed);
       String name = NodeInfo.nameOf(metadata.image(), env.self());

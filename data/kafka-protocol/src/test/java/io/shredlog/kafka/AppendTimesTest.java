@@ -61,6 +61,15 @@ class AppendTimesTest {
   }
 
   @Test
+  void soItDoesIfItsClockIsAhead() {
+    startCluster(3);
+    cluster.machine(1).jumpWallClock(Duration.ofDays(60));
+
+    assertThat(BatchHeader.maxTimestamp(produce().bytes()))
+        .isBetween(TRUE_EPOCH_MILLIS, TRUE_EPOCH_MILLIS + Duration.ofHours(1).toMillis());
+  }
+
+  @Test
   void afterAStartItsProducersWaitUntilItHasHeardThem() {
     assertThatProducersWaitAfterAStart(3);
   }

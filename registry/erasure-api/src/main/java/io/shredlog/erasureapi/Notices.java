@@ -19,6 +19,7 @@ import java.time.ZoneOffset;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 
@@ -107,10 +108,27 @@ public final class Notices {
   CompletableFuture<Context> contextFor(List<String> ids) {
     return node.time()
         .awaitKnown()
+        .exceptionallyCompose(this::lastKnownUnlessAnyIsKept)
         .thenCompose(
             now ->
                 contextFor(
                     ids, LocalDate.ofInstant(Instant.ofEpochMilli(now), ZoneOffset.UTC), now));
+  }
+
+  /** A time that is in doubt may date a notice, but not the end of what is kept. */
+  private CompletableFuture<Long> lastKnownUnlessAnyIsKept(Throwable doubt) {
+    OptionalLong last = node.time().known();
+    if (last.isEmpty()) {
+      throw Refusal.of(doubt);
+    }
+    return PurposeKeys.kept(node, ledger)
+        .thenApply(
+            kept -> {
+              if (!kept.isEmpty()) {
+                throw Refusal.of(doubt);
+              }
+              return last.getAsLong();
+            });
   }
 
   // Clocks that were ahead may have expired today already. The ids then go with a later day's.

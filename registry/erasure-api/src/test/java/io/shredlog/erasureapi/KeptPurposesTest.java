@@ -8,6 +8,7 @@ import static io.shredlog.keeper.ErasureState.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cluster.AgreedTime;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.PurposeHandler.Row;
 import io.shredlog.keeper.ErasureState;
@@ -16,6 +17,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the ledger keeps of the erased, for how long, and what is said of it. */
 class KeptPurposesTest {
@@ -109,7 +112,7 @@ class KeptPurposesTest {
   @Test
   void theLastReadingsOfSilentNodesBringNoDateForward() {
     registry.world.runFor(Duration.ofSeconds(15));
-    List<Integer> silent = List.of(2, 3, 101, 102);
+    List<Integer> silent = List.of(2, 3, 101);
     registry
         .world
         .network()
@@ -118,6 +121,27 @@ class KeptPurposesTest {
                 method.equals("clock.now") && silent.contains(to.value()) ? null : Duration.ZERO);
     pass(Duration.ofDays(365));
 
+    assertThat(registry.erase(ERASED, "ada").kept().getFirst().words())
+        .startsWith("tax until 2038-01-15");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {102, 104})
+  void aNodeThatDoubtsTheTimeAndHearsNoMajorityDatesNothingThatIsKept(int lastSilent) {
+    registry.world.runFor(Duration.ofSeconds(15));
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, to, method, _) ->
+                method.equals("clock.now") && to.value() <= lastSilent ? null : Duration.ZERO);
+    pass(Duration.ofDays(365));
+
+    assertThatThrownBy(() -> registry.erase(ERASED, "ada"))
+        .hasMessageContaining(AgreedTime.UNKNOWN);
+    assertThat(registry.stateOf("ada")).isEqualTo(NONE);
+
+    registry.world.network().heal();
     assertThat(registry.erase(ERASED, "ada").kept().getFirst().words())
         .startsWith("tax until 2038-01-15");
   }

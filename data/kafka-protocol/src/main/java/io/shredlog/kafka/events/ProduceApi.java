@@ -7,7 +7,6 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
-import io.shredlog.env.Env;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.topics.TopicConfigs;
@@ -72,7 +71,6 @@ public final class ProduceApi {
   private final Metadata metadata;
   private final Streams streams;
   private final Guard guard;
-  private final Env env;
 
   private final AgreedTime time;
   private final LeaderHints hints;
@@ -82,7 +80,6 @@ public final class ProduceApi {
     this.metadata = node.metadata();
     this.streams = node.streams();
     this.guard = guard;
-    this.env = node.env();
 
     this.time = node.time();
     this.hints = new LeaderHints(node);
@@ -157,13 +154,13 @@ public final class ProduceApi {
             });
   }
 
-  /** Retention goes by the stamp, so one slow clock must not set it. Gives any refusal. */
+  /** Retention and compaction go by the stamp, so no wrong clock may set it. Gives any refusal. */
   private @Nullable Result stamp(ByteBuffer bytes) {
-    OptionalLong agreed = time.known();
+    OptionalLong agreed = time.stamp();
     if (agreed.isEmpty()) {
       return Result.failed(Outcome.TRY_AGAIN, AgreedTime.UNKNOWN);
     }
-    AppendTime.stamp(bytes, Math.max(env.clock().epochMillis(), agreed.getAsLong()));
+    AppendTime.stamp(bytes, agreed.getAsLong());
     return null;
   }
 

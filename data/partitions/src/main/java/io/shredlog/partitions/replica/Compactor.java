@@ -167,7 +167,9 @@ final class Compactor {
             image -> Cleanup.of(StreamInfo.require(image, partition.id().stream()).topicSettings()))
         .thenCompose(
             cleanup ->
-                node.time().awaitKnown().thenComposeAsync(now -> firstTooYoung(cleanup, now), loop))
+                node.time()
+                    .awaitReached()
+                    .thenComposeAsync(now -> firstTooYoung(cleanup, now), loop))
         .thenComposeAsync(limit -> begin(OptionalLong.of(limit)), loop);
   }
 
