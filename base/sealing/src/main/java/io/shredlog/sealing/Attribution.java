@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import io.shredlog.env.Release;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding.Reason;
 import io.shredlog.sealing.PersonalSpans.Kind;
@@ -7,7 +8,6 @@ import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.Skeletons;
 import io.shredlog.sealing.policy.Entity;
-import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.policy.PersonRule;
 import io.shredlog.sealing.policy.Succession;
 import io.shredlog.sealing.schema.BinaryTape;
@@ -75,6 +75,7 @@ final class Attribution {
   private final StreamRules rules;
   final Classifier classifier;
   final Walk walk;
+  final MissingIds missingIds;
   private final JsonDocument listOfPaths = new JsonDocument();
   private final EventPeople cast;
   private final PersonalSpans found;
@@ -88,6 +89,7 @@ final class Attribution {
     this.rules = rules;
     this.classifier = new Classifier(rules);
     this.walk = new Walk(rules, classifier);
+    this.missingIds = new MissingIds(rules, walk, classifier);
     this.cast = walk.cast;
     this.found = walk.found.holes;
   }
@@ -396,21 +398,23 @@ final class Attribution {
     Boolean takesDrift = null;
     int driftOwner = PersonalSpans.EVERYONE;
     boolean undeclared = false;
-    Boolean lacksRole = null;
     ErasedPaths copied = null;
+    missingIds.search(events, event, headers);
     for (int hole = 0; hole < found.size(); hole++) {
       if (found.isLength(hole)) {
         holes.addCopy(found, hole, PersonalSpans.NOBODY);
         continue;
       }
-      int part = found.owner(hole);
+      boolean mayHaveId = missingIds.mayBeIn(hole);
+      int part = mayHaveId ? FoundHoles.UNDECLARED : found.owner(hole);
       int person = part >= 0 ? cast.person(part) : -1;
       if (person >= 0 && !mayNeverHaveHadAnId(person, hole)) {
         holes.addCopy(found, hole, person);
         continue;
       }
       boolean stranger =
-          part <= FoundHoles.EXPANDED_ID && cast.person(FoundHoles.EXPANDED_ID - part) < 0;
+          mayHaveId
+              || (part <= FoundHoles.EXPANDED_ID && cast.person(FoundHoles.EXPANDED_ID - part) < 0);
       // In a copy of an erased person's event, a header is empty and a binary value is blank.
       if (part == FoundHoles.UNDECLARED && people != 1 && isEmptyHeader(hole)) {
         continue;
@@ -421,9 +425,9 @@ final class Attribution {
           continue;
         }
       }
-      if (part == FoundHoles.UNDECLARED && isUnderSchema(hole) && !walk.isEmpty(hole)) {
-        lacksRole = lacksRole != null ? lacksRole : schemaLacksRole();
-        stranger = lacksRole;
+      if (mayHaveId && !mayHideSomeone && people == 0 && walk.entity.anonymousFor() != null) {
+        // Values with no id are no fault here, so this is what the producer must hear of.
+        reason = null;
       }
       if (part < 0 && takesDrift == null) {
         takesDrift = isAboutOnePerson();
@@ -461,7 +465,11 @@ final class Attribution {
   /** Gives a sound event that names nobody to its day, unless it may have an id after all. */
   private void takeIfAnonymous(PersonalSpans holes, int first, boolean hasUndeclared) {
     Lifetime life = walk.entity.anonymousFor();
-    if (life != null
+    String standIn = missingIds.placeOfStandIn();
+    if (life != null && standIn != null) {
+      reason = Reason.UNDECLARED_FIELD;
+      reasonPath = standIn;
+    } else if (life != null
         && !isAssigned
         && !mayHideSomeone
         && !walk.hasUnreadId
@@ -488,8 +496,7 @@ final class Attribution {
    * The erased all have one entry. What was kept apart from them must not become theirs for that.
    */
   private boolean isAboutOnePerson() {
-    return (cast.people.size() == 1
-            || (cast.onlyPerson(walk.entity.purposes()).isPresent() && !hasIdUnderAPurpose()))
+    return (cast.people.size() == 1 || (cast.onlyPerson().isPresent() && !hasIdUnderAPurpose()))
         && !(rules.quarantinesUnowned() && (cast.hasSeveralGone() || lacksAnId()));
   }
 
@@ -507,12 +514,15 @@ final class Attribution {
    * that.
    */
   private int ownerOfDrift() {
-    return cast.people.size() == 1
-        ? PersonalSpans.EVERYONE
-        : cast.onlyPerson(walk.entity.purposes())
-            .map(own -> cast.people.indexOf(own.hi(), own.lo()))
-            .filter(entry -> entry >= 0)
-            .orElse(PersonalSpans.EVERYONE);
+    if (cast.people.size() == 1) {
+      return PersonalSpans.EVERYONE;
+    }
+    KeyId own = cast.onlyPerson().orElseThrow();
+    int entry = cast.people.indexOf(own.hi(), own.lo());
+    // Release 0.4.0 takes the first of two case-blind ids for the own, and may be the auditor.
+    boolean takesFirst =
+        !rules.release().covers(Release.V0_5) && own.caseBlind() && cast.people.size() == 2;
+    return entry < 0 ? PersonalSpans.EVERYONE : takesFirst ? 0 : entry;
   }
 
   /** Whether some value is that of a person with no id, whose an undeclared field may be too. */
@@ -524,12 +534,6 @@ final class Attribution {
       }
     }
     return false;
-  }
-
-  private boolean isUnderSchema(int hole) {
-    return found.kind(hole) == Kind.BINARY
-        || (found.kind(hole) == Kind.JSON_VALUE
-            && classifier.value.encoding() == Payload.Encoding.JSON);
   }
 
   private boolean isEmptyHeader(int hole) {
@@ -544,24 +548,6 @@ final class Attribution {
     byte[] blank = found.note(hole).blank();
     int start = found.start(hole);
     return Arrays.equals(events.bytes(), start, start + found.length(hole), blank, 0, blank.length);
-  }
-
-  /**
-   * Whether the value's schema has no place for one of the entity's people. A version may have
-   * renamed them, so a field that is undeclared need not be that of the person who is left. A JSON
-   * event may have an id that its schema doesn't list, and that person is not missing.
-   */
-  boolean schemaLacksRole() {
-    Payload value = classifier.value;
-    List<PersonRule> roles = walk.entity.roles();
-    return IntStream.range(0, roles.size())
-        .filter(role -> !cast.namesAnyone(role))
-        .mapToObj(roles::get)
-        .anyMatch(
-            role ->
-                role.ids().stream()
-                    .allMatch(
-                        id -> id.area() == FieldPath.Area.JSON && !value.declares(id.steps())));
   }
 
   /** Takes the key and the value whole, since their members may not be what they seem. */

@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +35,9 @@ final class EventPeople {
 
   /** For those who have one, the other id that erasures and holds may know them by. */
   final Map<KeyId, KeyId> formerIds = new HashMap<>();
+
+  /** By each id that was offered for a purpose, its person's own. */
+  final Map<KeyId, KeyId> ownIds = new HashMap<>();
 
   /**
    * Ids that nothing is sealed under any more, and that holds may still know these people by. Also
@@ -73,6 +75,9 @@ final class EventPeople {
     }
     if (!formerIds.isEmpty()) {
       formerIds.clear();
+    }
+    if (!ownIds.isEmpty()) {
+      ownIds.clear();
     }
     aliases.clear();
     overridden.clear();
@@ -274,23 +279,10 @@ final class EventPeople {
   }
 
   /** The own id of the one person whose keys are all that is named, if that is so. */
-  Optional<KeyId> onlyPerson(List<Purpose> purposes) {
-    List<KeyId> named = people.ids().toList();
-    return named.stream()
-        .limit(1)
-        .flatMap(
-            first ->
-                Stream.concat(
-                    Stream.of(first),
-                    purposes.stream().flatMap(purpose -> purpose.ownersOf(first).stream())))
-        .filter(
-            own ->
-                named.stream()
-                    .allMatch(
-                        id ->
-                            id.equals(own)
-                                || purposes.stream().anyMatch(p -> p.idOf(own).equals(id))))
-        .findFirst();
+  Optional<KeyId> onlyPerson() {
+    List<KeyId> own =
+        people.ids().toList().stream().map(id -> ownIds.getOrDefault(id, id)).distinct().toList();
+    return own.size() == 1 ? Optional.of(own.getFirst()) : Optional.empty();
   }
 
   /** Whether any part was given two ids of one rank. */

@@ -32,6 +32,9 @@ final class IdReader {
    */
   @Nullable KeyId alias;
 
+  /** The own id of the person last hashed, if that was for a purpose. */
+  @Nullable KeyId own;
+
   /** Whether the last hash is that of its prefix and the very bytes that the event has. */
   boolean isVerbatim;
 
@@ -173,7 +176,8 @@ final class IdReader {
     purpose = forPurpose;
     hash(prefix, wasHexadecimal);
     purpose = null;
-    KeyId id = rules.idFor(forPurpose, new KeyId(hash.hi, hash.lo));
+    own = new KeyId(hash.hi, hash.lo);
+    KeyId id = rules.idFor(forPurpose, own);
     hash.hi = id.hi();
     hash.lo = id.lo();
     former = former == null ? null : rules.idFor(forPurpose, former);
@@ -181,6 +185,7 @@ final class IdReader {
   }
 
   private void hash(byte[] prefix, boolean wasHexadecimal) {
+    own = null;
     former = null;
     alias = null;
     hexadecimal = wasHexadecimal ? hexadecimal : null;
@@ -267,8 +272,8 @@ final class IdReader {
     return policy.ignoresCase() ? hasher.hashInLowerCase(named) : hasher.hash(named);
   }
 
-  private boolean isErased(KeyId own) {
-    KeyId id = purpose == null ? own : rules.idFor(purpose, own);
+  private boolean isErased(KeyId person) {
+    KeyId id = purpose == null ? person : rules.idFor(purpose, person);
     return rules.erasureEntries().erasedAt(id.hi(), id.lo()) != 0;
   }
 

@@ -21,7 +21,7 @@ public final class Misplacement {
 
   /**
    * @param versions those of the policy that may have sealed the events, oldest first
-   * @param ofAnyRelease whether a release before 0.3.0 may have
+   * @param ofAnyRelease whether an earlier release may have
    */
   public Misplacement(List<Policy> versions, boolean ofAnyRelease) {
     this(versions, ofAnyRelease, versions.size() > 1);
@@ -89,7 +89,31 @@ public final class Misplacement {
         ofAnyRelease
             && (plan.verdicts.underQuarantineKey.get(event)
                 || (plan.verdicts.refused.get(event) && !keptMore));
-    return plan.lacksAnOwner(event, stored) || (unattributed && plan.hasValues(event));
+    return plan.lacksAnOwner(event, stored)
+        || (unattributed && plan.hasValues(event))
+        || (ofAnyRelease && hasDriftUnderAPurpose(event, stored));
+  }
+
+  /**
+   * Whether one key has more values than are its own, as release 0.4.0 gave a purpose's of a
+   * case-blind id.
+   */
+  private boolean hasDriftUnderAPurpose(int event, Opening stored) {
+    if (!plan.drifted(event) || plan.peopleIn(event) != 2 || !plan.rules().policy().ignoresCase()) {
+      return false;
+    }
+    PersonalSpans due = plan.holesOf(event);
+    long ofFirst =
+        IntStream.range(plan.editedFrom, plan.editedTo)
+            .filter(hole -> due.owner(hole) == 0)
+            .count();
+    stored.unseal(event, false);
+    PersonalSpans sealed = stored.holes;
+    return IntStream.range(0, sealed.size())
+            .filter(hole -> !sealed.isLength(hole) && stored.editor.fillLength(hole) >= 0)
+            .filter(hole -> plan.areKeysOf(event, 0, stored, sealed.owner(hole)))
+            .count()
+        > ofFirst;
   }
 
   /**

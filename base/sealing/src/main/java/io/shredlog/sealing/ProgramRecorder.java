@@ -58,8 +58,7 @@ final class ProgramRecorder {
     this.found = found;
     this.firstHole = firstHole;
     this.drifts = result.drifted;
-    // With a role missing, an undeclared field is taken only while it is empty.
-    this.isRegular = !drifts || (people.size() == 1 && !result.schemaLacksRole());
+    this.isRegular = (!drifts || people.size() == 1) && !result.missingIds.turnsOnValues();
     this.ids = new IdPlace[people.size()];
   }
 

@@ -143,8 +143,8 @@ public final class SealCheck {
 
   /**
    * As {@link #flaw}, but allows for a sealer that knew more or less than the plan does: a name
-   * that an erasure has taken from only one replica's plaintext, or the cluster's switch to 0.4.0.
-   * It may {@link #expect} anew.
+   * that an erasure has taken from only one replica's plaintext, or the cluster's switch to a later
+   * release. It may {@link #expect} anew.
    *
    * @param lookUp says who is erased
    */
@@ -154,7 +154,19 @@ public final class SealCheck {
       return null;
     }
     StreamRules rules = plan.rules();
-    StreamRules switched = rules.asUnder(Release.V0_4);
+    SealPlan own = plan;
+    int ownEvent = old;
+    for (Release release : List.of(Release.V0_4, Release.V0_5)) {
+      if (flaw != null && release.covers(rules.release())) {
+        expect(own, ownEvent);
+        flaw = flawUnder(rules.asUnder(release), lookUp);
+      }
+    }
+    return flaw;
+  }
+
+  private @Nullable Flaw flawUnder(StreamRules switched, Consumer<KeyBatch> lookUp) {
+    Flaw flaw = flaw();
     EventBatch sealed = openedEvent();
     if (ErasedPaths.listsAName(sealed, 0)
         || (page.opening.isBinary(event) && namesErased(sealed))) {
@@ -164,7 +176,7 @@ public final class SealCheck {
       BitSet filled = page.opening.editor.filledIn(sealed);
       SealPlan knowing = new SealPlan().withHindsight(filled::get);
       expect(knowing, switched, sealed, Form.MASKED, lookUp);
-    } else if (switched.quarantinesUnowned() && !rules.quarantinesUnowned()) {
+    } else if (!switched.release().equals(plan.rules().release())) {
       var original = new EventBatch();
       original.add(plan.events(), old);
       expect(new SealPlan(), switched, original, plan.form(), lookUp);

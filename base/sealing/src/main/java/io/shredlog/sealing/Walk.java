@@ -99,6 +99,7 @@ final class Walk {
   private @Nullable ErasedPaths blanked;
 
   private boolean valueIsErased;
+  private boolean keyIsOnTape;
 
   /** Whether the value being visited is in a choice of a oneof that a later one overrides. */
   private boolean isOverridden;
@@ -128,6 +129,11 @@ final class Walk {
     return readBinaryKey && key.encoding() == Payload.Encoding.BINARY ? key.binaryTape() : null;
   }
 
+  /** The key, if the policy's paths lead into it and it is a document. */
+  @Nullable Payload keyOnTape() {
+    return keyIsOnTape ? key : null;
+  }
+
   boolean keyIsAmbiguous() {
     return readBinaryKey && key.isAmbiguous();
   }
@@ -154,6 +160,7 @@ final class Walk {
     damage = null;
     unknownSchema = null;
     readBinaryKey = false;
+    keyIsOnTape = false;
     hasUnreadId = false;
     keyGuess = null;
     valueIsErased = false;
@@ -276,6 +283,7 @@ final class Walk {
       offerGoneBelow(place, place.value(), 0);
     }
     boolean readable = key.isPresent() && readKey();
+    keyIsOnTape = readable;
     boolean whole =
         readable && key.document().tape() instanceof BinaryTape binary && !binary.isValid();
     boolean inParts =
@@ -789,6 +797,9 @@ final class Walk {
       cast.offerOverridden(part, source.rank(), ids.hash.hi, ids.hash.lo);
     } else {
       cast.offer(part, source.rank(), ids.hash.hi, ids.hash.lo);
+    }
+    if (ids.own != null) {
+      cast.ownIds.put(new KeyId(ids.hash.hi, ids.hash.lo), ids.own);
     }
     if (ids.alias != null) {
       cast.aliases.add(ids.alias);

@@ -39,11 +39,13 @@ class AnonymousEventsTest {
   @Test
   void onlyASoundEventWithNoSignOfAnId() {
     assertThat(
-            List.of("{'ip':'a'}", "{'user':null,'ip':'a'}", "{'user':'guest','ip':'a','more':1}"))
+            List.of(
+                "{'ip':'a'}", "{'user':null,'ip':'a'}", "{'user':'guest','ip':'a','more':null}"))
         .allMatch(json -> isAnonymous(null, json));
     assertThat(
             List.of(
                 "{'user':7,'ip':'a'}",
+                "{'user':'guest','ip':'a','more':1}",
                 "{'ip':'a'",
                 "{'ip':'a','ip':'b'}",
                 "{'user':{'id':7},'ip':'a'}",

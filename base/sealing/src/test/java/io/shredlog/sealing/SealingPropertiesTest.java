@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.block.BlockReader;
@@ -14,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -87,6 +89,50 @@ class SealingPropertiesTest {
       assertSame(bench.open(sealed), expected, context);
       assertSame(bench.mask(masked, Form.MASKED), expected, context);
       assertSame(bench.open(sealedFromMasked), expected, context);
+    }
+  }
+
+  /** Also, the search after an upgrade finds just what release 0.4.0 sealed otherwise. */
+  @Property(tries = 300, seed = "9", shrinking = ShrinkingMode.OFF)
+  void ignoringCaseMovesNoValueToAnotherPurpose(@ForAll long seed) {
+    var random = new Random(seed);
+    String policy =
+        """
+        version: 2
+        entities:
+          sale:
+            clear: [$.id]
+            people:
+              - {id: $.id, purpose: ads, owns: [$.likes]}
+              - {id: $.id, owns: [$.name]}
+        """
+            + (random.nextBoolean() ? "" : "      - {id: $.id, purpose: tax, owns: [$.bill]}\n");
+    var members = new ArrayList<>(List.of("\"id\":\"ada\""));
+    for (String name : List.of("likes", "name", "bill", "phone")) {
+      if (random.nextInt(4) > 0) {
+        members.add(random.nextInt(members.size() + 1), "\"" + name + "\":1");
+      }
+    }
+    Event event = Event.of(0, null, "{" + String.join(",", members) + "}");
+    var exact = new Workbench(policy);
+    var blind = new Workbench(policy + "ids: ignore-case");
+    Event sealedExactly = exact.seal(event);
+    Event sealedBlindly = blind.seal(event);
+    blind.release = Release.V0_4;
+    Event sealedEarlier = blind.seal(event);
+    assertThat(blind.isMisplaced(sealedBlindly)).isFalse();
+    assertThat(blind.isMisplaced(sealedEarlier))
+        .as(show(event))
+        .isEqualTo(!sealedEarlier.equals(sealedBlindly));
+
+    for (UnaryOperator<KeyId> key :
+        List.<UnaryOperator<KeyId>>of(
+            own -> own, new Purpose("ads")::idOf, new Purpose("tax")::idOf)) {
+      exact.erased.clear();
+      exact.erased.add(key.apply(Workbench.id("ada")));
+      blind.erased.clear();
+      blind.erased.add(key.apply(Workbench.HASHER.hashIgnoringCase(PersonId.parse("ada"))));
+      assertSame(blind.open(sealedBlindly), exact.open(sealedExactly), show(event));
     }
   }
 

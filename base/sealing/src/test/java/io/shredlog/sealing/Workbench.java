@@ -2,6 +2,7 @@ package io.shredlog.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.env.Release;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.block.BlockReader;
@@ -27,6 +28,7 @@ final class Workbench {
 
   final StreamRules rules;
   boolean keysWereLost;
+  Release release = Release.CURRENT;
   List<KeyId> assigned = List.of();
 
   Workbench(String policy) {
@@ -53,7 +55,8 @@ final class Workbench {
   }
 
   private SealPlan scan(List<Event> events, Form form) {
-    plan.scan(rules.assigning(_ -> assigned), EventBatch.of(events), form, keys.clear());
+    plan.scan(
+        rules.asUnder(release).assigning(_ -> assigned), EventBatch.of(events), form, keys.clear());
     resolve(keys);
     return plan;
   }
@@ -99,6 +102,12 @@ final class Workbench {
       }
     }
     assertThat(read.events()).isEqualTo(written);
+  }
+
+  /** Whether the search after an upgrade would find it. */
+  boolean isMisplaced(Event sealed) {
+    var opened = EventBatch.of(openBy(opening, List.of(sealed), true));
+    return new Misplacement(List.of(rules.policy()), true).isIn(rules, opening, opened);
   }
 
   Event mask(Event event, Form form) {

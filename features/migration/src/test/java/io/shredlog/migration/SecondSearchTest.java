@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
-/** What release 0.3.0 sealed wrongly is found at the switch, and a migration mends it. */
+/** What an earlier release sealed wrongly is found at the switch, and a migration mends it. */
 class SecondSearchTest {
   private static final String SHARING = Orders.POLICY + "unattributed: quarantine\nversion: 1\n";
   private static final Event SALE =
@@ -86,6 +86,23 @@ class SecondSearchTest {
     assertThat(quayside.read("app", 0, 0).getFirst().valueText()).doesNotContain("a@b");
   }
 
+  @Test
+  void aRenamedIdThatWasTakenForAnonymousHoldsErasuresUpUntilAMigrationNamesIt() {
+    String policy =
+        "{version: 2, entities: {e: {anonymous: {expire: 30d}, people: [{id: [%s], owns: [$.ip]}]}}}";
+    String first = policy.formatted("$.user");
+    var quayside = sealed(153, first);
+    Event click = Event.of(0, null, "{\"uid\":7,\"ip\":\"192.0.2.7\"}");
+    quayside.load(0, 0, 1, List.of(sealedBy(quayside, first, click)), true);
+
+    switchNow(quayside, "third-search-ordered");
+
+    quayside.awaitAlarm("erasure-held-by-amendment");
+    quayside.readers(policy.formatted("$.user, $.uid")).writers().backfill().cutover().retire();
+    quayside.erase(ErasureState.KEY_DESTROYED, "7");
+    assertThat(quayside.read("app", 0, 0).getFirst().valueText()).doesNotContain("192.0.2.7");
+  }
+
   /** As release 0.3.0 sealed it. */
   static Event sealedBy(Quayside quayside, String policy, Event event) {
     quayside.erase(ErasureState.ERASED, "nobody");
@@ -103,8 +120,12 @@ class SecondSearchTest {
 
   /** As if the cluster had only now switched to release 0.4.0. */
   static void switchNow(Quayside quayside) {
+    switchNow(quayside, "second-search-ordered");
+  }
+
+  static void switchNow(Quayside quayside, String row) {
     quayside.world.runFor(Duration.ofSeconds(3));
-    quayside.forget(MisplacedValues.TABLE.name(), "second-search-ordered");
+    quayside.forget(MisplacedValues.TABLE.name(), row);
     quayside.world.runFor(Duration.ofSeconds(5));
   }
 }

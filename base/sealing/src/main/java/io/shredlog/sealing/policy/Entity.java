@@ -33,6 +33,11 @@ public record Entity(
     return roles.stream().map(PersonRule::purpose).filter(Objects::nonNull).distinct().toList();
   }
 
+  /** Whether its roles take their ids from different places. */
+  public boolean hasSeveralPeople() {
+    return roles.stream().map(PersonRule::ids).distinct().count() > 1;
+  }
+
   /** Whether its roles differ in their purpose, or in having one. */
   public boolean mixesPurposes() {
     return !roles.stream().allMatch(role -> role.hasPurposeOf(roles.getFirst()));

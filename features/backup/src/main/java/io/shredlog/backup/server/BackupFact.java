@@ -13,6 +13,7 @@ import io.shredlog.env.Sha256;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.migration.upgrade.SecondSearch;
 import java.util.List;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,7 @@ sealed interface BackupFact {
    * @param soundIfFramed the same, but for record keys that its policy only guessed to be framed
    * @param guardsDestruction whether every node then refused, as those before 0.4.0 did not, to
    *     destroy a quarantine key while a backup had some of its events without it
+   * @param findsMissingIds whether every node then sealed as those from 0.5.0 on do
    */
   record Held(
       String stream,
@@ -53,7 +55,8 @@ sealed interface BackupFact {
       int revision,
       boolean sound,
       boolean soundIfFramed,
-      boolean guardsDestruction) {
+      boolean guardsDestruction,
+      boolean findsMissingIds) {
     static Held of(StreamInfo stream, Rows rows, int revision) {
       return new Held(
           stream.name(),
@@ -63,7 +66,8 @@ sealed interface BackupFact {
           revision,
           MisplacedValues.isSoundToBackUp(rows, stream),
           MisplacedValues.isSound(rows, stream),
-          Releases.allows(rows, Release.V0_4));
+          Releases.allows(rows, Release.V0_4),
+          Releases.allows(rows, Release.V0_5) && !SecondSearch.isDue(rows));
     }
 
     /** Whether it has personal values that no person's key protects, by what is known now. */

@@ -323,6 +323,7 @@ final class Drills {
             && !stream.migrating()
             && (!sound
                 || GuessedKeys.areGuessedIn(stream)
+                || (!one.findsMissingIds() && MisplacedValues.mayBeMisreadBeforeV05(stream))
                 || (isFromBeforeV04 && MisplacedValues.mayBeMisreadBeforeV04(stream, true)))) {
           MisplacedValues.inherit(tx, stream, false);
         }

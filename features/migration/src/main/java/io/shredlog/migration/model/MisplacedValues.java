@@ -122,6 +122,20 @@ public record MisplacedValues(
             && policy.compiled().counting() != Counting.COUNT_MAPS);
   }
 
+  /**
+   * The same for release 0.4.0. It took some renamed ids for anonymous or for someone else's, and
+   * put some undeclared fields under a purpose's key.
+   */
+  public static boolean mayBeMisreadBeforeV05(StreamInfo stream) {
+    Policy policy = Policy.parse(Objects.requireNonNull(stream.policy()));
+    return policy.compiled().entities().stream()
+        .anyMatch(
+            entity ->
+                (entity.anonymousFor() != null && !entity.roles().isEmpty())
+                    || (policy.readsFraming() && entity.hasSeveralPeople())
+                    || (policy.ignoresCase() && entity.mixesPurposes()));
+  }
+
   /** Whether the stream is known to have nothing that an earlier release sealed wrongly. */
   public static boolean isSound(Rows rows, StreamInfo stream) {
     return knowsInheritance(rows) && !isInherited(rows, stream.id());

@@ -9,20 +9,30 @@ import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Release;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.schemas.HeldSchemas;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * At the switch to 0.4.0, has those streams searched for {@link MisplacedValues} again that release
- * 0.3.0 may have sealed wrongly, or passed as sound without a thought for a lost disk.
+ * At the switch to 0.4.0 or 0.5.0, has those streams searched for {@link MisplacedValues} again
+ * that the release before may have sealed wrongly, or wrongly passed as sound.
  */
 public final class SecondSearch {
-  /** A row of {@link MisplacedValues#TABLE}. No stream has this id. */
-  private static final String ORDERED = "second-search-ordered";
+  /**
+   * @param row notes in {@link MisplacedValues#TABLE} that it is ordered. No stream has this id.
+   */
+  private record Switch(Release to, String row) {
+    boolean isDue(Rows rows) {
+      return Releases.allows(rows, to) && rows.get(MisplacedValues.TABLE, row) == null;
+    }
+  }
+
+  private static final Switch TO_0_4 = new Switch(Release.V0_4, "second-search-ordered");
+  private static final Switch TO_0_5 = new Switch(Release.V0_5, "third-search-ordered");
 
   private SecondSearch() {}
 
   public static boolean isDue(Rows rows) {
-    return Releases.allows(rows, Release.V0_4) && rows.get(MisplacedValues.TABLE, ORDERED) == null;
+    return TO_0_4.isDue(rows) || TO_0_5.isDue(rows);
   }
 
   public static CompletableFuture<Void> order(NodeContext node) {
@@ -38,10 +48,14 @@ public final class SecondSearch {
       return;
     }
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
-      if (stream.policy() != null
-          && !stream.name().startsWith(StreamInfo.OWN_PREFIX)
-          && (hasUnsearchedDisk(tx, stream)
-              || MisplacedValues.mayBeMisreadBeforeV04(stream, anyAmbiguousIndex))) {
+      if (stream.policy() == null || stream.name().startsWith(StreamInfo.OWN_PREFIX)) {
+        continue;
+      }
+      boolean fromV03 =
+          TO_0_4.isDue(tx)
+              && (hasUnsearchedDisk(tx, stream)
+                  || MisplacedValues.mayBeMisreadBeforeV04(stream, anyAmbiguousIndex));
+      if (fromV03 || (TO_0_5.isDue(tx) && MisplacedValues.mayBeMisreadBeforeV05(stream))) {
         MisplacedValues.inheritAgain(tx, stream);
       }
     }
@@ -50,8 +64,10 @@ public final class SecondSearch {
 
   /** Notes that no further stream needs it, if the cluster has switched. */
   public static void close(MetadataEdit tx) {
-    if (isDue(tx)) {
-      tx.put(MisplacedValues.TABLE, ORDERED, new MisplacedValues(0, false, false, false));
+    for (Switch one : List.of(TO_0_4, TO_0_5)) {
+      if (one.isDue(tx)) {
+        tx.put(MisplacedValues.TABLE, one.row, new MisplacedValues(0, false, false, false));
+      }
     }
   }
 

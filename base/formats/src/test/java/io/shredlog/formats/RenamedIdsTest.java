@@ -1,0 +1,193 @@
+package io.shredlog.formats;
+
+import static io.shredlog.formats.FramedStream.event;
+import static io.shredlog.formats.FramedStream.framed;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.env.Release;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Finding;
+import io.shredlog.sealing.Form;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.schema.Schema;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An event that may have a person's id under another name is not anonymous or someone else's. */
+class RenamedIdsTest {
+  private static final String ANONYMOUS =
+      "{version: 2, entities: {e: {anonymous: {expire: 30d}, clear: [%s], people: [%s]}}}";
+  private static final String NAMED = "{version: 2, entities: {e: {people: [%s]}}}";
+  private static final String STRING = "'string'";
+  private static final String PERSON = record("Person", "id", STRING, "phone", STRING);
+  private static final String CAT = "\6cat\006555";
+  private static final String BUYER = "{id: $.buyer, owns: [$.name]}, ";
+
+  private FramedStream stream;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          $.page   | $.user       | $.ip   | {'page':'/','ip':'a','x':null}     | {'user_id':7,'ip':'a'}
+          $.page   | $.user       | $.ip   | {'user':null,'ip':'a'}             | {'user':null,'user_id':7,'ip':'a'}
+          $.page   | $.user.id    | $.user | {'user':{'id':null,'mail':'a'}}    | {'user':{'uid':7,'mail':'a'}}
+          $.page   | $.user       | $      | {'user':null,'ip':'a'}             | {'user_id':7,'ip':'a'}
+          $.*      | $.user       | $.ip   | {'seen':true,'ip':'a'}             | {'seen':7,'ip':'a'}
+          $.page   | $.all[*].id  | $.all[*] | {'all':[{'id':'','ip':'a'}]}     | {'all':[{'id':''},{'uid':7}]}
+          $.c.page | $.c{}.user   | $.ip   | {'c':{'page':'/'},'ip':'a'}        | {'c':{'page':'/','user':7},'ip':'a'}
+          $.page   | $.c{}.user   | $.c    | {'c':'{\\'user\\':null,\\'a\\':1}'} | {'c':'{\\'uid\\':7}'}
+          """)
+  void jsonWithNoSchemaIsNotAnonymous(
+      String clear, String id, String owns, String sound, String renamed) {
+    String role = "{id: '%s', owns: ['%s']}".formatted(id, owns);
+    stream = new FramedStream(ANONYMOUS.formatted("'" + clear + "'", role));
+    assertRefusesOnlyTheSecond(event(bytes(sound)), event(bytes(renamed)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"$.page", "header:*"})
+  void norIsAnEventWhoseHeaderWasRenamed(String clear) {
+    String role = "{id: 'header:user', owns: [$.ip]}";
+    stream = new FramedStream(ANONYMOUS.formatted("'" + clear + "'", role));
+    assertRefusesOnlyTheSecond(
+        withHeader(bytes("{'ip':'a'}"), "user", ""), withHeader(bytes("{'ip':'a'}"), "uid", "7"));
+  }
+
+  @Test
+  void norOneWithAnUndeclaredKey() {
+    stream = new FramedStream(ANONYMOUS.formatted("$.page", "{id: $.user, owns: [$.ip]}"));
+    assertRefusesOnlyTheSecond(event(bytes("{'ip':'a'}")), keyed(bytes("7"), "{'ip':'a'}"));
+  }
+
+  @Test
+  void norOneWhoseSchemaRenamesTheIdInsideItsPersonsRecord() {
+    String proto =
+        "syntax = \"proto3\"; message C { U user = 1; } message U { string %s = 1; string m = 2; }";
+    stream =
+        new FramedStream(ANONYMOUS.formatted("$.page", "{id: $.user.id, owns: [$.user]}"))
+            .with(3, Schema.Format.PROTOBUF, proto.formatted("id"))
+            .with(4, Schema.Format.PROTOBUF, proto.formatted("uid"));
+    avro(1, record("Click", "user", PERSON));
+    avro(2, record("Click", "user", PERSON.replace("'id'", "'uid'")));
+    assertRefusesOnlyTheSecond(value(1, "\0\006555"), value(2, CAT));
+    assertRefusesOnlyTheSecond(value(3, "\0\n\3\22\1a"), value(4, "\0\n\6\n\1x\22\1a"));
+  }
+
+  @Test
+  void aSchemaWithNoIdAndOnlyListedFieldsIsAnonymous() {
+    stream = new FramedStream(ANONYMOUS.formatted("$.page", "{id: $.user, owns: [$.ip]}"));
+    avro(1, record("Click", "page", STRING, "ip", STRING));
+    assertThat(stream.flaw(value(1, "\2/\2a"))).isNull();
+  }
+
+  @Test
+  void listingTheNewNameLetsBothVersionsIn() {
+    String role = "{id: [$.user.id, $.user.uid], owns: [$.user]}";
+    stream = new FramedStream(ANONYMOUS.formatted("$.page", role));
+    assertThat(List.of("'id':null", "'uid':null", "'uid':7"))
+        .allMatch(id -> stream.flaw(event(bytes("{'user':{" + id + ",'ip':'a'}}"))) == null);
+  }
+
+  @Test
+  void aKeysSchemaThatRenamesAPersonIsRefused() {
+    String courier = "{id: 'key:$.courier.id', owns: ['key:$.courier']}";
+    for (String policy :
+        List.of(NAMED.formatted(BUYER + courier), ANONYMOUS.formatted("$.buyer", courier))) {
+      stream = new FramedStream(policy);
+      avro(1, record("Key", "courier", PERSON));
+      avro(2, record("Key", "driver", PERSON));
+      assertRefusesOnlyTheSecond(
+          keyed(framed(1, bytes(CAT)), "{'buyer':1}"), keyed(framed(2, bytes(CAT)), "{'buyer':1}"));
+    }
+  }
+
+  @Test
+  void soIsAValuesThoughHerIdMayAlsoBeInAHeader() {
+    stream =
+        new FramedStream(NAMED.formatted(BUYER + "{id: [$.courier, 'header:c'], owns: [$.phone]}"));
+    avro(1, record("Ride", "buyer", STRING, "driver", STRING));
+    assertRefusesOnlyTheSecond(value(1, "\2a\0"), value(1, "\2a\2c"));
+    assertRefusesOnlyTheSecond(
+        value(1, "\2a\0"), withHeader(framed(1, bytes("\2a\0")), "driver", "c"));
+  }
+
+  @Test
+  void orHerRecordLiesInWhatAnotherOwns() {
+    stream =
+        new FramedStream(
+            NAMED.formatted("{id: $.buyer, owns: [$]}, {id: $.courier.id, owns: [$.courier]}"));
+    avro(1, record("Ride", "buyer", STRING, "name", STRING, "driver", PERSON));
+    assertRefusesOnlyTheSecond(value(1, "\2a\2A\0\0025"), value(1, "\2a\2A" + CAT));
+  }
+
+  @Test
+  void withNoSchemaAnUndeclaredRecordThatHasHerIdsPathIsNotDrift() {
+    stream = new FramedStream(NAMED.formatted(BUYER + "{id: $.courier.id, owns: [$.courier]}"));
+    Event renamed = event(bytes("{'buyer':1,'driver':{'id':2}}"));
+    assertRefusesOnlyTheSecond(event(bytes("{'buyer':1,'gift':{'note':2}}")), renamed);
+    assertRefusesOnlyTheSecond(event(bytes("{'buyer':1,'courier':null,'gift':{'id':2}}")), renamed);
+  }
+
+  /** Also once their shapes are known. What release 0.4.0 made of them is told apart as well. */
+  private void assertRefusesOnlyTheSecond(Event sound, Event renamed) {
+    assertThat(stream.isMisplaced(sealedBeforeTheSwitch(sound))).isFalse();
+    Event missealed = sealedBeforeTheSwitch(renamed);
+    var events = new ArrayList<>(Collections.nCopies(300, sound));
+    events.addAll(Collections.nCopies(300, renamed));
+
+    assertThat(stream.scan(events, Form.PRODUCED).findings())
+        .hasSize(300)
+        .allMatch(one -> one.event() >= 300 && one.reason() == Finding.Reason.UNDECLARED_FIELD);
+    assertThat(stream.isMisplaced(missealed)).isTrue();
+  }
+
+  private Event sealedBeforeTheSwitch(Event event) {
+    var plan = new SealPlan();
+    var keys = new KeyBatch();
+    var sealed = new EventBatch();
+    var events = EventBatch.of(Collections.nCopies(300, event));
+    plan.scan(stream.rules.asUnder(Release.V0_4), events, Form.PRODUCED, keys);
+    stream.lookUp(keys);
+    plan.seal(new Random(1), sealed);
+    return sealed.event(0);
+  }
+
+  private void avro(int id, String schema) {
+    stream.with(id, Schema.Format.AVRO, schema.replace('\'', '"'));
+  }
+
+  private static String record(String name, String... namesAndTypes) {
+    var fields = new ArrayList<String>();
+    for (int n = 0; n < namesAndTypes.length; n += 2) {
+      fields.add("{'name':'%s','type':%s}".formatted(namesAndTypes[n], namesAndTypes[n + 1]));
+    }
+    return "{'type':'record','name':'%s','fields':%s}".formatted(name, fields);
+  }
+
+  private static Event value(int schema, String payload) {
+    return event(framed(schema, bytes(payload)));
+  }
+
+  private static Event keyed(byte[] key, String json) {
+    return new Event(0, 0, key, bytes(json), List.of());
+  }
+
+  private static Event withHeader(byte[] value, String name, String text) {
+    return new Event(0, 0, null, value, List.of(new Event.Header(name, bytes(text))));
+  }
+
+  private static byte[] bytes(String text) {
+    return text.replace('\'', '"').getBytes(UTF_8);
+  }
+}

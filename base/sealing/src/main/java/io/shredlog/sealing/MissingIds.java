@@ -1,0 +1,326 @@
+package io.shredlog.sealing;
+
+import io.shredlog.env.Release;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.PersonalSpans.Kind;
+import io.shredlog.sealing.json.Document;
+import io.shredlog.sealing.json.JsonTape;
+import io.shredlog.sealing.json.Tape;
+import io.shredlog.sealing.policy.FieldPath;
+import io.shredlog.sealing.policy.FieldPath.Area;
+import io.shredlog.sealing.policy.FieldPath.Step;
+import io.shredlog.sealing.policy.PersonRule;
+import io.shredlog.sealing.policy.Place;
+import io.shredlog.sealing.schema.Framing;
+import io.shredlog.sealing.schema.Payload;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides what in a sound event could be the id of a role that names nobody, under another name.
+ * That must be neither anonymous nor someone else's, or its person's erasure would miss it.
+ *
+ * <p>A <em>stand-in</em> is a member or header that the policy doesn't name, beside the place where
+ * the id's path breaks off. These may have the id:
+ *
+ * <ul>
+ *   <li>In an event that would be anonymous, anything undeclared, and any stand-in.
+ *   <li>If the key's or the value's schema has no place for the id, anything undeclared, and a
+ *       stand-in that has the rest of the id's path, whoever owns it.
+ *   <li>With no schema, an undeclared stand-in that has the rest of the id's path.
+ * </ul>
+ */
+final class MissingIds {
+  private record StandIn(int start, int end, String path) {}
+
+  private final Walk walk;
+  private final Classifier classifier;
+  private final PersonalSpans holes;
+  private final boolean hasSwitched;
+  private final List<StandIn> standIns = new ArrayList<>();
+
+  /** The stand-ins' bytes, from the event's start. */
+  private final BitSet inStandIns = new BitSet();
+
+  private byte[] bytes = new byte[0];
+  private int eventStart;
+  private boolean wouldBeAnonymous;
+  private boolean schemaLacksRole;
+  private boolean metOwnedStandIn;
+
+  /** All that counts until the switch to 0.5.0, since a node of 0.4.0 may be the auditor. */
+  private boolean valuesSchemaLacksEveryId;
+
+  MissingIds(StreamRules rules, Walk walk, Classifier classifier) {
+    this.walk = walk;
+    this.classifier = classifier;
+    this.holes = walk.found.holes;
+    this.hasSwitched = rules.release().covers(Release.V0_5);
+  }
+
+  /** Takes the event that has just been walked. */
+  void search(EventBatch events, int event, int headers) {
+    List<PersonRule> roles = walk.entity.roles();
+    standIns.clear();
+    inStandIns.clear();
+    eventStart = events.bodyStart(event);
+    bytes = events.bytes();
+    schemaLacksRole = false;
+    valuesSchemaLacksEveryId = false;
+    metOwnedStandIn = false;
+    wouldBeAnonymous =
+        walk.entity.anonymousFor() != null && !roles.isEmpty() && walk.cast.people.size() == 0;
+    if (!wouldBeAnonymous && !hasSchema() && !hasUndeclared()) {
+      return;
+    }
+    for (int role = 0; role < roles.size(); role++) {
+      if (!walk.cast.namesAnyone(role)) {
+        search(roles.get(role).ids(), events, event, headers);
+      }
+    }
+    standIns.forEach(one -> inStandIns.set(one.start - eventStart, one.end - eventStart));
+  }
+
+  /** Whether a hole may have such an id in it. */
+  boolean mayBeIn(int hole) {
+    boolean isUndeclared = holes.owner(hole) == FoundHoles.UNDECLARED;
+    if (!hasSwitched) {
+      return isUndeclared && valuesSchemaLacksEveryId && isUnderValuesSchema(hole) && isValue(hole);
+    } else if (isUndeclared && (schemaLacksRole || wouldBeAnonymous)) {
+      return isValue(hole) && (schemaLacksRole || !isJsonThatNamesNobody(hole));
+    }
+    int start = holes.start(hole) - eventStart;
+    return !standIns.isEmpty()
+        && isValue(hole)
+        && !inStandIns.get(start, start + holes.length(hole)).isEmpty();
+  }
+
+  /** The nearest declared path to a stand-in, which may be clear, or null if there is none. */
+  @Nullable String placeOfStandIn() {
+    return standIns.isEmpty() || !hasSwitched ? null : standIns.getFirst().path;
+  }
+
+  /** Whether the answer could differ for another event of this shape. */
+  boolean turnsOnValues() {
+    return metOwnedStandIn || (schemaLacksRole && hasUndeclared());
+  }
+
+  private void search(List<FieldPath> ids, EventBatch events, int event, int headers) {
+    Payload value = classifier.value;
+    List<FieldPath> inValue = in(Area.JSON, ids);
+    valuesSchemaLacksEveryId |= inValue.size() == ids.size() && lacksAll(value, ids);
+    if (!inValue.isEmpty() && value.isPresent()) {
+      if (classifier.result == null) {
+        classifier.result = value.scan(events.bytes(), false);
+      }
+      search(inValue, value, walk.entity.value());
+    }
+    List<FieldPath> inKey = in(Area.KEY_JSON, ids);
+    Payload key = walk.keyOnTape();
+    if (!inKey.isEmpty() && key != null) {
+      search(inKey, key, walk.entity.key());
+    }
+    List<FieldPath> inHeaders = in(Area.HEADER, ids);
+    if (wouldBeAnonymous && !inHeaders.isEmpty()) {
+      searchHeaders(inHeaders, events, event, headers);
+    }
+  }
+
+  private void search(List<FieldPath> ids, Payload payload, Place root) {
+    boolean lacksAll = lacksAll(payload, ids);
+    schemaLacksRole |= lacksAll;
+    if (!wouldBeAnonymous && !lacksAll && payload.encoding() != Payload.Encoding.PLAIN) {
+      return;
+    }
+    int before = standIns.size();
+    for (FieldPath id : ids) {
+      if (new Descent(id.steps(), payload, lacksAll).finds(payload.document(), 0, root, 0)) {
+        standIns.subList(before, standIns.size()).clear();
+        return;
+      }
+    }
+  }
+
+  private void searchHeaders(List<FieldPath> ids, EventBatch events, int event, int headers) {
+    var unnamed = new ArrayList<StandIn>();
+    for (int header = 0; header < headers; header++) {
+      String name = OwnHeaders.servedName(events, event, header);
+      if (ids.stream().anyMatch(id -> name.equals(id.steps().getFirst().name()))) {
+        return;
+      }
+      int start = events.headerValueStart(event, header);
+      int length = events.headerValueLength(event, header);
+      if (length > 0
+          && walk.entity.headers().named().get(name) == null
+          && !OwnHeaders.isCopied(events, event, header)
+          && !classifier.isTypeHeader(events, event, header)
+          && !Framing.isHeader(events, event, header)) {
+        unnamed.add(new StandIn(start, start + length, "header"));
+      }
+    }
+    standIns.addAll(unnamed);
+  }
+
+  private static List<FieldPath> in(Area area, List<FieldPath> ids) {
+    return ids.stream().filter(id -> id.area() == area).toList();
+  }
+
+  private static boolean lacksAll(Payload payload, List<FieldPath> ids) {
+    return ids.stream().noneMatch(id -> payload.declares(id.steps()));
+  }
+
+  private boolean hasSchema() {
+    Payload key = walk.keyOnTape();
+    return classifier.value.encoding() != Payload.Encoding.PLAIN
+        || (key != null && key.encoding() != Payload.Encoding.PLAIN);
+  }
+
+  private boolean hasUndeclared() {
+    for (int hole = 0; hole < holes.size(); hole++) {
+      if (!holes.isLength(hole) && holes.owner(hole) == FoundHoles.UNDECLARED) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean isValue(int hole) {
+    Kind kind = holes.kind(hole);
+    return !kind.isName() && kind != Kind.HEADER_NAME && !walk.isEmpty(hole);
+  }
+
+  private boolean isJsonThatNamesNobody(int hole) {
+    int start = holes.start(hole);
+    return holes.kind(hole).isJson()
+        && holes.nesting(hole) == 0
+        && bytes[start] != '{'
+        && bytes[start] != '['
+        && (!walk.ids.readValue(bytes, start, holes.length(hole)) || walk.ids.namesNobody());
+  }
+
+  private boolean isUnderValuesSchema(int hole) {
+    return holes.kind(hole) == Kind.BINARY
+        || (holes.kind(hole) == Kind.JSON_VALUE
+            && classifier.value.encoding() == Payload.Encoding.JSON);
+  }
+
+  /** Follows one id's path down a document, and notes the stand-ins where it breaks off. */
+  private final class Descent {
+    private final List<Step> steps;
+    private final Payload payload;
+    private final boolean schemaLacksId;
+
+    Descent(List<Step> steps, Payload payload, boolean schemaLacksId) {
+      this.steps = steps;
+      this.payload = payload;
+      this.schemaLacksId = schemaLacksId;
+    }
+
+    /** Whether the id has its place, or a null on the way to it, and so is known to be left out. */
+    boolean finds(Document document, int value, Place place, int depth) {
+      Tape tape = document.tape();
+      if (depth == steps.size() || tape.isNull(value)) {
+        return true;
+      }
+      Step step = steps.get(depth);
+      if (step.inside()) {
+        if (wouldBeAnonymous && tape.isContainer(value)) {
+          noteStandIns(document, value, place, depth, false);
+        }
+        return holdsJson(document, value)
+            && finds(document.inner(), 0, Objects.requireNonNull(place.inside()), depth + 1);
+      } else if (!tape.isContainer(value)) {
+        return false;
+      }
+      Place.Children children = Objects.requireNonNull(place.children());
+      boolean inEach = true;
+      for (int child = value + 1; child < tape.after(value); child = tape.after(child)) {
+        if (takes(step, tape, child)) {
+          Place below = tape.isMember(child) ? children.place(tape.name(child)) : children.other();
+          inEach &= finds(document, child, below, depth + 1);
+          if (!step.isAny()) {
+            return inEach;
+          }
+        }
+      }
+      if (step.isAny()) {
+        return inEach;
+      }
+      boolean isInSchema =
+          document.outer() == null
+              && payload.encoding() == Payload.Encoding.BINARY
+              && payload.declares(steps.subList(0, depth + 1));
+      int before = standIns.size();
+      noteStandIns(document, value, place, depth, isInSchema);
+      return isInSchema && standIns.size() == before;
+    }
+
+    /** A schema that has the step vouches for a record's fields, but not for a map's keys. */
+    private void noteStandIns(
+        Document document, int value, Place place, int depth, boolean isInSchema) {
+      Tape tape = document.tape();
+      Place.Children children = place.children();
+      for (int child = value + 1; child < tape.after(value); child = tape.after(child)) {
+        boolean isNamed =
+            children != null
+                && tape.isMember(child)
+                && tape.byName(child, children.named()) != null;
+        if (!isNamed
+            && (!isInSchema || tape.hasOwnName(child))
+            && (wouldBeAnonymous
+                ? mayNameSomeone(document, child)
+                : isLookalike(document, child, place, depth))) {
+          int start = document.inRecord(tape.start(child));
+          int end = document.inRecord(tape.start(child) + tape.length(child));
+          standIns.add(new StandIn(start, end, place.path()));
+        }
+      }
+    }
+
+    private boolean mayNameSomeone(Document document, int value) {
+      Tape tape = document.tape();
+      return !tape.isNull(value)
+          && !tape.isEmpty(value)
+          && (tape.isContainer(value)
+              || (walk.ids.read(document, value) && !walk.ids.namesNobody()));
+    }
+
+    private boolean isLookalike(Document document, int value, Place parent, int depth) {
+      var rule = Objects.requireNonNull(parent.children()).other().value();
+      boolean isOwned = rule.role() >= 0;
+      metOwnedStandIn |= isOwned && depth + 1 < steps.size();
+      return ((isOwned && schemaLacksId) || rule.isUndeclared())
+          && depth + 1 < steps.size()
+          && hasRest(document, value, depth + 1);
+    }
+
+    private boolean hasRest(Document document, int value, int depth) {
+      Tape tape = document.tape();
+      if (depth == steps.size()) {
+        return mayNameSomeone(document, value);
+      } else if (steps.get(depth).inside()) {
+        return holdsJson(document, value) && hasRest(document.inner(), 0, depth + 1);
+      }
+      for (int child = value + 1; child < tape.after(value); child = tape.after(child)) {
+        if (takes(steps.get(depth), tape, child) && hasRest(document, child, depth + 1)) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    private static boolean takes(Step step, Tape tape, int child) {
+      return step.isAny() || (tape.isMember(child) && tape.name(child).equals(step.name()));
+    }
+
+    private static boolean holdsJson(Document document, int value) {
+      Tape tape = document.tape();
+      return tape.canHoldJson(value)
+          && !tape.isEmpty(value)
+          && document.scanInside(value) == JsonTape.Result.VALID;
+    }
+  }
+}
