@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import io.shredlog.env.Futures;
 import static io.shredlog.partitions.LogWorld.order;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -353,6 +354,27 @@ class TransactionTest {
     producer.end(true);
 
     assertThat(valuesIn(log, partition.asOf(cut), cut.end())).containsExactly(order("ben"));
+  }
+
+  private void pauseAgainAndAgain() {
+    PausedCommits.during(node(), Futures::done).thenRun(this::pauseAgainAndAgain);
+  }
+
+  @Test
+  void pausesThatMeetTheNextTransactionsBeginningLoseNothing() {
+    pauseAgainAndAgain();
+    var expected = new ArrayList<String>();
+    for (int i = 0; i < 120; i++) {
+      // An opening mends a missed end of the last two, so the partition is used less often.
+      int partition = i % 4 == 0 ? 0 : 1;
+      producer.write(partition, order("buyer" + i));
+      assertThat(producer.end(true)).isEqualTo(Verdict.OK);
+      log.world.runFor(Duration.ofMillis(i % 7));
+      if (partition == 0) {
+        expected.add("buyer" + i);
+      }
+    }
+    assertReads(expected.toArray(String[]::new));
   }
 
   @Test

@@ -63,7 +63,9 @@ final class Coordinator {
   private final Turns<String> turns;
   private final CommitPause pause;
   private final Timer ticks;
-  private final Map<String, Underway> underway = new LinkedHashMap<>();
+  
+  /** By number, since an id's next transaction is here while the table still shows its last. */
+  private final Map<TransactionNumber, Underway> underway = new LinkedHashMap<>();
   private long serial;
 
   Coordinator(Host host, IdTable table, Replica<Nothing> replica, long term) {
@@ -78,7 +80,7 @@ final class Coordinator {
     for (IdState state : table.all()) {
       Transaction unfinished = state.unfinished();
       if (unfinished != null) {
-        underway.put(state.id(), new Underway(unfinished.number(), null));
+        underway.put(unfinished.number(), new Underway(state.id(), null));
       }
     }
     ticks = loop.every(TICK, this::tick);
@@ -183,7 +185,7 @@ final class Coordinator {
     }
     ProducerEpoch producer = state.holder().producer();
     var number = new TransactionNumber(term, ++serial);
-    underway.put(state.id(), new Underway(number, caller));
+    underway.put(number, new Underway(state.id(), caller));
     return join(
         state,
         new Transaction(
@@ -249,7 +251,7 @@ final class Coordinator {
                 ? confirmed(state).thenCompose(_ -> acknowledge(state, commit))
                 : confirmed(Verdict.WRONG_STATE);
           }
-          if (!latest.first() && !underwayOf(state).challenge.admits(caller)) {
+          if (!latest.first() && !underwayOf(latest).challenge.admits(caller)) {
             return confirmed(Verdict.ASK_AGAIN);
           }
           return commit
@@ -300,7 +302,7 @@ final class Coordinator {
             return completedFuture(Verdict.OK);
           }
           // Otherwise it may have meant to write to a partition that isn't among these.
-          return allAdded && underwayOf(state).wasBegunBy(caller)
+          return allAdded && underwayOf(open).wasBegunBy(caller)
               ? SkippedSends.ruledOut(host.node, state.holder(), open)
                   .thenComposeAsync(
                       whole -> whole ? completedFuture(Verdict.OK) : fence(state), loop)
@@ -330,9 +332,7 @@ final class Coordinator {
         ids -> {
           IdState state = ids.get(opening.id());
           Fate stored = state == null ? Fate.UNKNOWN : state.fateOf(opening.number());
-          Underway begun = underway.get(opening.id());
-          return stored == Fate.UNKNOWN && begun != null && begun.number.equals(opening.number())
-              ? Fate.UNDECIDED
+          return stored == Fate.UNKNOWN && underway.containsKey(opening.number()) ? Fate.UNDECIDED
               : stored;
         });
   }
@@ -346,7 +346,7 @@ final class Coordinator {
                 .map(
                     state -> {
                       Transaction latest = state.unfinished();
-                      return latest != null && underwayOf(state).hasEnded()
+                      return latest != null && underwayOf(latest).hasEnded()
                           ? state.with(latest.finished())
                           : state;
                     })
@@ -367,8 +367,7 @@ final class Coordinator {
               .thenCompose(
                   _ ->
                       CompletableFuture.allOf(
-                          underway.keySet().stream()
-                              .flatMap(id -> Stream.ofNullable(table.get(id)))
+                          underway.values().stream().flatMap(one -> Stream.ofNullable(table.get(one.id)))
                               .filter(IdState::isCommitting)
                               .map(this::tellEnd)
                               .toArray(CompletableFuture[]::new)));
@@ -383,10 +382,9 @@ final class Coordinator {
   private void tick() {
     boolean leased = host.leased.getAsBoolean();
     underway.forEach(
-        (id, transaction) -> {
+        (number, transaction) -> {
           transaction.openMillis += leased ? TICK.toMillis() : 0;
-          if (!turns.isBusy(id)) {
-            inTurn(id, () -> tend(id));
+          if (!turns.isBusy(transaction.id)) { inTurn(transaction.id, () -> tend(transaction.id, number));
           }
         });
     host.node
@@ -396,24 +394,26 @@ final class Coordinator {
   }
 
   private CompletableFuture<?> tendDecided(IdState state, Transaction decided) {
-    if (!underwayOf(state).hasEnded()) {
+    if (!underwayOf(decided).hasEnded()) {
       host.node.alarms().watch("end the transactions of " + replica.id(), tellEnd(state));
       return Futures.done();
     }
-    return write(state.with(decided.finished())).thenRun(() -> underway.remove(state.id()));
+    return write(state.with(decided.finished()));
   }
 
-  private CompletableFuture<Void> tend(String id) {
+  private CompletableFuture<Void> tend(String id, TransactionNumber number) {
     IdState state = table.get(id);
     Transaction latest = state == null ? null : state.unfinished();
-    if (state == null || latest == null) {
+    if (state == null || latest == null || !latest.number().equals(number)) {
+      // It is over, or its beginning was never stored.
+      underway.remove(number);
       return Futures.done();
     }
     if (!latest.isOpen()) {
       return tendDecided(state, latest).thenAccept(_ -> {});
     }
     // The first tick may have come just after it began.
-    boolean late = underwayOf(state).openMillis - TICK.toMillis() >= state.holder().timeoutMillis();
+    boolean late = underwayOf(latest).openMillis - TICK.toMillis() >= state.holder().timeoutMillis();
     return late || !isSound(state.holder()) ? fence(state).thenAccept(_ -> {}) : Futures.done();
   }
 
@@ -432,15 +432,13 @@ final class Coordinator {
                             : completedFuture(Nothing.NOTHING)));
   }
 
-  private Underway underwayOf(IdState state) {
-    return Objects.requireNonNull(underway.get(state.id()));
-  }
+  private Underway underwayOf(Transaction unfinished) { return Objects.requireNonNull(underway.get(unfinished.number())); }
 
   private CompletableFuture<?> tellEnd(IdState state) {
     Transaction latest = state.unfinished();
     return latest == null || latest.isOpen()
         ? Futures.done()
-        : underwayOf(state).end(courier, latest);
+        : underwayOf(latest).end(courier, latest);
   }
 
   /** Whether the participants have, or soon have, ended the id's decided transaction. */
@@ -454,9 +452,16 @@ final class Coordinator {
         : loop.within(PATIENCE, calls, "").handleAsync((_, error) -> error == null, loop);
   }
 
-  private CompletableFuture<Nothing> write(IdState state) {
+  private CompletableFuture<Void> write(IdState state) {
+    IdState before = table.get(state.id());
+    TransactionNumber last = before == null ? null : before.unfinishedNumber();
     return propose(
-        new IdTable.Change(List.of(state.usedAt(host.node.time().bestGuess())), List.of()));
+        new IdTable.Change(List.of(state.usedAt(host.node.time().bestGuess())), List.of()))
+        .thenRun(() -> {
+          if (last != null && !last.equals(state.unfinishedNumber())) {
+            underway.remove(last);
+          }
+        });
   }
 
   private CompletableFuture<Nothing> propose(IdTable.Change change) {

@@ -64,6 +64,11 @@ public record IdState(
     return latest == null || latest.isOver() ? null : latest;
   }
 
+  @Nullable TransactionNumber unfinishedNumber() {
+    Transaction unfinished = unfinished();
+    return unfinished == null ? null : unfinished.number();
+  }
+
   /** Its latest transaction, if it is that producer's. */
   public @Nullable Transaction latestOf(ProducerEpoch producer) {
     return latest != null && latest.producer().equals(producer) ? latest : null;

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a coordinator keeps in memory of an unfinished transaction. It belongs to the loop. */
 final class Underway {
-  final TransactionNumber number;
+  final String id;
 
   /** Admits only a request to end it that was sent after it began. */
   final Challenge challenge;
@@ -21,8 +21,8 @@ final class Underway {
   private @Nullable CompletableFuture<?> ending;
 
   /** One that an earlier coordinator began has no beginner. */
-  Underway(TransactionNumber number, @Nullable Caller beginner) {
-    this.number = number;
+  Underway(String id, @Nullable Caller beginner) {
+    this.id = id;
     this.beginner = beginner;
     challenge = beginner == null ? new Challenge() : Challenge.answering(beginner);
   }
