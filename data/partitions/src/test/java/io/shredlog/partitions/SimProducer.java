@@ -78,7 +78,10 @@ final class SimProducer {
     var claim =
         new Transactions.Claim(
             id, (int) timeout.toMillis(), had, passesForKafkajs ? Appender.REUSES_SEQUENCES : 0);
-    var granted = ask(line -> line.node.transactions().init(claim), Transactions.Granted::verdict);
+    var granted =
+        ask(
+            line -> line.node.transactions().init(claim, line.caller),
+            Transactions.Granted::verdict);
     if (granted.verdict() == Verdict.OK) {
       epoch = granted.producer();
       Arrays.fill(sequences, 0);

@@ -24,9 +24,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What transactions may take, and keep. */
 class TransactionLimitsTest {
-  private static final Caller CALLER = new Caller(Caller.nextConnection(), true);
 
   private LogWorld log = LogWorld.retaining(30_000, 0);
+
+  private static Caller caller() {
+    return new Caller(Caller.nextConnection(), true);
+  }
 
   private Verdict claim(String id, Duration timeout) {
     return new SimProducer(log, id, SimProducer.direct(log)).init(timeout, null);
@@ -69,8 +72,8 @@ class TransactionLimitsTest {
             .map(
                 id ->
                     shard
-                        .init(new Transactions.Claim(id, 3_600_000, null, 0))
-                        .thenCompose(given -> shard.add(id, given.producer(), one, CALLER)))
+                        .init(new Transactions.Claim(id, 3_600_000, null, 0), caller())
+                        .thenCompose(given -> shard.add(id, given.producer(), one, caller())))
             .map(log.world::await);
     assertThat(opened).hasSize(1999).containsOnly(Verdict.OK);
 
@@ -94,7 +97,8 @@ class TransactionLimitsTest {
     Transactions shard = log.partitions(producer.coordinator()).transactions();
 
     assertThat(List.of(4097, 4096, 4097))
-        .map(count -> log.world.await(shard.add("job", producer.epoch, partitions(count), CALLER)))
+        .map(
+            count -> log.world.await(shard.add("job", producer.epoch, partitions(count), caller())))
         .containsExactly(Verdict.OVER_LIMIT, Verdict.OK, Verdict.OVER_LIMIT);
     producer.write(0, order("ada"));
     assertThat(producer.end(true)).isEqualTo(Verdict.OK);

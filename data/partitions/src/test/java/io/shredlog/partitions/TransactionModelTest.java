@@ -105,7 +105,12 @@ class TransactionModelTest {
         held.add(() -> deliverLate(line, request));
         return Optional.empty();
       }
-      return direct.carry(line, request).filter(_ -> drawn >= CARRIED);
+      // The partitions that a vetted caller names leave its batches to a vetting, and none follows.
+      var caller =
+          new Caller(line.caller().connection(), true, planted == Planted.BATCHES_GO_UNCHALLENGED);
+      return direct
+          .carry(new Line(line.node(), line.appender(), caller), request)
+          .filter(_ -> drawn >= CARRIED);
     }
 
     private <T> void deliverLate(Line line, Function<Line, CompletableFuture<T>> request) {
@@ -124,7 +129,6 @@ class TransactionModelTest {
       List<SimProducer> producers =
           Stream.of("a", "b").map(id -> new SimProducer(log, id, this)).toList();
       for (SimProducer producer : producers) {
-        producer.passesForJava = planted == Planted.BATCHES_GO_UNCHALLENGED;
         producer.init(TIMEOUT, null);
       }
       for (int step = 1; step <= 800; step++) {
@@ -147,7 +151,7 @@ class TransactionModelTest {
     /** A batch is given up and aborted, and arrives in its producer's next transaction. */
     List<String> faultsOfOneLateBatch() {
       var producer = new SimProducer(log, "a", this);
-      producer.passesForJava = planted == Planted.BATCHES_GO_UNCHALLENGED;
+
       luck = () -> CARRIED;
       producer.init(TIMEOUT, null);
       open.computeIfAbsent(producer, _ -> new Attempt()).values.add("given up");

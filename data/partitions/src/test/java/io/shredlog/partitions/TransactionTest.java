@@ -1,6 +1,5 @@
 package io.shredlog.partitions;
 
-import io.shredlog.env.Futures;
 import static io.shredlog.partitions.LogWorld.order;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -12,7 +11,10 @@ import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -387,7 +389,41 @@ class TransactionTest {
     assertThat(producer.init(TIMEOUT, null)).isEqualTo(Verdict.OK);
   }
 
-  private PartitionRecovery.Survey[] loseAndRecover(List<Integer> nodes, GroupId... groups) {
+  @Test
+  void aStreamThatIsMadeAgainFencesNobody() {
+    producer.write(0, order("ada"));
+    log.world.await(node().streams().delete("orders"));
+    log.world.await(
+        log.cluster
+            .context(1)
+            .streams()
+            .create(new Streams.NewStream("orders", 2, Contents.PLAINTEXT, null, 0, 0)));
+    log.world.runFor(ofSeconds(3));
+
+    assertThat(producer.send(0, order("ben"), 9)).isEqualTo(Outcome.NEW_EPOCH_NEEDED);
+    assertThat(producer.end(false)).isEqualTo(Verdict.OK);
+    assertThat(producer.init(TIMEOUT, producer.epoch)).isEqualTo(Verdict.OK);
+    producer.write(0, order("ben"));
+  }
+
+  @Test
+  void aPauseThatFailsHoldsNoCommitAfterwards() {
+    producer.write(0, order("ada"));
+    // This id has the same hash, and so the same coordinator.
+    var neighbour = SimProducer.started(log, "jpC", ofMinutes(60));
+    neighbour.write(1, order("ben"));
+    lose(List.of(2, 3), group());
+    assertThat(producer.end(true)).isEqualTo(Verdict.OK);
+    assertThatThrownBy(
+            () -> log.world.await(PausedCommits.during(log.cluster.context(1), Futures::done)))
+        .isInstanceOf(Refusal.class);
+
+    long failedAt = log.world.nanos();
+    assertThat(neighbour.end(true)).isEqualTo(Verdict.OK);
+    assertThat(Duration.ofNanos(log.world.nanos() - failedAt)).isLessThan(ofSeconds(3));
+  }
+
+  private void lose(List<Integer> nodes, GroupId... groups) {
     for (int node : nodes) {
       log.cluster.machine(node).cutPower();
       Stream.of(groups).forEach(lost -> log.cluster.machine(node).disk().remove(lost.folder()));
@@ -395,6 +431,10 @@ class TransactionTest {
     log.world.runFor(ofSeconds(6));
     log.cluster.startAll();
     log.world.runFor(ofSeconds(10));
+  }
+
+  private PartitionRecovery.Survey[] loseAndRecover(List<Integer> nodes, GroupId... groups) {
+    lose(nodes, groups);
     return log.world.await(
         log.cluster
             .context(1)

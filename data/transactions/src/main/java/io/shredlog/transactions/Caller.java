@@ -8,8 +8,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * @param greeted whether its client waited for an answer there before it sent this, as most do for
  *     the versions of the API. Otherwise the connection may have been held up together with the
  *     request.
- * @param vetted whether its commit will need the partitions that it names to {@linkplain
- *     Participant#vouchesFor vouch for it}
+ * @param vetted whether it names participants, and its commit will need the partitions among them
+ *     to {@linkplain Participant#vouchesFor vouch for it}
  */
 public record Caller(long connection, boolean greeted, boolean vetted) {
   private static final AtomicLong CONNECTIONS = new AtomicLong();

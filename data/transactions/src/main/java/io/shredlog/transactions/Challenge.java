@@ -4,34 +4,46 @@ import java.util.LinkedHashSet;
 import java.util.SequencedSet;
 
 /**
- * Tells requests that were sent after it was made from those that were only delayed until then. A
- * request names no transaction, so a delayed one would count for its producer's next.
+ * Takes a producer's requests in the order in which it sent them. A request names no transaction,
+ * so a delayed one would count for the next.
  *
- * <p>A client that gives up waiting closes its connection. So a request is recent if it comes on
- * the connection that the client was using, or on one opened since. Any other is refused once,
- * retriably: a client asks again, and a request that was given up never does. Thread-safe.
+ * <p>A client that gives up waiting closes its connection. So it has one current connection, and a
+ * request counts if it comes there, or on one opened since. Any other is refused, retriably, until
+ * the same request comes again there: one that was given up never does. It belongs to one loop.
  */
 public final class Challenge {
-  private static final int MOST_CONNECTIONS = 16;
+  private static final int MOST_REFUSALS = 16;
 
-  private final long madeAt = Caller.nextConnection();
-  private final SequencedSet<Long> live = new LinkedHashSet<>();
+  private record Refused(long connection, int requestHash) {}
 
-  /** One that is made while a request is being answered on a connection. */
-  public static Challenge answering(Caller caller) {
-    var challenge = new Challenge();
-    challenge.live.add(caller.connection());
-    return challenge;
+  private final SequencedSet<Refused> refused = new LinkedHashSet<>();
+  private long current = -1;
+
+  /** Connections with higher numbers were opened after the current one became so. */
+  private long since;
+
+  /** One that knows of no current connection, and doubts all those up to a number. */
+  public Challenge(long since) {
+    this.since = since;
   }
 
   /** Whether the request counts. If not, its sender must be told to ask again. */
-  public synchronized boolean admits(Caller caller) {
-    if ((caller.greeted() && caller.connection() > madeAt) || !live.add(caller.connection())) {
+  public boolean admits(Caller caller, Object request) {
+    if (caller.connection() == current) {
       return true;
     }
-    if (live.size() > MOST_CONNECTIONS) {
-      live.removeFirst();
+    // A refusal makes the vetting abort the transaction, which is the worst that a late add does.
+    boolean trusted =
+        (caller.greeted() && caller.connection() > since) || (caller.vetted() && current < 0);
+    if (!trusted && refused.add(new Refused(caller.connection(), request.hashCode()))) {
+      if (refused.size() > MOST_REFUSALS) {
+        refused.removeFirst();
+      }
+      return false;
     }
-    return false;
+    current = caller.connection();
+    since = Caller.nextConnection();
+    refused.clear();
+    return true;
   }
 }

@@ -8,6 +8,7 @@ import io.shredlog.raft.GroupId;
 import io.shredlog.transactions.TransactionCalls.Fate;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -21,10 +22,18 @@ public final class Participants {
   private static final Duration ASK_EVERY = Duration.ofSeconds(5);
   private static final Duration LONG = Duration.ofMinutes(2);
   private static final Duration LOSS_SHOWN_FOR = Duration.ofDays(1);
+  private static final int MOST_WRITERS = 8192;
 
   private record Place(Participant participant, Opening opening) {}
 
+  private record Writer(GroupId participant, long producerId) {}
+
   private final NodeContext node;
+
+  /** The last transaction whose end each has been sent here. Guarded by this. */
+  private final LinkedHashMap<Writer, TransactionNumber> ended =
+      new LinkedHashMap<>(16, 0.75f, true);
+
   private final List<Participant.Directory> directories = new CopyOnWriteArrayList<>();
 
   /** How many sweeps before the last have seen each transaction that it saw. */
@@ -35,13 +44,20 @@ public final class Participants {
     this.node = node;
     node.env()
         .rpc()
-        .serve(TransactionCalls.OPEN, (_, call) -> open(find(call.participant()), call.opening()));
+        .serve(
+            TransactionCalls.OPEN,
+            (_, call) ->
+                isOver(call)
+                    ? CompletableFuture.completedFuture(Nothing.NOTHING)
+                    : open(find(call.participant()), call.opening()));
     node.env()
         .rpc()
         .serve(
             TransactionCalls.END,
-            (_, call) ->
-                find(call.participant()).end(call.ending()).thenApply(_ -> Nothing.NOTHING));
+            (_, call) -> {
+              note(call);
+              return find(call.participant()).end(call.ending()).thenApply(_ -> Nothing.NOTHING);
+            });
     node.env()
         .rpc()
         .serve(
@@ -61,6 +77,23 @@ public final class Participants {
         .flatMap(kind -> kind.find(group).stream())
         .findAny()
         .orElseThrow(() -> Refusal.notLeader(null));
+  }
+
+  private synchronized void note(TransactionCalls.End call) {
+    ended.merge(
+        new Writer(call.participant(), call.ending().producer().id()),
+        call.ending().number(),
+        (one, other) -> one.isBefore(other) ? other : one);
+    if (ended.size() > MOST_WRITERS) {
+      ended.pollFirstEntry();
+    }
+  }
+
+  /** Opened again, a committed transaction would take the late batches of an aborted one. */
+  private synchronized boolean isOver(TransactionCalls.Open call) {
+    TransactionNumber last =
+        ended.get(new Writer(call.participant(), call.opening().producer().id()));
+    return last != null && !last.isBefore(call.opening().number());
   }
 
   /** An earlier transaction is in the way if its own call came late, after its end. */

@@ -47,7 +47,7 @@ class WholeTransactionsTest {
   private static final class Writer {
     private final Site site;
     private final String id;
-    private final Caller caller = new Caller(Caller.nextConnection(), true);
+    private final Caller caller;
     private Transactions coordinator;
     private ProducerEpoch epoch;
     private int sequence;
@@ -61,9 +61,11 @@ class WholeTransactionsTest {
       this.site = site;
       site.world.await(TransactionShards.place(site.node().metadata()));
       site.sleep(ofSeconds(3));
+      caller = new Caller(Caller.nextConnection(), true);
       for (int node : site.logNodes()) {
         Transactions here = site.services(node).partitions().transactions();
-        var granted = site.world.await(here.init(new Transactions.Claim(id, 3_600_000, null, 0)));
+        var granted =
+            site.world.await(here.init(new Transactions.Claim(id, 3_600_000, null, 0), caller));
         if (granted.verdict() == Verdict.OK) {
           coordinator = here;
           epoch = granted.producer();

@@ -38,7 +38,7 @@ final class TableTransaction {
     ask(
         shards ->
             shards
-                .init(new Transactions.Claim(id, 3_600_000, null, 0))
+                .init(new Transactions.Claim(id, 3_600_000, null, 0), caller())
                 .thenApply(
                     granted -> {
                       producer = granted.producer();

@@ -127,7 +127,7 @@ public final class OffsetsApi {
         () ->
             gate.coordinator()
                 .participantFor(data.groupId())
-                .within(data.transactionalId(), producer, caller, commit));
+                .within(data.transactionalId(), producer, caller, data, commit));
   }
 
   private CompletableFuture<OffsetCommitResponseData> check(

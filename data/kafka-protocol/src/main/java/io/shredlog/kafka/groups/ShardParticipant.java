@@ -71,6 +71,7 @@ final class ShardParticipant implements Participant {
       String transactionalId,
       ProducerEpoch producer,
       Caller caller,
+      Object request,
       Supplier<CompletableFuture<T>> commit) {
     return inTurn(
         producer.id(),
@@ -84,10 +85,10 @@ final class ShardParticipant implements Participant {
             throw (tenure.current() ? Errors.INVALID_PRODUCER_EPOCH : Errors.NOT_COORDINATOR)
                 .exception();
           }
-          if (!challengeFor(opening).admits(caller)) {
-            throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+          if (!challengeFor(opening).admits(caller, request)) {
+            // Of the errors that keep a client on its connection, kafkajs retries only this.
+            throw Errors.UNKNOWN_TOPIC_OR_PARTITION.exception();
           }
-          remember(opening, Challenge.answering(caller));
           return commit.get();
         });
   }
@@ -96,18 +97,15 @@ final class ShardParticipant implements Participant {
     Heard last = heard.get(opening.producer().id());
     boolean stands =
         last != null && last.epoch == opening.producer().epoch() && last.aborts == opening.aborts();
-    Challenge challenge = last != null && stands ? last.challenge : new Challenge();
-    remember(opening, challenge);
-    return challenge;
-  }
-
-  private void remember(Opening opening, Challenge challenge) {
+    Challenge challenge =
+        last != null && stands ? last.challenge : new Challenge(Caller.nextConnection());
     heard.putLast(
         opening.producer().id(),
         new Heard(opening.producer().epoch(), opening.aborts(), challenge));
     if (heard.size() > MOST_PRODUCERS) {
       heard.pollFirstEntry();
     }
+    return challenge;
   }
 
   @Override

@@ -100,7 +100,8 @@ public final class TransactionApi {
         data.producerId() < 0 ? null : new ProducerEpoch(data.producerId(), data.producerEpoch());
     return transactions
         .init(
-            new Transactions.Claim(data.transactionalId(), data.transactionTimeoutMs(), had, marks))
+            new Transactions.Claim(data.transactionalId(), data.transactionTimeoutMs(), had, marks),
+            callerOf(request))
         .thenApply(
             granted ->
                 new InitProducerIdResponseData()
@@ -205,6 +206,9 @@ public final class TransactionApi {
     var producer = new ProducerEpoch(data.producerId(), data.producerEpoch());
     Caller caller = callerOf(request);
     boolean added = allAdded.getAndSet(true);
+    // librdkafka aborts a transaction whose adds got no answer, but never one that it tried to
+    // commit.
+    boolean abortsUnbegun = !data.committed() && request.peer().isLibrdkafka();
     CompletableFuture<Verdict> vetted =
         data.committed() && mayBeKafkajs(request)
             ? transactions.vet(data.transactionalId(), producer, caller, added)
@@ -216,6 +220,8 @@ public final class TransactionApi {
                     ? end(data.transactionalId(), producer, data.committed(), caller)
                     : vetted)
         .exceptionally(_ -> Verdict.NOT_COORDINATOR)
+        .thenApply(
+            verdict -> verdict == Verdict.WRONG_STATE && abortsUnbegun ? Verdict.OK : verdict)
         .thenApply(
             verdict -> new EndTxnResponseData().setErrorCode(errorOf(verdict, request).code()));
   }
@@ -231,10 +237,11 @@ public final class TransactionApi {
   }
 
   private Caller callerOf(Request<?> request) {
-    return new Caller(
-        connection,
-        request.peer().hasGreeted(),
-        request.header().apiKey() == ApiKeys.ADD_PARTITIONS_TO_TXN && mayBeKafkajs(request));
+    ApiKeys key = request.header().apiKey();
+    // Clients that don't greet abort after a refused add, or may connect anew for each claim.
+    boolean greeted = request.peer().hasGreeted() || key != ApiKeys.END_TXN;
+    boolean adds = key == ApiKeys.ADD_PARTITIONS_TO_TXN || key == ApiKeys.ADD_OFFSETS_TO_TXN;
+    return new Caller(connection, greeted, adds && mayBeKafkajs(request));
   }
 
   private static boolean mayBeKafkajs(Request<?> request) {

@@ -56,7 +56,7 @@ final class OrderedAppender implements Appender {
     for (Submission batch : batches) {
       // In a transaction, the Java client can renumber only by aborting.
       batch.renumbers = renumbers && batch.transactionalId == null;
-      batch.abortsCleanly = renumbers;
+      batch.fromJava = renumbers;
       LocalPartition partition = batch.partition;
       if (partition != null && partition.isUnregistered() && takesAppends()) {
         turn = CompletableFuture.allOf(turn, partition.register());

@@ -22,7 +22,8 @@ final class ProducerTrails {
   /** More than the partitions that a node can hold. */
   private static final int MOST = 8192;
 
-  private static final Offer.Sender UNNUMBERED = new Offer.Sender(true, false, false, false);
+  private static final Offer.Sender UNNUMBERED =
+      new Offer.Sender(true, false, false, Offer.Resumption.NONE);
 
   record Producer(PartitionId partition, long id) {
     static Producer of(Submission batch) {
@@ -97,8 +98,7 @@ final class ProducerTrails {
     boolean pastHole = hole != null && Sequence.distance(hole.sequence(), sequence.first()) > 0;
     boolean anywhere = !renumbers && !open && !pastHole;
     boolean retry = hole != null && hole.sequence() == sequence.first();
-    return new Offer.Sender(
-        anywhere, renumbers && !open, anywhere && retry, batch.resumesAfterAbort);
+    return new Offer.Sender(anywhere, renumbers && !open, anywhere && retry, batch.resumption);
   }
 
   /**

@@ -43,14 +43,13 @@ final class Submission {
   /** See {@link Appender.Batch}. */
   final @Nullable String transactionalId;
 
-  /** Whether its client takes a new epoch after it has given up a batch of a transaction. */
-  boolean abortsCleanly;
+  /** Whether its client is Java's, which sends again only the earliest of its unsettled batches. */
+  boolean fromJava;
 
   /** Whether its transaction knows of it. It is offered twice if it must be sealed again. */
   boolean noted;
 
-  /** See {@link Offer.Sender#resumesAfterAbort}. */
-  boolean resumesAfterAbort;
+  Offer.Resumption resumption = Offer.Resumption.NONE;
 
   /** See {@link Appender#load(Appender.Load, BooleanSupplier)}. */
   BooleanSupplier wanted = () -> true;

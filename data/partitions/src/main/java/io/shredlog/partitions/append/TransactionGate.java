@@ -8,16 +8,17 @@ import io.shredlog.partitions.replica.Offer;
 import io.shredlog.partitions.replica.Sequence;
 import io.shredlog.transactions.Opening;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lets one connection's batches only into the transactions for which they were sent. Thread-safe.
  *
- * <p>librdkafka and kafkajs can give a batch up, abort, and go on in the same epoch. If that batch
- * was only delayed, it has just the sequence that is due in their next transaction. So after an
- * abort a batch is refused until it comes again, which shows that its client still listens here.
- * The Java client takes a new epoch instead.
+ * <p>Every client can give a batch up, abort, and go on in the same epoch. If that batch was only
+ * delayed, it has just the sequence that is due in the next transaction. So after an abort a batch
+ * is refused until it comes again, which shows that its client still listens here.
  */
 final class TransactionGate {
   private static final Result SEND_AGAIN =
@@ -26,11 +27,15 @@ final class TransactionGate {
           "The batch may be left over from an aborted transaction. Send it again.");
   private static final int MOST = 8192;
 
+  /** Twice what Java has in flight. */
+  private static final int MOST_SEQUENCES = 10;
+
   /**
-   * The refusal that the connection has given since an abort, and whether it was answered. After
-   * its term, the answer may have gone to another leader.
+   * The sequences that would now come for the second time since an abort, and whether one has.
+   * After their term, they may have gone to another leader.
    */
-  private record Asked(short epoch, int aborts, int sequence, long term, boolean answered) {}
+  private record Asked(
+      short epoch, int aborts, List<Integer> sequences, long term, boolean answered) {}
 
   private final LinkedHashMap<Producer, Asked> asked = new LinkedHashMap<>();
   private final long connection;
@@ -49,8 +54,9 @@ final class TransactionGate {
       batch.noted = true;
       partition.participant().arrived(sequence, connection);
     }
-    Result refusal = partition.participant().refusal(batch.transactionalId, sequence);
-    if (refusal != null || batch.transactionalId == null || batch.abortsCleanly) {
+    Result refusal =
+        partition.participant().refusal(batch.transactionalId, sequence, batch.fromJava);
+    if (refusal != null || batch.transactionalId == null) {
       return refusal;
     }
     Opening opening =
@@ -63,16 +69,45 @@ final class TransactionGate {
     Producer producer = Producer.of(batch);
     Sequence sequence = batch.sequence();
     Asked last = asked.get(producer);
-    boolean current = last != null && last.epoch == sequence.epoch() && last.aborts == aborts;
-    int past = last != null && current ? Sequence.distance(last.sequence, sequence.first()) : -1;
-    boolean heard = past == 0 || (last != null && current && last.answered);
-    batch.resumesAfterAbort = past == 0 && !sequence.mayBeReused();
-    if (heard || past < 0 || (last != null && last.term != term)) {
-      asked.putLast(producer, new Asked(sequence.epoch(), aborts, sequence.first(), term, heard));
+    if (last == null || last.epoch != sequence.epoch() || last.aborts != aborts) {
+      last = new Asked(sequence.epoch(), aborts, List.of(), term, false);
     }
+    boolean again = last.sequences.contains(sequence.first());
+    boolean heard = again || last.answered;
+    batch.resumption =
+        !again || sequence.mayBeReused()
+            ? Offer.Resumption.NONE
+            : batch.fromJava ? Offer.Resumption.ACROSS_GAP : Offer.Resumption.IN_NEW_EPOCH;
+    asked.putLast(
+        producer,
+        new Asked(
+            sequence.epoch(),
+            aborts,
+            awaitedAfter(batch, last, heard || last.term != term),
+            term,
+            heard));
     if (asked.size() > MOST) {
       asked.pollFirstEntry();
     }
     return heard;
+  }
+
+  /**
+   * Java's earliest may be one that it has given up, so any counts. Other clients send all their
+   * unsettled batches again, so only the earliest does.
+   */
+  private static List<Integer> awaitedAfter(Submission batch, Asked last, boolean afresh) {
+    int sequence = batch.sequence().first();
+    if (batch.fromJava) {
+      return Stream.concat(Stream.of(sequence), last.sequences.stream())
+          .distinct()
+          .limit(MOST_SEQUENCES)
+          .toList();
+    }
+    return afresh
+            || last.sequences.isEmpty()
+            || Sequence.distance(last.sequences.getFirst(), sequence) < 0
+        ? List.of(sequence)
+        : last.sequences;
   }
 }

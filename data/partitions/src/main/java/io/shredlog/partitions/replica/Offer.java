@@ -24,14 +24,25 @@ public record Offer(Origin origin, Content content) {
    *     them is still on its way into the log
    * @param retriesEarliest it may begin anywhere, and repeats the earliest batch that was refused,
    *     so it has settled all before that, on any connection
-   * @param resumesAfterAbort it has aborted a transaction in this epoch, and has sent this batch
-   *     twice in a row, so it holds no earlier one
    */
   public record Sender(
       boolean mayBeginAnywhere,
       boolean mayRenumber,
       boolean retriesEarliest,
-      boolean resumesAfterAbort) {}
+      Resumption resumption) {}
+
+  /**
+   * What to do at a gap, if the producer has aborted a transaction in this epoch, and has sent this
+   * batch twice, so that it holds no earlier one.
+   */
+  public enum Resumption {
+    /** It has not. */
+    NONE,
+    /** It is told to abort again, and to take a new epoch. */
+    IN_NEW_EPOCH,
+    /** The batch is written. Told to take a new epoch, Java would retry until it timed out. */
+    ACROSS_GAP
+  }
 
   /** What the leader made of an offer. */
   public sealed interface Reply permits Answered, SealAgain {}

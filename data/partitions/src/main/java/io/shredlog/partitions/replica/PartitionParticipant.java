@@ -26,6 +26,16 @@ public final class PartitionParticipant implements Participant {
       Result.failed(
           Outcome.OLD_PRODUCER_EPOCH,
           "The producer has no transaction open on this partition. It may have timed out, or been fenced.");
+
+  /**
+   * The stream may only have been made again, and librdkafka takes the other error for a fence.
+   * Java would retry this one. The abort reaches the coordinator, which knows.
+   */
+  private static final Result NEVER_OPENED =
+      Result.failed(
+          Outcome.NEW_EPOCH_NEEDED,
+          "The producer has no transaction open on this partition. Abort it, and with kafkajs make a new producer.");
+
   private static final Result OUTSIDE =
       Result.failed(
           Outcome.INVALID_RECORD,
@@ -134,7 +144,8 @@ public final class PartitionParticipant implements Participant {
    *
    * @param transactionalId the one under which it was sent, if any
    */
-  public @Nullable Result refusal(@Nullable String transactionalId, Sequence sequence) {
+  public @Nullable Result refusal(
+      @Nullable String transactionalId, Sequence sequence, boolean fromJava) {
     OpenTransactions.Open open = machine.transactions().of(sequence.producerId());
     if (!changing.isEmpty() && changing.contains(sequence.producerId())) {
       return CHANGING;
@@ -149,8 +160,10 @@ public final class PartitionParticipant implements Participant {
     if (transactionalId == null) {
       return OUTSIDE;
     }
-    if (open == null
-        || !open.opening().id().equals(transactionalId)
+    if (open == null) {
+      return fromJava ? NOT_OPEN : NEVER_OPENED;
+    }
+    if (!open.opening().id().equals(transactionalId)
         || open.opening().producer().epoch() != sequence.epoch()) {
       return NOT_OPEN;
     }

@@ -83,10 +83,14 @@ final class ProducerOrder {
    * The batch that fills a gap usually comes again. A client that may have given it up is told to
    * renumber, but not by a deposed leader, whose successor may have stored both.
    */
-  private Result gap(Offer.Sender sender) {
+  private @Nullable Result gap(Offer.Sender sender) {
     if (!partition.replica().hasLeaderLease()) {
       return GAP;
     }
-    return sender.resumesAfterAbort() ? SKIPPED : sender.mayRenumber() ? RENUMBER : GAP;
+    return switch (sender.resumption()) {
+      case NONE -> sender.mayRenumber() ? RENUMBER : GAP;
+      case IN_NEW_EPOCH -> SKIPPED;
+      case ACROSS_GAP -> null;
+    };
   }
 }

@@ -63,9 +63,11 @@ final class Coordinator {
   private final Turns<String> turns;
   private final CommitPause pause;
   private final Timer ticks;
-  
+  private final Challenges challenges = new Challenges();
+
   /** By number, since an id's next transaction is here while the table still shows its last. */
   private final Map<TransactionNumber, Underway> underway = new LinkedHashMap<>();
+
   private long serial;
 
   Coordinator(Host host, IdTable table, Replica<Nothing> replica, long term) {
@@ -91,11 +93,20 @@ final class Coordinator {
   }
 
   /** See {@link Transactions#init}. */
-  CompletableFuture<Granted> init(Claim claim) {
+  CompletableFuture<Granted> init(Claim claim, Caller caller) {
     return inTurn(
         claim.id(),
         () -> {
           IdState state = table.get(claim.id());
+          ProducerEpoch had = claim.had();
+          if (state != null && had != null && !holds(state, had)) {
+            return had.equals(state.holder().previous()) && isSound(state.holder())
+                ? grant(state)
+                : confirmed(Verdict.FENCED).thenApply(Granted::refused);
+          }
+          if (!challenges.admits(claim.id(), caller, claim)) {
+            return confirmed(Verdict.ASK_AGAIN).thenApply(Granted::refused);
+          }
           if (state == null) {
             return table.heapBytes() >= host.limits.idBytes()
                 ? overLimit(
@@ -104,14 +115,8 @@ final class Coordinator {
                     .thenApply(Granted::refused)
                 : grant(IdState.of(claim.id(), holderFor(claim, newProducer(claim.marks()))));
           }
-          Holder holder = state.holder();
-          ProducerEpoch had = claim.had();
-          if (had == null || holds(state, had)) {
-            return grant(state.heldBy(holderFor(claim, after(holder.producer(), claim.marks()))));
-          }
-          return had.equals(holder.previous()) && isSound(holder)
-              ? grant(state)
-              : confirmed(Verdict.FENCED).thenApply(Granted::refused);
+          return grant(
+              state.heldBy(holderFor(claim, after(state.holder().producer(), claim.marks()))));
         });
   }
 
@@ -165,6 +170,10 @@ final class Coordinator {
           if (state == null || !holds(state, producer)) {
             return confirmed(state == null ? Verdict.UNKNOWN_ID : Verdict.FENCED);
           }
+          if (!challenges.admits(
+              id, caller, participants.stream().map(Placement::group).toList())) {
+            return confirmed(Verdict.ASK_AGAIN);
+          }
           Transaction open = state.open();
           return open != null
               ? join(state, open, participants, caller)
@@ -189,12 +198,7 @@ final class Coordinator {
     return join(
         state,
         new Transaction(
-            number,
-            producer,
-            Transaction.Stage.OPEN,
-            List.of(),
-            host.node.time().bestGuess(),
-            state.latestOf(producer) == null),
+            number, producer, Transaction.Stage.OPEN, List.of(), host.node.time().bestGuess()),
         participants,
         caller);
   }
@@ -220,7 +224,8 @@ final class Coordinator {
     CompletableFuture<?> written =
         write(state.with(joined).writingTo(participants.stream().map(IdState::streamOf)));
     // Vetting finds a batch that outlived its abort, and a challenge would count as a retry.
-    int aborts = caller.vetted() ? 0 : state.holder().aborts();
+    boolean vetted = caller.vetted() && participants.getFirst().streamId() != null;
+    int aborts = vetted ? 0 : state.holder().aborts();
     CompletableFuture<Boolean> opened =
         patiently(
             courier.open(groups, new Opening(state.id(), open.number(), open.producer(), aborts)));
@@ -238,6 +243,13 @@ final class Coordinator {
           }
           Transaction latest = state.latestOf(producer);
           if (!holds(state, producer)) {
+            // After a recovery, this may be the commit of a later transaction, which was lost.
+            if (commit
+                && latest != null
+                && latest.commits()
+                && Terms.recoveries(latest.number().term()) == Terms.recoveries(term)) {
+              return confirmed(state).thenCompose(_ -> acknowledge(state, true));
+            }
             boolean abortedForIt =
                 !commit
                     && producer.equals(state.holder().previous())
@@ -245,15 +257,17 @@ final class Coordinator {
                     && !latest.commits();
             return confirmed(abortedForIt ? Verdict.OK : Verdict.FENCED);
           }
+          // Even an abort of nothing makes its connection current, and so shuts out earlier adds.
+          if (!challenges.admits(id, caller, commit)) {
+            return confirmed(Verdict.ASK_AGAIN);
+          }
           if (latest == null || !latest.isOpen()) {
             boolean repeated = commit == (latest != null && latest.commits());
             return repeated
                 ? confirmed(state).thenCompose(_ -> acknowledge(state, commit))
                 : confirmed(Verdict.WRONG_STATE);
           }
-          if (!latest.first() && !underwayOf(latest).challenge.admits(caller)) {
-            return confirmed(Verdict.ASK_AGAIN);
-          }
+
           return commit
               ? commit(state.with(latest.decided(true)))
               : decide(state.heldBy(state.holder().afterAbort()), false);
@@ -332,7 +346,8 @@ final class Coordinator {
         ids -> {
           IdState state = ids.get(opening.id());
           Fate stored = state == null ? Fate.UNKNOWN : state.fateOf(opening.number());
-          return stored == Fate.UNKNOWN && underway.containsKey(opening.number()) ? Fate.UNDECIDED
+          return stored == Fate.UNKNOWN && underway.containsKey(opening.number())
+              ? Fate.UNDECIDED
               : stored;
         });
   }
@@ -363,14 +378,25 @@ final class Coordinator {
     return loop.compose(
         () -> {
           pause.begin(token);
-          return propose(new IdTable.Change(List.of(), List.of()))
-              .thenCompose(
-                  _ ->
-                      CompletableFuture.allOf(
-                          underway.values().stream().flatMap(one -> Stream.ofNullable(table.get(one.id)))
-                              .filter(IdState::isCommitting)
-                              .map(this::tellEnd)
-                              .toArray(CompletableFuture[]::new)));
+          CompletableFuture<?> ended =
+              propose(new IdTable.Change(List.of(), List.of()))
+                  .thenCompose(
+                      _ ->
+                          CompletableFuture.allOf(
+                              underway.values().stream()
+                                  .flatMap(one -> Stream.ofNullable(table.get(one.id)))
+                                  .filter(IdState::isCommitting)
+                                  .map(this::tellEnd)
+                                  .toArray(CompletableFuture[]::new)));
+          // The caller of a pause that fails or takes too long never learns its token.
+          return loop.within(PATIENCE, ended, "A transaction is still being committed. Try again.")
+              .whenCompleteAsync(
+                  (_, error) -> {
+                    if (error != null) {
+                      pause.end(token);
+                    }
+                  },
+                  loop);
         });
   }
 
@@ -384,7 +410,8 @@ final class Coordinator {
     underway.forEach(
         (number, transaction) -> {
           transaction.openMillis += leased ? TICK.toMillis() : 0;
-          if (!turns.isBusy(transaction.id)) { inTurn(transaction.id, () -> tend(transaction.id, number));
+          if (!turns.isBusy(transaction.id)) {
+            inTurn(transaction.id, () -> tend(transaction.id, number));
           }
         });
     host.node
@@ -413,7 +440,8 @@ final class Coordinator {
       return tendDecided(state, latest).thenAccept(_ -> {});
     }
     // The first tick may have come just after it began.
-    boolean late = underwayOf(latest).openMillis - TICK.toMillis() >= state.holder().timeoutMillis();
+    boolean late =
+        underwayOf(latest).openMillis - TICK.toMillis() >= state.holder().timeoutMillis();
     return late || !isSound(state.holder()) ? fence(state).thenAccept(_ -> {}) : Futures.done();
   }
 
@@ -432,7 +460,9 @@ final class Coordinator {
                             : completedFuture(Nothing.NOTHING)));
   }
 
-  private Underway underwayOf(Transaction unfinished) { return Objects.requireNonNull(underway.get(unfinished.number())); }
+  private Underway underwayOf(Transaction unfinished) {
+    return Objects.requireNonNull(underway.get(unfinished.number()));
+  }
 
   private CompletableFuture<?> tellEnd(IdState state) {
     Transaction latest = state.unfinished();
@@ -456,12 +486,13 @@ final class Coordinator {
     IdState before = table.get(state.id());
     TransactionNumber last = before == null ? null : before.unfinishedNumber();
     return propose(
-        new IdTable.Change(List.of(state.usedAt(host.node.time().bestGuess())), List.of()))
-        .thenRun(() -> {
-          if (last != null && !last.equals(state.unfinishedNumber())) {
-            underway.remove(last);
-          }
-        });
+            new IdTable.Change(List.of(state.usedAt(host.node.time().bestGuess())), List.of()))
+        .thenRun(
+            () -> {
+              if (last != null && !last.equals(state.unfinishedNumber())) {
+                underway.remove(last);
+              }
+            });
   }
 
   private CompletableFuture<Nothing> propose(IdTable.Change change) {

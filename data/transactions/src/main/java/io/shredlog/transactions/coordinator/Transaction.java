@@ -7,18 +7,13 @@ import io.shredlog.transactions.TransactionNumber;
 import java.util.List;
 import java.util.stream.Stream;
 
-/**
- * One transaction, as its coordinator stores it.
- *
- * @param first whether its producer has had no other in this epoch
- */
+/** One transaction, as its coordinator stores it. */
 public record Transaction(
     TransactionNumber number,
     ProducerEpoch producer,
     Stage stage,
     List<GroupId> participants,
-    long startedAtMillis,
-    boolean first) {
+    long startedAtMillis) {
   /** How far it has got. It is decided once it is no longer open. */
   public enum Stage {
     OPEN,
@@ -47,7 +42,7 @@ public record Transaction(
 
   Transaction joinedBy(List<GroupId> more) {
     List<GroupId> all = Stream.concat(participants.stream(), more.stream()).distinct().toList();
-    return new Transaction(number, producer, stage, all, startedAtMillis, first);
+    return new Transaction(number, producer, stage, all, startedAtMillis);
   }
 
   Transaction decided(boolean commit) {
@@ -56,17 +51,11 @@ public record Transaction(
         producer,
         commit ? Stage.COMMITTING : Stage.ABORTING,
         participants,
-        startedAtMillis,
-        first);
+        startedAtMillis);
   }
 
   Transaction finished() {
     return new Transaction(
-        number,
-        producer,
-        commits() ? Stage.COMMITTED : Stage.ABORTED,
-        List.of(),
-        startedAtMillis,
-        first);
+        number, producer, commits() ? Stage.COMMITTED : Stage.ABORTED, List.of(), startedAtMillis);
   }
 }

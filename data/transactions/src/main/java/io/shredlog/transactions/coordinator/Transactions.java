@@ -98,7 +98,7 @@ public final class Transactions {
   }
 
   /** Gives an id to a producer. That fences any earlier one, and aborts what it had open. */
-  public CompletableFuture<Granted> init(Claim claim) {
+  public CompletableFuture<Granted> init(Claim claim, Caller caller) {
     if (claim.id().isEmpty() || claim.id().length() > TransactionLimits.LONGEST_ID) {
       return completedFuture(Granted.refused(Verdict.BAD_ID));
     }
@@ -108,7 +108,7 @@ public final class Transactions {
     }
     return ask(
         claim.id(),
-        coordinator -> coordinator.init(claim),
+        coordinator -> coordinator.init(claim, caller),
         Granted.refused(Verdict.NOT_COORDINATOR));
   }
 

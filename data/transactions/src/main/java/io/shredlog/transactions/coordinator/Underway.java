@@ -1,8 +1,6 @@
 package io.shredlog.transactions.coordinator;
 
 import io.shredlog.transactions.Caller;
-import io.shredlog.transactions.Challenge;
-import io.shredlog.transactions.TransactionNumber;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -10,9 +8,6 @@ import org.jspecify.annotations.Nullable;
 /** What a coordinator keeps in memory of an unfinished transaction. It belongs to the loop. */
 final class Underway {
   final String id;
-
-  /** Admits only a request to end it that was sent after it began. */
-  final Challenge challenge;
 
   /** It counts only time in which its producer could have committed it. */
   long openMillis;
@@ -24,7 +19,6 @@ final class Underway {
   Underway(String id, @Nullable Caller beginner) {
     this.id = id;
     this.beginner = beginner;
-    challenge = beginner == null ? new Challenge() : Challenge.answering(beginner);
   }
 
   boolean wasBegunBy(Caller caller) {

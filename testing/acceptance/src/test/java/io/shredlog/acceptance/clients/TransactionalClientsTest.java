@@ -118,7 +118,7 @@ class TransactionalClientsTest extends SharedCluster {
                     List.of(
                         new TxnOffsetCommitRequestTopic().setName("late").setPartitions(offsets)));
         assertThat(old.call(delayed, 2).orElseThrow().errorCounts())
-            .containsOnlyKeys(Errors.COORDINATOR_LOAD_IN_PROGRESS);
+            .containsOnlyKeys(Errors.UNKNOWN_TOPIC_OR_PARTITION);
       }
       producer.commitTransaction();
 
@@ -128,6 +128,18 @@ class TransactionalClientsTest extends SharedCluster {
       assertThat(cluster.shredlog().json("transaction", "list").toString()).contains("\"late\"");
       cluster.shredlog().run("transaction", "abort", "late", "--yes");
       assertThat(consumer.committed(Set.of(late)).get(late).offset()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void kafkajsCommitsOffsetsInItsFirstTransactionAndAfterAnAbort() throws Exception {
+    Account account = withTopics("offsets", "offsets");
+    String script = Program.CLIENTS.resolve("kafkajs_send_offsets.js").toString();
+    start(account, List.of("node", script, "offsets")).succeed();
+
+    var partition = new TopicPartition("offsets", 0);
+    try (var consumer = account.consumer()) {
+      assertThat(consumer.committed(Set.of(partition)).get(partition).offset()).isEqualTo(3);
     }
   }
 

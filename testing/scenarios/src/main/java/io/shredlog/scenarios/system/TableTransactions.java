@@ -35,9 +35,9 @@ final class TableTransactions {
   ProducerEpoch claim() {
     var claim = new Transactions.Claim(ID, TIMEOUT_MILLIS, null, 0);
     BiFunction<Node, Caller, CompletableFuture<Transactions.Granted>> init =
-        (node, _) ->
+        (node, caller) ->
             TransactionShards.place(node.context().metadata())
-                .thenCompose(_ -> of(node).init(claim));
+                .thenCompose(_ -> of(node).init(claim, caller));
     return new Terminal(site).persist(() -> ask(init, Transactions.Granted::verdict)).producer();
   }
 

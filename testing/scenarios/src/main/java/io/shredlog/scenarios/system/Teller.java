@@ -100,7 +100,7 @@ final class Teller {
     }
     if (producer == null) {
       var claim = new Transactions.Claim(id, TIMEOUT_MILLIS, null, 0);
-      return ask(coordinator(), line -> line.coordinator().init(claim))
+      return ask(coordinator(), line -> line.coordinator().init(claim, line.caller))
           .thenAccept(given -> epoch = given.verdict() == Verdict.OK ? given.producer() : null);
     }
     if (sent == transfer.parts.size()) {
