@@ -49,6 +49,9 @@ public interface GroupHost {
    */
   CompletableFuture<Void> whenDiskFoundOld();
 
+  /** Completes if this very start is shown that its folder is an old copy. */
+  CompletableFuture<Rollback> rollback();
+
   /**
    * The era of this disk's partitions, once it is known. It is 0 until the disk is first found to
    * be old, and is drawn afresh each time that it is.

@@ -27,6 +27,7 @@ import io.shredlog.cluster.placement.Founding;
 import io.shredlog.cluster.placement.HostFinder;
 import io.shredlog.cluster.placement.LeaderFinder;
 import io.shredlog.cluster.placement.NodeRoutes;
+import io.shredlog.cluster.placement.OldImages;
 import io.shredlog.cluster.placement.ReplicaKeeper;
 import io.shredlog.cluster.recovery.DiskWatch;
 import io.shredlog.cluster.recovery.PartitionRecovery;
@@ -45,6 +46,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.env.Timer;
 import io.shredlog.raft.GroupHost;
+import io.shredlog.raft.GroupId;
 import io.shredlog.raft.LogStore;
 import io.shredlog.raft.core.Terms;
 import java.time.Duration;
@@ -78,6 +80,9 @@ public final class ClusterMember {
   private final MetadataClient metadata;
   private final HealthReporter health;
   private final ReplicaKeeper hosting;
+  private final List<GroupId> storedAtStart;
+  private final CompletableFuture<Void> hostingStarted = new CompletableFuture<>();
+  private CompletableFuture<Void> accounting = Futures.done();
 
   /** Starts the node's Raft host, and follows the controller. Blocks on the disk. */
   public ClusterMember(Env env, Setup setup) {
@@ -94,6 +99,7 @@ public final class ClusterMember {
             setup.logs(),
             () -> witnesses(setup, cache.image()),
             node -> isOutsider(node, setup, cache.image()));
+    this.storedAtStart = groups.stored();
     this.leaders =
         new LeaderFinder(
             env, groups, settings, cache, new KeeperDirectory(env, settings, cache::image));
@@ -230,6 +236,9 @@ public final class ClusterMember {
         });
     reportIfOld();
     listed.thenRun(this::enrolAfterRestarts);
+    enrolled
+        .thenRun(this::accountIfShownOld)
+        .thenRun(() -> metadata.watch(loop, this::accountIfListed));
     return current
         .thenCompose(_ -> known)
         .thenApplyAsync(
@@ -238,6 +247,22 @@ public final class ClusterMember {
               return context();
             },
             loop);
+  }
+
+  private void accountIfShownOld() {
+    groups.rollback().thenAccept(own -> account(tx -> OldImages.account(tx, own, storedAtStart)));
+  }
+
+  /** An earlier start may have been shown that the disk is old, and ended before it could act. */
+  private void accountIfListed(Image image) {
+    if (accounting.isDone() && !OldImages.listed(image, groups.diskId()).isEmpty()) {
+      accounting = account(tx -> OldImages.account(tx, env.self(), groups.diskId(), storedAtStart));
+      accounting.thenRunAsync(() -> accountIfListed(image()), loop);
+    }
+  }
+
+  private CompletableFuture<Void> account(Consumer<MetadataEdit> listing) {
+    return persist(listing).thenRun(() -> hostingStarted.thenRun(hosting::cleanSoon));
   }
 
   private void reportIfOld() {
@@ -265,7 +290,8 @@ public final class ClusterMember {
           long now = Terms.recoveries(image.version());
           if (restarts.getAndSet(now) != now) {
             persist(tx -> Enrolment.enrol(tx, setup.self(), groups.diskId()))
-                .thenRun(this::reportIfOld);
+                .thenRun(this::reportIfOld)
+                .thenRun(this::accountIfShownOld);
           }
         });
   }
@@ -283,6 +309,7 @@ public final class ClusterMember {
   private NodeContext context() {
     ClusterSettings settings = setup.settings();
     hosting.start();
+    hostingStarted.complete(null);
     health.countLackingBy(hosting::lacking);
     if (setup.self().has(Role.KEEPER)) {
       leaders.keepers().answer(health::own);

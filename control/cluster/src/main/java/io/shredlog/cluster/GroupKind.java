@@ -1,6 +1,7 @@
 package io.shredlog.cluster;
 
 import io.shredlog.raft.GroupId;
+import java.util.Optional;
 
 /** The kinds of Raft group, and how each is named. */
 public enum GroupKind {
@@ -33,6 +34,16 @@ public enum GroupKind {
   /** The group of a stream's partition. */
   public static GroupId partition(String streamId, int number) {
     return new GroupId(partitionPrefix(streamId) + number);
+  }
+
+  /** The id of the stream that a group is a partition of, if it is one. */
+  public static Optional<String> streamOf(GroupId group) {
+    String name = group.name();
+    String start = PARTITION.prefix + "-";
+    int end = name.lastIndexOf('-');
+    return name.startsWith(start) && end > start.length()
+        ? Optional.of(name.substring(start.length(), end))
+        : Optional.empty();
   }
 
   static String partitionPrefix(String streamId) {

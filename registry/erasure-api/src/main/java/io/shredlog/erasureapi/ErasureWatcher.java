@@ -2,6 +2,8 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.placement.OldImages;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
@@ -120,18 +122,29 @@ public final class ErasureWatcher implements Timer {
         .listAll()
         .thenCompose(_ -> node.metadata().witnessed())
         .thenCompose(
-            image -> {
-              long through = Math.max(erased, Copies.erasableThrough(image, progress));
-              return ledger
-                  .submit(new Command.Erased(through, Copies.writtenOff(image, through)))
-                  .thenApply(_ -> through);
-            });
+            image ->
+                OldImages.listNew(node, image)
+                    .thenCompose(
+                        found ->
+                            found
+                                ? CompletableFuture.completedFuture(erased)
+                                : declareErased(image, progress)));
+  }
+
+  private CompletableFuture<Long> declareErased(Rows rows, Progress progress) {
+    long through = Math.max(progress.erased(), Copies.erasableThrough(rows, progress));
+    return ledger
+        .submit(new Command.Erased(through, Copies.writtenOff(rows, through)))
+        .thenApply(_ -> through);
   }
 
   private void checkAlarms() {
     if (owner) {
       new ErasureAlarms(node, ledger).check(false);
-      listing = listing.isDone() ? noted.listAll() : listing;
+      listing =
+          listing.isDone()
+              ? noted.listAll().thenCompose(_ -> OldImages.listNew(node, node.metadata().image()))
+              : listing;
     }
   }
 }

@@ -9,6 +9,7 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Release;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.env.StoredFormat.DamagedException;
+import io.shredlog.raft.Rollback;
 import io.shredlog.raft.Standing;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -85,6 +86,7 @@ final class DiskCounter {
   private final CompletableFuture<Long> era = new CompletableFuture<>();
   private final CompletableFuture<Long> partitionEra = new CompletableFuture<>();
   private final CompletableFuture<Void> foundOld = new CompletableFuture<>();
+  private final CompletableFuture<Rollback> rollback = new CompletableFuture<>();
   private volatile Set<NodeId> longDead = Set.of();
   private final Set<NodeId> agreeing = ConcurrentHashMap.newKeySet();
   private volatile boolean believed;
@@ -255,6 +257,10 @@ final class DiskCounter {
     return foundOld.copy();
   }
 
+  CompletableFuture<Rollback> rollback() {
+    return rollback.copy();
+  }
+
   /** Ends the doubt, if there is any, without the witnesses. */
   CompletableFuture<Void> trust() {
     return loop.compose(
@@ -398,7 +404,8 @@ final class DiskCounter {
             run,
             stored.inDoubt(),
             stored.trustedCount(),
-            env.clock().epochMillis());
+            env.clock().epochMillis(),
+            shownOld);
     var reply = env.rpc().call(node, Witness.REPORT, report, PERIOD);
     loop.when(reply, answer -> heard(node, answer), _ -> asking.remove(node));
     return reply;
@@ -442,6 +449,7 @@ final class DiskCounter {
     if (!shownOld) {
       LOG.warn("This data folder is an old copy.");
       disproved = judged;
+      rollback.complete(new Rollback(env.self(), id, run.id()));
     }
     if (disproved && !outsiders.test(node)) {
       disprovedByInsider = true;

@@ -13,6 +13,7 @@ import io.shredlog.raft.GroupId;
 import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.LogStore;
 import io.shredlog.raft.Replica;
+import io.shredlog.raft.Rollback;
 import io.shredlog.raft.core.Timing;
 import java.time.Duration;
 import java.util.List;
@@ -95,6 +96,11 @@ public final class ReplicaHost implements GroupHost {
   @Override
   public CompletableFuture<Void> whenDiskFoundOld() {
     return counter.whenFoundOld();
+  }
+
+  @Override
+  public CompletableFuture<Rollback> rollback() {
+    return counter.rollback();
   }
 
   @Override

@@ -11,10 +11,12 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.RefusalReason;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.env.StoredFormat.DamagedException;
+import io.shredlog.raft.Rollback;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -42,6 +44,7 @@ final class Witness {
       Method.of("raft.alive", Method.Lane.CONTROL, Nothing.class, Nothing.class);
 
   private static final int DISKS_PER_NODE = 8;
+  private static final int ROLLBACKS_PER_NODE = 8;
   private static final Duration PERIOD = Duration.ofMillis(500);
 
   /** A longer gap between two rounds shows that this process was frozen. */
@@ -86,9 +89,17 @@ final class Witness {
    *
    * @param trustedCount the count that it had when the doubt began
    * @param epochMillis the sender's wall clock; 0 before release 0.3.0
+   * @param shownOld whether anyone has shown this run that the disk is old; false before release
+   *     0.5.0
    */
   record Report(
-      DiskId disk, long count, Run run, boolean inDoubt, long trustedCount, long epochMillis) {}
+      DiskId disk,
+      long count,
+      Run run,
+      boolean inDoubt,
+      long trustedCount,
+      long epochMillis,
+      boolean shownOld) {}
 
   /**
    * What a witness can say of a run's disk.
@@ -127,8 +138,13 @@ final class Witness {
    *
    * @param nodes the latest disk to report is last
    * @param running those that were not known to have stopped; absent from release 0.1.0's files
+   * @param met oldest first; absent before release 0.5.0
    */
-  record Stored(Map<Integer, List<Heard>> nodes, @Nullable List<Integer> running, long rollbacks) {}
+  record Stored(
+      Map<Integer, List<Heard>> nodes,
+      @Nullable List<Integer> running,
+      long rollbacks,
+      @Nullable List<Rollback> met) {}
 
   /** How much this node knows of the time before another's present run. */
   private enum Gap {
@@ -162,6 +178,7 @@ final class Witness {
 
   private final Map<Integer, CompletableFuture<Void>> runsSaved = new TreeMap<>();
 
+  private final List<Rollback> met = new ArrayList<>();
   private long rollbacks;
   private List<Integer> running = List.of();
   private @Nullable Roll lastStop;
@@ -185,23 +202,30 @@ final class Witness {
     awakeNanos = env.clock().nanos();
     roundNanos = awakeNanos;
     env.rpc().serve(CALL, (_, _) -> CompletableFuture.completedFuture(Nothing.NOTHING));
+    env.rpc().serve(Rollback.ASK, (_, _) -> loop.submit(() -> met.toArray(Rollback[]::new)));
     loop.every(PERIOD, this::round);
   }
 
-  /** A run relies on having been heard of, so the first answer waits until that is saved. */
+  /**
+   * A run relies on having been heard of, and erasures on an old disk being remembered. So an
+   * answer waits until either is saved.
+   */
   CompletableFuture<Answer> hear(NodeId from, Report report) {
     return loop.compose(
         () -> {
           long run = report.run().id();
           boolean isNews = lastHeard(from.value(), report.disk()).run() != run;
+          boolean isFoundOld =
+              showsOldDisk(from.value(), report) && meet(new Rollback(from, report.disk(), run));
           Answer answer = answer(from.value(), report);
           Heard known = lastHeard(from.value(), report.disk());
           if (known.run() != run) {
-            return CompletableFuture.completedFuture(answer.withRuns(0, known.run()));
+            return (isFoundOld ? save() : Futures.done())
+                .thenApply(_ -> answer.withRuns(0, known.run()));
           }
           Arrival arrival = arrivals.get(from.value());
           long earlierRun = arrival == null || arrival.run() != run ? 0 : arrival.earlierRun();
-          if (isNews) {
+          if (isNews || isFoundOld) {
             runsSaved.put(from.value(), save());
           }
           return runsSaved
@@ -210,7 +234,34 @@ final class Witness {
         });
   }
 
+  private boolean showsOldDisk(int node, Report report) {
+    long run = report.run().id();
+    Heard known = lastHeard(node, report.disk());
+    Arrival arrival = arrivals.get(node);
+    boolean isDelayed = arrival != null && arrival.earlierRun() == run;
+    return report.shownOld() || (known.run() != run && !isDelayed && isBehind(report, known));
+  }
+
+  private static boolean isBehind(Report report, Heard known) {
+    return known.count() > report.run().foundCount()
+        || (report.inDoubt() && known.trustedCount() > report.trustedCount());
+  }
+
+  /** Remembers it, and gives whether it is news. */
+  private boolean meet(Rollback rollback) {
+    if (met.contains(rollback)) {
+      return false;
+    }
+    List<Rollback> earlier =
+        met.stream().filter(one -> one.node().equals(rollback.node())).toList();
+    if (earlier.size() >= ROLLBACKS_PER_NODE) {
+      met.remove(earlier.getFirst());
+    }
+    return met.add(rollback);
+  }
+
   private void restore(Stored stored) {
+    met.addAll(Objects.requireNonNullElse(stored.met(), List.of()));
     nodes.putAll(stored.nodes());
     rollbacks = stored.rollbacks();
     running = stored.running() == null ? List.copyOf(nodes.keySet()) : stored.running();
@@ -230,8 +281,7 @@ final class Witness {
       Gap gap = gapBefore(node, report, known);
       arrivals.put(
           node, new Arrival(run, known.run(), known.count(), gap, silenceBefore(node, report)));
-      if (known.count() > report.run().foundCount()
-          || (report.inDoubt() && known.trustedCount() > report.trustedCount())) {
+      if (isBehind(report, known)) {
         rollbacks++;
       }
       if (stoppedWithThisNode(node, report, known)) {
@@ -406,7 +456,7 @@ final class Witness {
   private CompletableFuture<Void> write() {
     nextSave = null;
     changed = false;
-    var stored = new Stored(new TreeMap<>(nodes), running, rollbacks);
+    var stored = new Stored(new TreeMap<>(nodes), running, rollbacks, List.copyOf(met));
     return env.threads()
         .disk()
         .run(() -> FORMAT.write(env.disk(), PATH, stored))

@@ -30,6 +30,6 @@ public final class Foresight {
     return witness.hear(
         node,
         new Witness.Report(
-            now.disk(), now.count() + 60, now.run(), false, 0, now.epochMillis() + 60_000));
+            now.disk(), now.count() + 60, now.run(), false, 0, now.epochMillis() + 60_000, false));
   }
 }

@@ -110,6 +110,15 @@ public final class ReplicaKeeper implements Hosting {
     return unopened + open.values().stream().filter(each -> !each.hosted().isWhole()).count();
   }
 
+  /** Looks again for copies on this disk that it can strike off. Call it once it has started. */
+  public void cleanSoon() {
+    loop.execute(
+        () -> {
+          cleanAgain = true;
+          proceed();
+        });
+  }
+
   private void imageChanged(Image image) {
     if (image.versionOf(SavedEvent.TABLE) != savedEventsSeen) {
       savedEventsSeen = image.versionOf(SavedEvent.TABLE);
@@ -329,7 +338,7 @@ public final class ReplicaKeeper implements Hosting {
         .forEach(holding -> gone.add(holding.id()));
     rows.all(PlaintextCopy.TABLE).stream()
         .filter(copy -> copy.kind().equals(PlaintextCopy.DISK) && host.diskId().equals(copy.disk()))
-        .filter(copy -> copy.streamId() == null || !SavedEvent.outlive(rows, copy.streamId()))
+        .filter(copy -> copy.streamId() != null && !SavedEvent.outlive(rows, copy.streamId()))
         .forEach(copy -> gone.add(copy.id()));
     List<GroupId> kept = ContradictedReplica.on(rows, host.diskId());
     for (Placement placement : rows.all(Placement.TABLE)) {

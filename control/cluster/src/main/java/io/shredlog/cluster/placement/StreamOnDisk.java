@@ -9,6 +9,7 @@ import io.shredlog.cluster.Table;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A disk that was given replicas of a stream, and has not said that it deleted them. It is kept
@@ -67,7 +68,8 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
     return host == null || !disk.equals(host.disk());
   }
 
-  void listAsCopyOf(MetadataEdit tx, StreamInfo stream) {
+  /** The stream is null if it has been deleted. */
+  void listAsCopyOf(MetadataEdit tx, @Nullable StreamInfo stream) {
     PlaintextCopy copy = isLost(tx) ? asCopyOf(stream).lost() : asCopyOf(stream);
     PlaintextCopy listed = tx.get(PlaintextCopy.TABLE, copy.id());
     if (listed == null || !listed.kind().equals(copy.kind())) {
@@ -79,9 +81,11 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
     return PlaintextCopy.idOf(streamId, disk);
   }
 
-  PlaintextCopy asCopyOf(StreamInfo stream) {
-    String description = "stream '%s' on disk %s of %s".formatted(stream.name(), disk, nodeName);
+  PlaintextCopy asCopyOf(@Nullable StreamInfo stream) {
+    String name = stream == null ? null : stream.name();
+    String what = name == null ? "a deleted stream" : "stream '" + name + "'";
+    String description = "%s on disk %s of %s".formatted(what, disk, nodeName);
     return new PlaintextCopy(
-        id(), PlaintextCopy.DISK, description, stream.name(), streamId, node, disk, 0, null);
+        id(), PlaintextCopy.DISK, description, name, streamId, node, disk, 0, null);
   }
 }

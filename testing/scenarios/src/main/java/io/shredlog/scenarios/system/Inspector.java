@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.StoredFormat;
+import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.keeper.custody.ShareFile;
 import io.shredlog.keeper.ledger.Root;
@@ -24,7 +25,12 @@ final class Inspector {
   private final Predicate<SimMachine> rolledBack;
   private final Set<NodeId> everRolledBack = new HashSet<>();
 
-  /** An old image brings back what was deleted, so such a disk is excused until the next calm. */
+  private final Map<SimDisk, Set<Integer>> askedBeforeFoundOld = new HashMap<>();
+
+  /**
+   * An old image brings back what was deleted, so such a disk is excused until the next calm. That
+   * never covers anyone whose erasure was asked for once a witness had shown its node the truth.
+   */
   Inspector(Site site, Truth truth, Predicate<SimMachine> rolledBack) {
     this.site = site;
     this.truth = truth;
@@ -38,6 +44,12 @@ final class Inspector {
       if (excused) {
         everRolledBack.add(machine.id());
       }
+      if (site.node(machine.id())
+          .filter(node -> node.context().groups().rollback().isDone())
+          .isPresent()) {
+        askedBeforeFoundOld.computeIfAbsent(
+            machine.disk(), _ -> Set.copyOf(truth.erasures().keySet()));
+      }
       sightings.forEach(
           machine,
           (path, secret) -> {
@@ -47,11 +59,13 @@ final class Inspector {
             Revisions revisions = truth.revisions();
             if (revisions.mustBeSealed(secret)) {
               report("P5: written in the clear", secret, path, machine);
-            } else if (!excused
-                && revisions
-                    .erasedOwner(secret)
-                    .filter(one -> !isListedAgain(machine, one))
-                    .isPresent()) {
+            } else if (revisions
+                .erasedOwner(secret)
+                .filter(
+                    one ->
+                        isAskedSinceFoundOld(machine, one)
+                            || !(excused || isListedAgain(machine, one)))
+                .isPresent()) {
               report("P3: reported erased, but on disk", secret, path, machine);
             } else if (!excused && allSealed && !revisions.mayStayClear(secret)) {
               report("retired, but on disk", secret, path, machine);
@@ -71,6 +85,11 @@ final class Inspector {
                     machine.id(),
                     truth.erasureEntry(secret.person()),
                     copiesOn(machine)));
+  }
+
+  private boolean isAskedSinceFoundOld(SimMachine machine, int person) {
+    Set<Integer> before = askedBeforeFoundOld.get(machine.disk());
+    return before != null && !before.contains(person);
   }
 
   /** An old image's plaintext may wait for its scrub, provided that the cluster lists it. */

@@ -1,0 +1,17 @@
+package io.shredlog.raft;
+
+import io.shredlog.env.DiskId;
+import io.shredlog.env.Method;
+import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
+
+/**
+ * A start of a node in which a witness found its disk to be an old copy.
+ *
+ * @param run drawn at random for that start
+ */
+public record Rollback(NodeId node, DiskId disk, long run) {
+  /** Asks a witness for the latest few that it has met of each node. Served from release 0.5.0. */
+  public static final Method<Nothing, Rollback[]> ASK =
+      Method.of("raft.rollbacks", Method.Lane.CONTROL, Nothing.class, Rollback[].class);
+}

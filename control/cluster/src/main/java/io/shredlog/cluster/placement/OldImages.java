@@ -1,0 +1,177 @@
+package io.shredlog.cluster.placement;
+
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Role;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Table;
+import io.shredlog.env.DiskId;
+import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
+import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import io.shredlog.raft.GroupId;
+import io.shredlog.raft.Rollback;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Lists the plaintext that comes back when a log node's disk is put back from an image.
+ *
+ * <p>Invariant: from when a witness has met such a disk, no erasure passes it. Either the node has
+ * accounted for its files, or the controller, which asks the witnesses before it calls anyone
+ * erased, lists the whole disk until the node does.
+ */
+public final class OldImages {
+  private static final String ID_PREFIX = "image-";
+  private static final Duration ASK_LIMIT = Duration.ofSeconds(2);
+
+  /** How long the other witnesses are awaited, once half of the keepers have answered. */
+  private static final Duration WAIT_FOR_ALL = Duration.ofMillis(300);
+
+  /** The rollbacks that have been listed or accounted for, by their copies' ids. */
+  private static final Table<Rollback> KNOWN = new Table<>("rollbacks", Rollback.class);
+
+  private OldImages() {}
+
+  /** Lists each old disk that a witness has met and these rows don't know of. Gives whether any. */
+  public static CompletableFuture<Boolean> listNew(NodeContext node, Rows rows) {
+    if (!Releases.allows(rows, Release.V0_5)) {
+      return CompletableFuture.completedFuture(false);
+    }
+    List<NodeId> keepers = node.leaders().keepers().hosts();
+    return askWitnesses(node.env(), keepers, NodeInfo.withRole(rows, Role.CONTROLLER))
+        .thenCompose(
+            met ->
+                met.stream().allMatch(one -> isKnown(rows, one))
+                    ? CompletableFuture.completedFuture(false)
+                    : node.metadata()
+                        .update(tx -> met.forEach(one -> list(tx, one, keepers)))
+                        .thenApply(_ -> true));
+  }
+
+  private static CompletableFuture<List<Rollback>> askWitnesses(
+      Env env, List<NodeId> keepers, List<NodeInfo> controllers) {
+    var met = new CopyOnWriteArraySet<Rollback>();
+    var keepersHeard = new AtomicInteger();
+    var over = new CompletableFuture<Void>();
+    int half = Math.ceilDiv(keepers.size(), 2);
+    var calls = new ArrayList<CompletableFuture<Void>>();
+    for (NodeId witness :
+        Stream.concat(keepers.stream(), controllers.stream().map(NodeInfo::id)).toList()) {
+      calls.add(
+          env.rpc()
+              .call(witness, Rollback.ASK, Nothing.NOTHING, ASK_LIMIT)
+              .thenAccept(
+                  answer -> {
+                    met.addAll(List.of(answer));
+                    if (keepers.contains(witness) && keepersHeard.incrementAndGet() == half) {
+                      env.threads().sharedLoop().after(WAIT_FOR_ALL, () -> over.complete(null));
+                    }
+                  })
+              .exceptionally(_ -> null));
+    }
+    Futures.all(calls).thenRun(() -> over.complete(null));
+    return over.thenApply(
+        _ -> {
+          if (keepersHeard.get() < half) {
+            throw Refusal.unavailable(
+                "Half of the keepers must say whether a node runs on an old image. Start them.");
+          }
+          return List.copyOf(met);
+        });
+  }
+
+  private static void list(MetadataEdit tx, Rollback rollback, List<NodeId> keepers) {
+    if (isKnown(tx, rollback)) {
+      return;
+    }
+    String id = idOf(rollback);
+    tx.put(KNOWN, id, rollback);
+    NodeInfo node = NodeInfo.find(tx, rollback.node());
+    if (node == null ? keepers.contains(rollback.node()) : !node.has(Role.LOG)) {
+      return;
+    }
+    String what =
+        "an old image on disk %s of %s, which has yet to say what that holds"
+            .formatted(rollback.disk(), NodeInfo.nameOf(tx, rollback.node()));
+    var copy =
+        new PlaintextCopy(
+            id, PlaintextCopy.DISK, what, null, null, rollback.node(), rollback.disk(), 0, null);
+    tx.put(
+        PlaintextCopy.TABLE,
+        id,
+        node != null && rollback.disk().equals(node.disk()) ? copy : copy.lost());
+  }
+
+  /** The copies that stand for the whole of that disk, until its node accounts for it. */
+  public static List<PlaintextCopy> listed(Rows rows, DiskId disk) {
+    return rows.withPrefix(PlaintextCopy.TABLE, prefixOf(disk)).stream()
+        .filter(copy -> copy.writtenOff() == null)
+        .toList();
+  }
+
+  /** Accounts for a disk whose own node has learnt that it is old. */
+  public static void account(MetadataEdit tx, Rollback own, List<GroupId> stored) {
+    tx.put(KNOWN, idOf(own), own);
+    account(tx, own.node(), own.disk(), stored);
+  }
+
+  /**
+   * Lists each stream of which the disk may have plaintext, whether or not it is placed there or
+   * still exists. The node strikes each off once it has looked, or deleted it.
+   *
+   * @param stored the groups that had a folder there when the node started
+   */
+  public static void account(MetadataEdit tx, NodeId self, DiskId disk, List<GroupId> stored) {
+    Enrolment.distrust(tx, self, disk);
+    Map<String, StreamInfo> streams =
+        tx.all(StreamInfo.TABLE).stream()
+            .collect(Collectors.toMap(StreamInfo::id, stream -> stream));
+    for (String id :
+        stored.stream().flatMap(group -> GroupKind.streamOf(group).stream()).distinct().toList()) {
+      var holding = new StreamOnDisk(id, self, NodeInfo.nameOf(tx, self), disk);
+      StreamInfo stream = streams.get(id);
+      if (stream == null || hasHadPlaintext(stream)) {
+        holding.listAsCopyOf(tx, stream);
+      }
+    }
+    listed(tx, disk).forEach(copy -> tx.delete(PlaintextCopy.TABLE, copy.id()));
+  }
+
+  /** The keepers go on remembering the disks of a cluster that was taken over. */
+  public static void inherit(MetadataEdit tx, Rows old) {
+    old.all(KNOWN).forEach(rollback -> tx.put(KNOWN, idOf(rollback), rollback));
+  }
+
+  private static boolean hasHadPlaintext(StreamInfo stream) {
+    return stream.contents() == StreamInfo.Contents.PLAINTEXT
+        || stream.newestGeneration() > stream.originOf(0).generation();
+  }
+
+  private static boolean isKnown(Rows rows, Rollback rollback) {
+    return rows.get(KNOWN, idOf(rollback)) != null;
+  }
+
+  private static String idOf(Rollback rollback) {
+    return prefixOf(rollback.disk()) + Long.toHexString(rollback.run());
+  }
+
+  private static String prefixOf(DiskId disk) {
+    return ID_PREFIX + disk + "-";
+  }
+}
