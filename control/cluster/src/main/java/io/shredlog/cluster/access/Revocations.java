@@ -8,6 +8,7 @@ import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.raft.core.Terms;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +27,12 @@ public final class Revocations {
   private static final StoredFormat<Note> FORMAT =
       new StoredFormat<>("SLRV", 1, Codec.cbor(Note.class));
 
-  /** Of one user's latest revocations, oldest first, with the last one's number. */
-  record Ids(List<String> all, long last) {}
+  /**
+   * Of one user's latest revocations, oldest first, with the last one's number.
+   *
+   * @param taken absent if a release before 0.5.0 wrote the row
+   */
+  record Ids(List<String> all, long last, @Nullable TakenRights taken) {}
 
   /**
    * A revocation.
@@ -60,8 +65,25 @@ public final class Revocations {
     if (!before.all.contains(id)) {
       var kept = before.all.stream().skip(Math.max(0, before.all.size() + 1 - IDS_KEPT));
       long number = Math.max(before.last + 1, leastNumber);
-      tx.put(IDS, user, new Ids(Stream.concat(kept, Stream.of(id)).toList(), number));
+      tx.put(IDS, user, new Ids(Stream.concat(kept, Stream.of(id)).toList(), number, before.taken));
     }
+  }
+
+  public static TakenRights takenFrom(Rows rows, String user) {
+    return Objects.requireNonNullElse(idsOf(rows, user).taken, TakenRights.UNKNOWN);
+  }
+
+  /** Adds to what {@link #takenFrom} gives, if there is such a user. */
+  public static void noteTaken(
+      MetadataEdit tx, String user, List<Right> rights, List<String> groups) {
+    if (tx.get(User.TABLE, user) != null) {
+      setTaken(tx, user, takenFrom(tx, user).plus(rights, groups));
+    }
+  }
+
+  static void setTaken(MetadataEdit tx, String user, TakenRights taken) {
+    Ids ids = idsOf(tx, user);
+    tx.put(IDS, user, new Ids(ids.all, ids.last, taken));
   }
 
   /** The note of a user's latest revocation. */
@@ -108,6 +130,11 @@ public final class Revocations {
     if (left == null) {
       UserAdmin.delete(tx, user.name());
     } else {
+      noteTaken(
+          tx,
+          user.name(),
+          user.rights().stream().filter(held -> !left.has(held.grant(), held.stream())).toList(),
+          user.groups().stream().filter(held -> !left.mayUseGroup(held)).toList());
       tx.put(
           User.TABLE,
           user.name(),
@@ -126,6 +153,6 @@ public final class Revocations {
 
   private static Ids idsOf(Rows rows, String user) {
     Ids ids = rows.get(IDS, user);
-    return ids == null ? new Ids(List.of(), 0) : ids;
+    return ids == null ? new Ids(List.of(), 0, TakenRights.NONE) : ids;
   }
 }

@@ -39,6 +39,13 @@ public record User(
     return false;
   }
 
+  /** Whether a grant would give it nothing new. */
+  public boolean hasAll(UserRoutes.Change grant) {
+    return UserAdmin.rightsIn(grant).stream().allMatch(right -> UserAdmin.anyCovers(rights, right))
+        && UserAdmin.groupsIn(grant).stream()
+            .allMatch(group -> UserAdmin.anyMatches(groups, group));
+  }
+
   /** Whether it may learn that a stream exists, its shape and its offsets. */
   public boolean maySee(String stream) {
     return has(Grant.READ, stream)

@@ -173,7 +173,8 @@ public final class UserAdmin {
 
   static void delete(MetadataEdit tx, String name) {
     tx.delete(User.TABLE, name);
-    // A later user of that name must not inherit them.
+    // A later user of that name must not inherit these.
+    Revocations.setTaken(tx, name, TakenRights.NONE);
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
       ConsumerInfo consumer = tx.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), name));
       if (consumer != null) {
@@ -231,6 +232,7 @@ public final class UserAdmin {
                   before.rights().stream().filter(held -> !anyCovers(rights, held)).toList(),
                   before.groups().stream().filter(held -> !anyMatches(groups, held)).toList());
           refuseIfStillHeld(after, rights, groups);
+          Revocations.noteTaken(tx, change.user(), rights, groups);
           Shown shown = store(tx, after);
           keepAnAdministrator(tx, before);
           return shown;
@@ -256,7 +258,7 @@ public final class UserAdmin {
     }
   }
 
-  private static List<Right> rightsIn(Change change) {
+  static List<Right> rightsIn(Change change) {
     return Stream.concat(
             grantsIn(change).stream(),
             Stream.ofNullable(change.transactionalId())
@@ -302,7 +304,7 @@ public final class UserAdmin {
     return Right.requirePattern(stream);
   }
 
-  private static List<String> groupsIn(Change change) {
+  static List<String> groupsIn(Change change) {
     return change.group() == null || onlyDescribesGroups(change)
         ? List.of()
         : List.of(Right.requirePattern(change.group()));
@@ -362,15 +364,15 @@ public final class UserAdmin {
     return new User(user.name(), user.verifiers(), rights, groups);
   }
 
-  private static boolean anyCovers(List<Right> wide, Right narrow) {
+  static boolean anyCovers(List<Right> wide, Right narrow) {
     return wide.stream().anyMatch(right -> right.covers(narrow.grant(), narrow.stream()));
   }
 
-  private static boolean anyMatches(List<String> patterns, String narrow) {
+  static boolean anyMatches(List<String> patterns, String narrow) {
     return patterns.stream().anyMatch(pattern -> Right.matches(pattern, narrow));
   }
 
-  private static <T> List<T> plus(List<T> held, List<T> added) {
+  static <T> List<T> plus(List<T> held, List<T> added) {
     return Stream.concat(held.stream(), added.stream()).distinct().toList();
   }
 }

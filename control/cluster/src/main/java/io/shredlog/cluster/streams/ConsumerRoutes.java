@@ -11,6 +11,8 @@ import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.access.Revocations;
+import io.shredlog.cluster.access.Right;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Refusal;
@@ -252,6 +254,13 @@ public final class ConsumerRoutes {
                     ConsumerInfo row = tx.get(ConsumerInfo.TABLE, key);
                     if (row != null) {
                       Recipients.remove(tx, StreamInfo.require(tx, named.stream()), row);
+                      if (row.declared()) {
+                        Revocations.noteTaken(
+                            tx,
+                            row.name(),
+                            List.of(new Right(Grant.OPEN, named.stream())),
+                            List.of());
+                      }
                     }
                   });
             })
