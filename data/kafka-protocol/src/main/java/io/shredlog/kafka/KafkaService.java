@@ -54,6 +54,8 @@ public final class KafkaService implements AutoCloseable {
     /** What vouches for groups' positions on imported streams. */
     GroupGate.Voucher voucher();
 
+    FetchApi.Sources sources();
+
     @Override
     void close();
   }
@@ -119,7 +121,8 @@ public final class KafkaService implements AutoCloseable {
     Function<ReplyMemory, List<Api<?>>> forOneConnection =
         replies -> {
           List<Api<?>> apis = new ArrayList<>(shared);
-          apis.addAll(new FetchApi(partitions, node.metadata(), guard, replies).apis());
+          apis.addAll(
+              new FetchApi(partitions, node.metadata(), guard, replies, imports.sources()).apis());
           apis.addAll(new ProduceApi(partitions.appender(), node, guard).apis());
           apis.addAll(new OffsetsApi(node, gate, offsets, readers).apis());
           apis.addAll(new TransactionApi(node, guard, partitions, coordinator::shardOf).apis());

@@ -10,7 +10,6 @@ import static org.apache.kafka.common.acl.AclOperation.READ;
 import static org.apache.kafka.common.acl.AclOperation.WRITE;
 
 import io.shredlog.cluster.Grant;
-import io.shredlog.cluster.Objections;
 import io.shredlog.cluster.access.Right;
 import io.shredlog.cluster.access.UserRoutes.Change;
 import io.shredlog.env.Words;
@@ -22,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
@@ -48,15 +48,25 @@ final class AclGrants {
           new Meaning(List.of(DESCRIBE, DESCRIBE_CONFIGS), List.of(Grant.DESCRIBE)),
           new Meaning(List.of(CREATE, DELETE, ALTER, ALTER_CONFIGS), List.of(Grant.MANAGE)));
 
+  /**
+   * What any grant on a stream allows besides. Without Describe, no client can use a topic, a group
+   * or a transactional id at all.
+   */
+  private static final List<AclOperation> SEEING = List.of(DESCRIBE, DESCRIBE_CONFIGS);
+
   private final Map<String, List<AclBinding>> allowances;
   private final List<AclBinding> denials;
   private final Collection<String> topics;
   private final Predicate<String> isUser;
+  private final Predicate<Change> isHeld;
   private final Set<Change> grants = new LinkedHashSet<>();
-  private final Objections left = new Objections();
+  private final Set<String> notCarried = new LinkedHashSet<>();
 
   private AclGrants(
-      Collection<AclBinding> acls, Collection<String> topics, Predicate<String> isUser) {
+      Collection<AclBinding> acls,
+      Collection<String> topics,
+      Predicate<String> isUser,
+      Predicate<Change> isHeld) {
     this.allowances =
         acls.stream()
             .filter(AclGrants::allows)
@@ -64,17 +74,21 @@ final class AclGrants {
     this.denials = acls.stream().filter(acl -> !allows(acl)).toList();
     this.topics = topics;
     this.isUser = isUser;
+    this.isHeld = isHeld;
   }
 
   /** For these topics, and for the principals that are users here. */
   static SourceRoutes.Grants of(
-      Collection<AclBinding> acls, Collection<String> topics, Predicate<String> isUser) {
-    var mapping = new AclGrants(acls, topics, isUser);
+      Collection<AclBinding> acls,
+      Collection<String> topics,
+      Predicate<String> isUser,
+      Predicate<Change> isHeld) {
+    var mapping = new AclGrants(acls, topics, isUser, isHeld);
     acls.stream()
         .filter(AclGrants::allows)
         .sorted(Comparator.comparing(AclGrants::describe))
         .forEach(mapping::take);
-    return new SourceRoutes.Grants(List.copyOf(mapping.grants), mapping.left.lines());
+    return new SourceRoutes.Grants(List.copyOf(mapping.grants), List.copyOf(mapping.notCarried));
   }
 
   private void take(AclBinding acl) {
@@ -87,21 +101,24 @@ final class AclGrants {
     String principal = acl.entry().principal();
     String user = principal.startsWith(USER) ? principal.substring(USER.length()) : "";
     if (user.contains("CN=")) {
-      left.add(
-          describe(acl),
+      leaveOut(
+          acl,
           "It is for a certificate's whole subject, and a user here goes by its CN alone. See `shredlog grant`.");
     } else if (!isUser.test(user)) {
-      left.add(
-          describe(acl),
-          "No user here has that name. See `shredlog user add`, and then run this again.");
+      leaveOut(
+          acl, "No user here has that name. See `shredlog user add`, and then run this again.");
     } else if (!acl.entry().host().equals("*")) {
-      left.add(describe(acl), "It is for one host, and a grant is for all.");
+      leaveOut(acl, "It is for one host, and a grant is for all.");
     } else if (hasStarInName(acl)) {
-      left.add(describe(acl), "Its * is part of a name, and a grant would take it for a pattern.");
+      leaveOut(acl, "Its * is part of a name, and a grant would take it for a pattern.");
     } else if (type == ResourceType.TOPIC) {
       covered.forEach(topic -> grantOnTopic(acl, user, topic));
     } else if (type == ResourceType.GROUP && includes(acl, READ)) {
-      grant(acl, List.of(READ), patternOf(acl), new Change(user, null, null, patternOf(acl)));
+      grant(
+          acl,
+          List.of(READ, DESCRIBE, DELETE),
+          patternOf(acl),
+          new Change(user, null, null, patternOf(acl)));
     } else if (type == ResourceType.GROUP && includes(acl, DESCRIBE)) {
       grant(
           acl,
@@ -110,9 +127,12 @@ final class AclGrants {
           new Change(user, List.of(Grant.DESCRIBE), null, patternOf(acl)));
     } else if (type == ResourceType.TRANSACTIONAL_ID && includes(acl, WRITE)) {
       grant(
-          acl, List.of(WRITE), patternOf(acl), new Change(user, null, null, null, patternOf(acl)));
+          acl,
+          List.of(WRITE, DESCRIBE),
+          patternOf(acl),
+          new Change(user, null, null, null, patternOf(acl)));
     } else {
-      left.add(describe(acl), NO_SUCH_GRANT);
+      leaveOut(acl, NO_SUCH_GRANT);
     }
   }
 
@@ -132,12 +152,16 @@ final class AclGrants {
             .toList();
     own.forEach(
         meaning ->
-            grant(acl, meaning.operations, topic, new Change(user, meaning.grants, topic, null)));
+            grant(
+                acl,
+                Stream.concat(meaning.operations.stream(), SEEING.stream()).toList(),
+                topic,
+                new Change(user, meaning.grants, topic, null)));
     // Each of those grants lets its user describe the stream.
     boolean implied =
         !allowed.isEmpty() && (includes(acl, DESCRIBE) || includes(acl, DESCRIBE_CONFIGS));
     if (own.isEmpty() && !implied) {
-      left.add(describe(acl), NO_SUCH_GRANT);
+      leaveOut(acl, NO_SUCH_GRANT);
     }
   }
 
@@ -171,11 +195,20 @@ final class AclGrants {
                     Right.matches(patternOf(denial), resource)
                         || Right.matches(resource, patternOf(denial)));
     if (denied) {
-      left.add(
-          describe(acl), "Another ACL denies some of it, and whatever that touches is left out.");
+      leaveOut(acl, "Another ACL denies some of it, and whatever that touches is left out.");
+      if (isHeld.test(change)) {
+        leaveOut(
+            acl,
+            "Yet '%s' has that grant on %s here, perhaps from an earlier run. See `shredlog revoke`."
+                .formatted(change.user(), resource));
+      }
     } else {
       grants.add(change);
     }
+  }
+
+  private void leaveOut(AclBinding acl, String why) {
+    notCarried.add(describe(acl) + ": " + why);
   }
 
   private static boolean allows(AclBinding acl) {

@@ -42,9 +42,9 @@ record Admission(NodeContext node, Rows rows) {
       policy.requireSafeDefaults();
       Releases.require(rows, policy.firstRelease(), "This policy");
       PurposeNames.require(rows, policy.purposeNames());
-    } else if (order.sealed() && contentsOf(topic.name(), null) != null) {
+    } else if (lacksPolicy(topic.name(), order, null)) {
       throw Refusal.invalid(
-          "There is no policy. Add TOPIC.yaml to --policies. To have one drafted, import it with no --policies, and run `shredlog policy suggest`.");
+          "There is no policy. Add TOPIC.yaml to --policies. To have one drafted, give --match its name alone, with no --policies, and run `shredlog policy suggest`.");
     }
     NewStream stream =
         settings.newStream(
@@ -65,8 +65,12 @@ record Admission(NodeContext node, Rows rows) {
     return StreamRule.covering(rows, name).isPresent() ? null : Contents.PLAINTEXT;
   }
 
-  private void requireResumable(
-      Import begun, TopicDescription topic, Order order, @Nullable String given) {
+  /** Whether a topic is to be sealed, and neither a policy nor a rule says how. */
+  boolean lacksPolicy(String name, Order order, @Nullable String policy) {
+    return order.sealed() && contentsOf(name, policy) == Contents.PLAINTEXT;
+  }
+
+  void requireResumable(Import begun, TopicDescription topic, Order order, @Nullable String given) {
     if (!begun.topic().equals(topic.name()) || !begun.isOf(topic)) {
       throw Refusal.conflict(
           "Its stream began as a copy of another topic. Delete that, or leave the topic out with --match '!NAME'.");

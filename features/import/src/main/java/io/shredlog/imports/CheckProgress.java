@@ -33,8 +33,13 @@ public record CheckProgress(
    *
    * @param end all are below this offset
    * @param harmlessTo those below this one have left no deleted row here
+   * @param unjudged but for rows that the source had trimmed, of which nothing can tell
    */
-  public record Holes(long end, long harmlessTo) {
+  public record Holes(long end, long harmlessTo, boolean unjudged) {
+    Holes(long end, long harmlessTo) {
+      this(end, harmlessTo, false);
+    }
+
     boolean areInDoubt() {
       return harmlessTo < end;
     }
@@ -91,7 +96,10 @@ public record CheckProgress(
   CheckProgress knowing(Import row, Holes more) {
     Holes known = holesOf(row);
     return with(
-        new Holes(Math.max(known.end, more.end), Math.max(known.harmlessTo, more.harmlessTo)));
+        new Holes(
+            Math.max(known.end, more.end),
+            Math.max(known.harmlessTo, more.harmlessTo),
+            known.unjudged || more.unjudged));
   }
 
   private CheckProgress with(@Nullable Holes other) {

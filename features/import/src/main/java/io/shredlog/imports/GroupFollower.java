@@ -46,6 +46,9 @@ final class GroupFollower implements ImportTask {
   /** The group is rebalancing or committing here, or its shard is slow. */
   private static final String UNSTORED = "Its position could not be stored here yet.";
 
+  private static final String COMMITTING =
+      "A transaction at the source is committing its position.";
+
   private static final String GONE =
       "The source no longer has it. If that was for a replay, delete the group here too.";
 
@@ -66,6 +69,13 @@ final class GroupFollower implements ImportTask {
       @Nullable Set<String> gone) {
     static Pass failed(String why) {
       return new Pass(why, Map.of(), List.of(), null, null);
+    }
+
+    /** Without those that any busy group has now and then. */
+    Pass withLastingDoubts() {
+      var lasting = new TreeMap<>(doubts);
+      lasting.values().removeAll(Set.of(UNSTORED, COMMITTING));
+      return new Pass(failure, lasting, reading, null, gone);
     }
 
     boolean leftSomeUnstored() {
@@ -338,7 +348,7 @@ final class GroupFollower implements ImportTask {
         } else if (positions.containsKey(partition)) {
           found.add(new Committed(group, row.stream(), index, Committed.NONE, ""));
         } else {
-          doubts.put(group, "A transaction at the source is committing its position.");
+          doubts.put(group, COMMITTING);
         }
       }
     }

@@ -47,6 +47,10 @@ public record Import(
 
   public Import {
     groups = Objects.requireNonNullElse(groups, Groups.UNTOLD);
+    if (stopped != null && stopped.contains(TableChecker.UNJUDGED_IN_0_4)) {
+      stopped = TableChecker.UNJUDGED_BEFORE_SWITCH;
+      stoppedForGood = false;
+    }
   }
 
   /**

@@ -2,13 +2,17 @@ package io.shredlog.imports;
 
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.imports.ImportRoutes.Acceptance;
 import io.shredlog.imports.ImportRoutes.Promotion;
 import io.shredlog.imports.ImportRoutes.Start;
 import io.shredlog.imports.ImportRoutes.Status;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 
 /** Serves {@link ImportRoutes}. Each call blocks on the source, on a thread of its own. */
 final class ImportAdmin {
@@ -52,8 +56,16 @@ final class ImportAdmin {
     if (row.finalOffsets() != null) {
       return status(row.stream());
     }
+    var without = new HashSet<>(Objects.requireNonNullElse(promotion.without(), List.of()));
+    // That is what --keep-all asks for, which only a job records. Such a stream loses nothing.
+    if (!StreamInfo.require(metadata.image(), row.stream()).expires()) {
+      without.add(MissingFeature.COMPACTION);
+    }
     try (var promoter = new Promoter(node, positions, List.of(row))) {
-      return (promotion.sourceLost() ? promoter.abandonSources() : promoter.drain()).getFirst();
+      return (promotion.sourceLost()
+              ? promoter.abandonSources()
+              : promoter.drain(Optional.empty(), without))
+          .getFirst();
     }
   }
 

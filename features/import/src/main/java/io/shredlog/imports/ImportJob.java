@@ -3,19 +3,22 @@ package io.shredlog.imports;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SealedSettings;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.access.NamePatterns;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Has the cluster import each topic of a source that matches, whenever that appears. It looks for
- * new ones until all its imports are promoted, and goes with the last of their rows.
+ * Has the cluster import each topic of a source that matches, whenever that appears. It takes new
+ * ones until all its imports are promoted, and goes with the last of their rows.
  *
- * @param clusterId the source's
+ * @param clusterId the job's key: the source's id and, if another job has that, a suffix. Sources
+ *     can share an id, and one source has a job for each login that can't read the others' topics.
  * @param orders one for each command that began or extended it, oldest first
  * @param maxRate bytes a second that all the nodes may copy, or 0 for no limit
  */
@@ -25,17 +28,63 @@ public record ImportJob(
     @Nullable SealedSettings credentials,
     List<Order> orders,
     long maxRate) {
-  /** By the source's cluster id. */
+  /** By {@link #clusterId}. */
   static final Table<ImportJob> TABLE = new Table<>("import-jobs", ImportJob.class);
 
   /** By that and the topic's name. */
   private static final Table<Topic> TOPICS = new Table<>("import-job-topics", Topic.class);
 
-  /** Some topics to import. With {@code sealed}, none may become a plaintext stream. */
-  public record Order(List<String> match, boolean keepAll, boolean sealed) {}
+  private static final String SUFFIX = "~";
 
-  /** A topic that the job knows of, with the policy that it was given for it. */
-  public record Topic(String name, Turn turn, @Nullable String policy) {}
+  /**
+   * Some topics to import.
+   *
+   * @param sealed none may become a plaintext stream
+   * @param afresh it sets earlier orders' options aside
+   */
+  public record Order(List<String> match, boolean keepAll, boolean sealed, boolean afresh) {
+    NamePatterns patterns() {
+      return new NamePatterns(match);
+    }
+
+    Order keeping(Order other) {
+      return new Order(match, keepAll || other.keepAll, sealed || other.sealed, afresh);
+    }
+  }
+
+  /**
+   * A topic that the job knows of, with the policy that it was given for it.
+   *
+   * @param topicId that of the topic which was taken; absent before release 0.5.0
+   * @param streamId that of its stream, unless the import is another job's
+   */
+  public record Topic(
+      String name,
+      Turn turn,
+      @Nullable String policy,
+      @Nullable String topicId,
+      @Nullable String streamId) {
+    static Topic waiting(String name, Turn turn, @Nullable String policy) {
+      return new Topic(name, turn, policy, null, null);
+    }
+
+    static Topic takenBy(Import row) {
+      return new Topic(row.topic(), Turn.TAKEN, null, row.topicId(), row.streamId());
+    }
+
+    static Topic takenByAnotherJob(String name, String topicId) {
+      return new Topic(name, Turn.TAKEN, null, topicId, null);
+    }
+
+    /** Whether the topic that has this name and that id may have had a stream. */
+    boolean wasTaken(Uuid id) {
+      return turn == Turn.TAKEN && (topicId == null || topicId.equals(id.toString()));
+    }
+
+    Topic with(String newPolicy) {
+      return new Topic(name, turn, newPolicy, topicId, streamId);
+    }
+  }
 
   /** Whether a topic's stream is yet to be made. */
   public enum Turn {
@@ -46,8 +95,29 @@ public record ImportJob(
     TAKEN
   }
 
-  static Optional<ImportJob> of(Rows rows, Import.Link link) {
-    return rows.all(TABLE).stream().filter(job -> job.link().equals(link)).findAny();
+  /** The job that an import belongs to. */
+  static Optional<ImportJob> of(Rows rows, Import row) {
+    return rows.all(TABLE).stream().filter(job -> job.owns(rows, row)).findAny();
+  }
+
+  /** The jobs whose sources have this cluster id. */
+  static List<ImportJob> ofSources(Rows rows, String sourceId) {
+    return rows.withPrefix(TABLE, sourceId).stream()
+        .filter(job -> job.sourceId().equals(sourceId))
+        .toList();
+  }
+
+  /** A key for one more of those. */
+  static String freeKey(Rows rows, String sourceId) {
+    String key = sourceId;
+    for (int number = 2; rows.get(TABLE, key) != null; number++) {
+      key = sourceId + SUFFIX + number;
+    }
+    return key;
+  }
+
+  String sourceId() {
+    return clusterId.split(SUFFIX, 2)[0];
   }
 
   Import.Link link() {
@@ -58,16 +128,17 @@ public record ImportJob(
     return new Import.Address(servers, topic, credentials);
   }
 
-  /** The latest order that covers a topic. */
-  Optional<Order> orderFor(String topic) {
-    return orders.reversed().stream()
-        .filter(order -> new NamePatterns(order.match).matches(topic))
-        .findFirst();
+  ImportJob limitedTo(long rate) {
+    return new ImportJob(clusterId, servers, credentials, orders, rate);
+  }
+
+  Orders wishes() {
+    return new Orders(orders);
   }
 
   Topic topic(Rows rows, String name) {
     return Objects.requireNonNullElse(
-        rows.get(TOPICS, clusterId + "/" + name), new Topic(name, Turn.EXPECTED, null));
+        rows.get(TOPICS, clusterId + "/" + name), Topic.waiting(name, Turn.EXPECTED, null));
   }
 
   void put(MetadataEdit tx, Topic topic) {
@@ -75,19 +146,33 @@ public record ImportJob(
   }
 
   /** Whether a topic of the source is to get a stream, and has none yet. */
-  boolean awaits(Rows rows, String topic) {
-    return orderFor(topic).isPresent() && topic(rows, topic).turn != Turn.TAKEN;
+  boolean awaits(Rows rows, String name, Uuid id) {
+    Topic known = topic(rows, name);
+    return (known.turn != Turn.TAKEN
+            || (!known.wasTaken(id) && rows.get(StreamInfo.TABLE, name) == null))
+        && wishes().forTopic(name).isPresent();
+  }
+
+  /** Whether a topic of the source has its stream, though the import may be over. */
+  boolean hasStreamFor(Rows rows, String name, Uuid id) {
+    StreamInfo stream = rows.get(StreamInfo.TABLE, name);
+    Import row = Import.of(rows, name);
+    Topic known = topic(rows, name);
+    return (row != null && row.streamId() != null && row.topicId().equals(id.toString()))
+        || (stream != null
+            && known.turn == Turn.TAKEN
+            && (known.streamId == null || known.streamId.equals(stream.id())));
   }
 
   /** The topics that a command found, and whose streams are yet to be made. */
   List<String> due(Rows rows) {
     return rows.withPrefix(TOPICS, clusterId + "/").stream()
-        .filter(topic -> topic.turn == Turn.DUE)
+        .filter(topic -> topic.turn == Turn.DUE && wishes().forTopic(topic.name).isPresent())
         .map(Topic::name)
         .toList();
   }
 
-  boolean looksForTopics(Rows rows) {
+  boolean takesTopics(Rows rows) {
     return !due(rows).isEmpty() || imports(rows).anyMatch(row -> row.finalOffsets() == null);
   }
 
@@ -95,10 +180,17 @@ public record ImportJob(
     return due(rows).isEmpty() && imports(rows).findAny().isEmpty();
   }
 
-  private Stream<Import> imports(Rows rows) {
-    return Import.started(rows).stream()
-        .filter(
-            row -> row.source().servers().equals(servers) && orderFor(row.stream()).isPresent());
+  Stream<Import> imports(Rows rows) {
+    return Import.started(rows).stream().filter(row -> owns(rows, row));
+  }
+
+  /** Release 0.4.0 kept no ids, and knew a job's imports by their address. */
+  private boolean owns(Rows rows, Import row) {
+    Topic known = topic(rows, row.stream());
+    return known.turn == Turn.TAKEN
+        && (known.topicId == null
+            ? row.source().servers().equals(servers)
+            : (known.streamId != null && known.streamId.equals(row.streamId())));
   }
 
   void forget(MetadataEdit tx) {

@@ -2,6 +2,7 @@ package io.shredlog.imports;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +44,9 @@ public final class ImportJobRoutes {
   /** The alarm for a topic that matches and gets no stream. */
   public static final String NOT_IMPORTED = "topic-not-imported";
 
+  /** How long that outlasts its cause. */
+  public static final Duration ALARM_LIFE = Duration.ofSeconds(15);
+
   private ImportJobRoutes() {}
 
   /**
@@ -79,8 +83,23 @@ public final class ImportJobRoutes {
   /** As {@link ImportRoutes.Acceptance}. */
   public record Acceptance(List<String> match, @Nullable List<String> groups, boolean all) {}
 
-  /** Some imports, and the topics whose streams are yet to be made. */
-  public record Imports(List<ImportRoutes.Status> imports, List<String> due) {}
+  /**
+   * Some imports, and the topics whose streams are yet to be made.
+   *
+   * @param notes after a start, where earlier decisions have outweighed it
+   */
+  public record Imports(
+      List<ImportRoutes.Status> imports, List<String> due, @Nullable List<String> notes) {
+    Imports(List<ImportRoutes.Status> imports, List<String> due) {
+      this(imports, due, null);
+    }
+  }
 
-  public record Finished(List<String> streams) {}
+  /**
+   * The streams whose imports have ended.
+   *
+   * @param earlierCopies the ids of the sources of earlier streams of those names, which stay
+   *     listed
+   */
+  public record Finished(List<String> streams, @Nullable List<String> earlierCopies) {}
 }

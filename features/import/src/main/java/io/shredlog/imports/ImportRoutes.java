@@ -61,8 +61,10 @@ public final class ImportRoutes {
    * A stream to promote.
    *
    * @param sourceLost promotes with no word from the source, and abandons what wasn't copied
+   * @param without the features that its applications will do without
    */
-  public record Promotion(String name, boolean sourceLost) {}
+  public record Promotion(
+      String name, boolean sourceLost, @Nullable List<MissingFeature> without) {}
 
   /** The groups, named or all, that needn't wait for their positions at a stream's source. */
   public record Acceptance(String name, @Nullable List<String> groups, boolean all) {}

@@ -10,6 +10,7 @@ import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
 import io.shredlog.kafka.KafkaService;
+import io.shredlog.kafka.events.FetchApi;
 import io.shredlog.kafka.groups.CommittedOffsets;
 import io.shredlog.kafka.groups.GroupGate;
 import io.shredlog.partitions.Partitions;
@@ -17,7 +18,9 @@ import io.shredlog.partitions.SourceStarts;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +35,9 @@ public final class ImportService implements KafkaService.Imports {
   private final Credentials credentials;
   private final Loop loop;
   private final Map<Import.Link, ImportWork> running = new ConcurrentHashMap<>();
+  private final ConcurrentMap<String, CopyPace.Debt> debts = new ConcurrentHashMap<>();
   private final Positions positions;
+  private final SourceEnds ends;
   private final Timer watch;
   private final Timer stranded;
   private List<Long> reconciledAt = List.of();
@@ -46,6 +51,12 @@ public final class ImportService implements KafkaService.Imports {
     this.credentials = new Credentials(node);
     this.loop = node.env().threads().sharedLoop();
     this.positions = new Positions(node, book, loop, this::workOn);
+    this.ends =
+        new SourceEnds(
+            node.metadata(),
+            partitions,
+            loop,
+            row -> Optional.ofNullable(workOn(row)).flatMap(ImportWork::source));
     node.streams().findMirrorsBy(Import::refusesAppends);
     ImportAdmin.serve(node, positions);
     watch = node.metadata().watch(loop, _ -> reconcile());
@@ -57,6 +68,11 @@ public final class ImportService implements KafkaService.Imports {
   @Override
   public GroupGate.Voucher voucher() {
     return positions;
+  }
+
+  @Override
+  public FetchApi.Sources sources() {
+    return ends;
   }
 
   private @Nullable ImportWork workOn(Import row) {
@@ -85,7 +101,7 @@ public final class ImportService implements KafkaService.Imports {
     wanted.forEach(
         (link, rows) ->
             running
-                .computeIfAbsent(link, _ -> new ImportWork(node, partitions, book, rows))
+                .computeIfAbsent(link, _ -> new ImportWork(node, partitions, book, debts, rows))
                 .follow(rows));
   }
 
@@ -105,6 +121,7 @@ public final class ImportService implements KafkaService.Imports {
       Consumer<MetadataEdit> forget =
           tx -> {
             rows.forEach(row -> forget(tx, row));
+            Sighting.forgetNeedless(tx);
             jobs.stream()
                 .filter(
                     job -> job.equals(tx.get(ImportJob.TABLE, job.clusterId())) && job.isOver(tx))
@@ -122,6 +139,7 @@ public final class ImportService implements KafkaService.Imports {
       tx.delete(Import.TABLE, row.stream());
       tx.delete(SourceStarts.TABLE, String.valueOf(row.streamId()));
       MovedGroups.forget(tx, row);
+
       tx.unchecked()
           .withPrefix(CheckProgress.TABLE, row.streamId() + "/")
           .forEach(checked -> tx.delete(CheckProgress.TABLE, checked.key()));

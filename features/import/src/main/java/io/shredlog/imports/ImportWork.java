@@ -12,7 +12,9 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.BiConsumer;
@@ -43,15 +45,23 @@ final class ImportWork {
 
   private final NodeContext node;
   private final Import.Link link;
+  private final ConcurrentMap<String, CopyPace.Debt> debts;
   private volatile List<Import> rows;
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofPlatform().daemon().name("import-", 1).factory());
   private final CompletableFuture<Void> triedToConnect = new CompletableFuture<>();
   private volatile @Nullable GroupFollower groups;
+  private volatile @Nullable Source connected;
   private volatile boolean ended;
 
-  ImportWork(NodeContext node, Partitions partitions, CommittedOffsets book, List<Import> rows) {
+  ImportWork(
+      NodeContext node,
+      Partitions partitions,
+      CommittedOffsets book,
+      ConcurrentMap<String, CopyPace.Debt> debts,
+      List<Import> rows) {
     this.node = node;
+    this.debts = debts;
     this.link = rows.getFirst().link();
     this.rows = rows;
     threads.execute(
@@ -75,6 +85,11 @@ final class ImportWork {
         });
   }
 
+  /** Nothing until its settings have been opened. */
+  Optional<Source> source() {
+    return Optional.ofNullable(connected);
+  }
+
   /** Returns at once. */
   void end() {
     ended = true;
@@ -86,6 +101,7 @@ final class ImportWork {
       var led = new LedPartitions(partitions, () -> rows);
       var follower = new GroupFollower(node, source, led.imports(), book);
       groups = follower;
+      connected = source;
       triedToConnect.complete(null);
       List<ImportTask> tasks = new ArrayList<>(List.of(follower));
       tasks.add(new SourceStartWatch(source, led, node.metadata()));
@@ -93,7 +109,7 @@ final class ImportWork {
       tasks.add(new NewPartitionsWatch(node, source, led));
       tasks.add(new LateWriteWatch(source, led, node.alarms()));
       tasks.add(new TableChecker(node, source, led));
-      var pace = new CopyPace(node.metadata(), link);
+      var pace = new CopyPace(node.metadata(), led.imports(), debts);
       int cores = node.env().threads().cores();
       List<Copier> copiers =
           lanes(led, cores / CORES_PER_COPIER)

@@ -6,6 +6,7 @@ import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.SourceStarts;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -28,9 +29,9 @@ record NewPartitionsWatch(NodeContext node, Source source, LedPartitions led)
   }
 
   private void grow(Import row, int partitions) {
-    SourceTopic topic = source.topic(row.topic());
-    List<Long> added = topic.starts(partitions).subList(row.startOffsets().size(), partitions);
-    row.requireOf(topic.describe());
+    // Every partition begins at 0. The copier must notice what the source has trimmed since.
+    List<Long> added = Collections.nCopies(partitions - row.startOffsets().size(), 0L);
+    row.requireOf(source.topic(row.topic()).describe());
     Import grown = row.at(row.source(), joined(row.startOffsets(), added));
     source.await(
         node.streams()

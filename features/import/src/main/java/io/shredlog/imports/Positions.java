@@ -6,10 +6,12 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.imports.GroupFollower.Pass;
 import io.shredlog.kafka.groups.CommittedOffsets;
 import io.shredlog.kafka.groups.GroupGate;
@@ -43,6 +45,9 @@ final class Positions implements GroupGate.Voucher {
   private static final Method<Shard, Pass> SETTLE =
       Method.of("import.settle", Method.Lane.BULK, Shard.class, Pass.class);
 
+  private static final Method<Shard, Pass> DOUBTS =
+      Method.of("import.doubts", Method.Lane.BULK, Shard.class, Pass.class);
+
   /** The {@code ends} are those of the promotion, and absent before release 0.3.0. */
   private record Shard(String stream, int number, @Nullable List<Long> ends) {}
 
@@ -61,6 +66,7 @@ final class Positions implements GroupGate.Voucher {
     this.loop = loop;
     this.workOn = workOn;
     node.env().rpc().serve(SETTLE, (_, shard) -> settleHere(shard));
+    node.env().rpc().serve(DOUBTS, (_, shard) -> doubtsHere(shard));
   }
 
   @Override
@@ -131,6 +137,25 @@ final class Positions implements GroupGate.Voucher {
 
   /** Copies every group's position once more, and refuses if one is in doubt. */
   CompletableFuture<Import.Groups> settle(Import row, List<Long> ends) {
+    return askEachShard(node, SETTLE, row, ends);
+  }
+
+  /**
+   * Refuses as {@link #settle} would once the source is quiet. It goes by the next routine copy.
+   */
+  static CompletableFuture<?> requireNoLastingDoubt(NodeContext node, Import row) {
+    return Releases.allows(node.metadata().image(), Release.V0_5)
+        ? askEachShard(node, DOUBTS, row, null)
+        : Futures.done();
+  }
+
+  private CompletableFuture<Pass> doubtsHere(Shard shard) {
+    book.requireLeading(shard.number());
+    return pass(shard.stream(), List.of()).thenApply(Pass::withLastingDoubts);
+  }
+
+  private static CompletableFuture<Import.Groups> askEachShard(
+      NodeContext node, Method<Shard, Pass> method, Import row, @Nullable List<Long> ends) {
     return Futures.all(
             IntStream.range(0, node.settings().groupShards())
                 .mapToObj(
@@ -138,7 +163,7 @@ final class Positions implements GroupGate.Voucher {
                         node.leaders()
                             .call(
                                 GroupKind.GROUP_SHARD.group(n),
-                                SETTLE,
+                                method,
                                 new Shard(row.stream(), n, ends),
                                 PASS_WAIT,
                                 PASS_WAIT))

@@ -6,14 +6,13 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Objections;
 import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.access.NamePatterns;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.imports.ImportRoutes.Status;
-import io.shredlog.kafka.topics.TopicConfigs;
 import io.shredlog.partitions.SourceStarts;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -70,8 +69,7 @@ final class Promoter implements AutoCloseable {
   private void connect() {
     rows.stream()
         .filter(row -> row.stopped() != null)
-        .forEach(
-            row -> setbacks.add(row, Refusal.conflict("The import has stopped. " + row.stopped())));
+        .forEach(row -> setbacks.add(row, Refusal.conflict(Obstacles.stopped(row))));
     requireNoRefusal();
     if (sources.isEmpty()) {
       Import.byLink(rows)
@@ -80,50 +78,57 @@ final class Promoter implements AutoCloseable {
   }
 
   /** Refuses if a job's source has a topic that matches, and would be left behind. */
-  void requireEveryTopic(NamePatterns patterns) {
-    connect();
+  private void requireEveryTopic(NamePatterns patterns) {
     Image image = node.metadata().image();
-    sources.forEach(
-        (source, some) ->
-            ImportJob.of(image, some.getFirst().link())
-                .ifPresent(
-                    job ->
-                        requireStreamsFor(
-                            source.catalog().topics().stream()
-                                .filter(
-                                    topic -> patterns.matches(topic) && job.awaits(image, topic))
-                                .toList())));
+    var objections = new Objections();
+    rows.stream()
+        .flatMap(row -> ImportJob.of(image, row).stream())
+        .distinct()
+        .forEach(job -> leftBehind(image, job, patterns).forEach(objections::add));
+    Set<String> streams = rows.stream().map(Import::stream).collect(Collectors.toSet());
+    Import.started(image).stream()
+        .filter(
+            row ->
+                row.finalOffsets() == null
+                    && patterns.matches(row.stream())
+                    && !streams.contains(row.stream()))
+        .forEach(
+            row -> objections.add(row.stream(), "Its stream has only just been made. Try again."));
+    objections.requireNone(NOT_PROMOTED);
+  }
+
+  private Map<String, String> leftBehind(Image image, ImportJob job, NamePatterns patterns) {
+    for (var at : sources.entrySet()) {
+      if (at.getValue().getFirst().link().equals(job.link())) {
+        return new Obstacles(image, at.getKey()).leftBehind(job, patterns);
+      }
+    }
+    try (var source = new Credentials(node).connect(job.link())) {
+      return new Obstacles(image, source).leftBehind(job, patterns);
+    } catch (Refusal cause) {
+      throw Refusal.conflict(NOT_PROMOTED + " " + Obstacles.blind(cause));
+    }
   }
 
   static void requireStreamsFor(List<String> awaited) {
     var objections = new Objections();
-    awaited.forEach(
-        topic ->
-            objections.add(
-                topic,
-                "It has no stream yet. Let the import make one, and see `shredlog alarms`."));
+    awaited.forEach(topic -> objections.add(topic, Obstacles.AWAITED));
     objections.requireNone(NOT_PROMOTED);
   }
 
-  /** Refuses if a topic needs a feature that its stream lacks, other than those. */
-  void requireFeatures(List<MissingFeature> without) {
-    connect();
+  private void requireFeatures(Collection<MissingFeature> without) {
     atEachSource(
         (source, some) -> {
-          var settings = source.settingsOf(Import.topicsOf(some).keySet());
-
+          var missing =
+              new Obstacles(node.metadata().image(), source)
+                  .missingFeatures(Import.topicsOf(some).keySet());
           setbacks.attemptEach(
               some,
               row -> {
-                var ours =
-                    TopicConfigs.of(StreamInfo.require(node.metadata().image(), row.stream()));
-                String missing =
-                    MissingFeature.of(settings.apply(row.topic()), ours).stream()
-                        .filter(feature -> !without.contains(feature))
-                        .map(MissingFeature::objection)
-                        .collect(Collectors.joining(" "));
-                if (!missing.isEmpty()) {
-                  throw Refusal.conflict(missing);
+                var lacked = missing.apply(row.topic(), Optional.of(row));
+                without.forEach(lacked::remove);
+                if (!lacked.isEmpty()) {
+                  throw Refusal.conflict(String.join(" ", lacked.values()));
                 }
               });
         });
@@ -132,13 +137,21 @@ final class Promoter implements AutoCloseable {
   /**
    * Promotes once the sources' events are copied and compared, their groups' positions are here,
    * and they have stopped growing.
+   *
+   * @param patterns if given, no topic that they match may be left behind
+   * @param without the features that the applications will do without
    */
-  List<Status> drain() throws InterruptedException {
+  List<Status> drain(Optional<NamePatterns> patterns, Collection<MissingFeature> without)
+      throws InterruptedException {
     connect();
+    patterns.ifPresent(this::requireEveryTopic);
+    requireFeatures(without);
     requireGapsCanBeJudged();
     ends.putAll(sourceEnds());
     lap("asking the source");
     awaitCaughtUp();
+    // Catching up may have brought a doubt to light.
+    requireFeatures(without);
     lap("draining");
     atEachSource(this::settleGroups);
     lap("groups");
@@ -151,6 +164,7 @@ final class Promoter implements AutoCloseable {
     Reach.ask(node, rows, LEADER_WAIT)
         .forEach(reach -> setbacks.attempt(reach.row(), () -> requireSameEnds(reach)));
     requireNoRefusal();
+    patterns.ifPresent(this::requireEveryTopic);
     lap("last look");
     commit(_ -> {});
     lap("commit");

@@ -65,6 +65,11 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
     return new Reach(row, recorded(node.metadata().image(), row).checks, ends);
   }
 
+  /** Whether the {@link TableChecker} has found rows that it can't vouch for. */
+  boolean hasUnjudgedRows() {
+    return checks.stream().anyMatch(checked -> checked.holesOf(row).unjudged());
+  }
+
   boolean lacksLeader() {
     return logEnds.size() < row.startOffsets().size();
   }

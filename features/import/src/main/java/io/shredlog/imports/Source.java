@@ -12,11 +12,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.ApiVersions;
@@ -25,11 +27,14 @@ import org.apache.kafka.clients.DefaultHostResolver;
 import org.apache.kafka.clients.ManualMetadataUpdater;
 import org.apache.kafka.clients.NetworkClient;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
 import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
+import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
@@ -43,6 +48,7 @@ import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.SslAuthenticationException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
+import org.apache.kafka.common.errors.UnsupportedVersionException;
 import org.apache.kafka.common.metrics.Metrics;
 import org.apache.kafka.common.serialization.ByteBufferDeserializer;
 import org.apache.kafka.common.utils.Time;
@@ -115,6 +121,10 @@ final class Source implements AutoCloseable {
     }
   }
 
+  String servers() {
+    return servers;
+  }
+
   SourceTopic topic(String name) {
     return new SourceTopic(this, name);
   }
@@ -130,6 +140,19 @@ final class Source implements AutoCloseable {
   Function<String, TopicDescription> describe(Collection<String> topics) {
     var found = admin.describeTopics(topics).topicNameValues();
     return topic -> await(topic, Objects.requireNonNull(found.get(topic)));
+  }
+
+  /** With what the user may do to each topic, unless the source is too old to say. */
+  Function<String, KafkaFuture<TopicDescription>> describeWithRights(Collection<String> topics) {
+    var options = new DescribeTopicsOptions().includeAuthorizedOperations(true);
+    var full = admin.describeTopics(topics, options).topicNameValues();
+    var bare = admin.describeTopics(topics).topicNameValues();
+    return topic -> {
+      var answer = Objects.requireNonNull(full.get(topic));
+      return failsWith(answer, UnsupportedVersionException.class)
+          ? Objects.requireNonNull(bare.get(topic))
+          : answer;
+    };
   }
 
   /** Stops each import whose topic is not the one that it began with. */
@@ -218,6 +241,21 @@ final class Source implements AutoCloseable {
         partitionsOf(topic, partitionsByTopic)
             .map(of -> await(topic, found.partitionResult(of)).offset())
             .toList();
+  }
+
+  /** Where these partitions end for a consumer, on their leaders' word. It returns at once. */
+  Function<TopicPartition, CompletableFuture<Long>> askForEnds(
+      Set<TopicPartition> partitions, IsolationLevel level, Duration patience) {
+    var found =
+        admin.listOffsets(
+            partitions.stream().collect(Collectors.toMap(of -> of, _ -> OffsetSpec.latest())),
+            new ListOffsetsOptions(level).timeoutMs((int) patience.toMillis()));
+    return of ->
+        found
+            .partitionResult(of)
+            .toCompletionStage()
+            .toCompletableFuture()
+            .thenApply(end -> end.offset());
   }
 
   static Stream<TopicPartition> partitionsOf(String topic, Map<String, Integer> partitionsByTopic) {

@@ -4,18 +4,21 @@ import io.shredlog.cluster.access.NamePatterns;
 import io.shredlog.env.Refusal;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.LogDirDescription;
 import org.apache.kafka.clients.admin.TopicDescription;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.errors.ApiException;
@@ -28,15 +31,17 @@ record SourceCatalog(Source source, Admin admin) {
     return String.valueOf(source.await(admin.describeCluster().clusterId()));
   }
 
-  /** Those that the source lets us see, but for its own. */
-  SortedSet<String> topics() {
-    return new TreeSet<>(source.await(admin.listTopics().names()));
+  /** The ids of those that the source lets us see, but for its own, by name. */
+  SortedMap<String, Uuid> topics() {
+    var ids = new TreeMap<String, Uuid>();
+    source.await(admin.listTopics().listings()).forEach(one -> ids.put(one.name(), one.topicId()));
+    return ids;
   }
 
   /** The topics that match, by name. A pattern that matches none is refused. */
   SortedMap<String, TopicDescription> matching(NamePatterns patterns) {
     List<String> names =
-        patterns.select(topics(), name -> name, "topic that the source shows this user");
+        patterns.select(topics().keySet(), name -> name, "topic that the source shows this user");
     var described = source.describe(names);
     var found = new TreeMap<String, TopicDescription>();
     names.forEach(name -> found.put(name, described.apply(name)));
@@ -59,10 +64,9 @@ record SourceCatalog(Source source, Admin admin) {
 
   /** The bytes of each topic's largest replicas, as far as the source will say. */
   Map<String, Long> bytes() {
-    List<Integer> brokers =
-        source.await(admin.describeCluster().nodes()).stream().map(Node::id).toList();
+
     Map<TopicPartition, Long> largest = new HashMap<>();
-    admin.describeLogDirs(brokers).descriptions().values().stream()
+    folders().stream()
         .filter(answer -> !source.failsWith(answer, ApiException.class))
         .flatMap(answer -> source.await(answer).values().stream())
         .forEach(
@@ -73,6 +77,31 @@ record SourceCatalog(Source source, Admin admin) {
     Map<String, Long> bytes = new HashMap<>();
     largest.forEach((of, size) -> bytes.merge(of.topic(), size, Long::sum));
     return bytes;
+  }
+
+  /**
+   * The topics that any live broker has files of. It refuses unless each answers for all its disks.
+   */
+  Set<String> topicsOnDisks() {
+    Set<String> topics = new HashSet<>();
+    for (var answer : folders()) {
+      if (source.failsWith(answer, ApiException.class)
+          || source.await(answer).values().stream().anyMatch(folder -> folder.error() != null)) {
+        throw Refusal.conflict(
+            "A broker of the source doesn't say what is on its disks. Check them, and that the import's user has Describe on the cluster. Or see `shredlog copy write-off`.");
+      }
+      source
+          .await(answer)
+          .values()
+          .forEach(folder -> folder.replicaInfos().keySet().forEach(of -> topics.add(of.topic())));
+    }
+    return topics;
+  }
+
+  private Collection<KafkaFuture<Map<String, LogDirDescription>>> folders() {
+    List<Integer> brokers =
+        source.await(admin.describeCluster().nodes()).stream().map(Node::id).toList();
+    return admin.describeLogDirs(brokers).descriptions().values();
   }
 
   /**

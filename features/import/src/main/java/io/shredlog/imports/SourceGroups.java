@@ -10,14 +10,17 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.GroupListing;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsSpec;
+import org.apache.kafka.clients.admin.ListShareGroupOffsetsSpec;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.GroupState;
 import org.apache.kafka.common.GroupType;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.errors.ApiException;
@@ -64,6 +67,57 @@ record SourceGroups(Source source, Admin admin) {
               }
             });
     return assigned;
+  }
+
+  /** For each topic, the groups of any kind that are reading it. */
+  Map<String, Set<String>> readersByTopic(Collection<GroupListing> listed) {
+    Map<String, Set<String>> readers = assignedByTopic(listed);
+    unmovableByTopic()
+        .forEach(
+            (topic, groups) -> readers.computeIfAbsent(topic, _ -> new TreeSet<>()).addAll(groups));
+    return readers;
+  }
+
+  /**
+   * For each topic, the groups that read it by a protocol which Shredlog lacks. A Streams job that
+   * has stopped can go on by the classic one, but a share group's progress can't be copied.
+   */
+  Map<String, Set<String>> unmovableByTopic() {
+    Map<String, Set<String>> found = new HashMap<>();
+    for (GroupListing group : source.await(admin.listGroups().all())) {
+      topicsOfUnmovable(group)
+          .forEach(
+              topic -> found.computeIfAbsent(topic, _ -> new TreeSet<>()).add(group.groupId()));
+    }
+    return found;
+  }
+
+  private Stream<String> topicsOfUnmovable(GroupListing group) {
+    String id = group.groupId();
+    GroupType type = group.type().orElse(GroupType.CLASSIC);
+    if (type == GroupType.SHARE) {
+      var members = admin.describeShareGroups(List.of(id)).all();
+      var offsets = admin.listShareGroupOffsets(Map.of(id, new ListShareGroupOffsetsSpec())).all();
+      return Stream.concat(
+              answered(members)
+                  .flatMap(one -> one.members().stream())
+                  .flatMap(member -> member.assignment().topicPartitions().stream()),
+              answered(offsets).flatMap(positions -> positions.keySet().stream()))
+          .map(TopicPartition::topic);
+    }
+    if (type == GroupType.STREAMS) {
+      return answered(admin.describeStreamsGroups(List.of(id)).all())
+          .filter(one -> !one.members().isEmpty())
+          .flatMap(one -> one.subtopologies().stream())
+          .flatMap(part -> part.sourceTopics().stream());
+    }
+    return Stream.empty();
+  }
+
+  private <T> Stream<T> answered(KafkaFuture<Map<String, T>> answer) {
+    return source.failsWith(answer, ApiException.class)
+        ? Stream.empty()
+        : source.await(answer).values().stream();
   }
 
   /** For each topic, those of the groups that have a position in it. */

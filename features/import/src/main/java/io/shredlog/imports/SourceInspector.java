@@ -2,22 +2,25 @@ package io.shredlog.imports;
 
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.access.NamePatterns;
-import io.shredlog.cluster.access.User;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.imports.SourceRoutes.Look;
 import io.shredlog.schemas.HeldSchemas;
 import io.shredlog.sealing.PersonHasher;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
@@ -68,8 +71,7 @@ public final class SourceInspector {
     Image image = node.metadata().latest().join();
     try (Source source = connect(look)) {
       Set<String> topics = source.catalog().matching(new NamePatterns(look.match())).keySet();
-      return AclGrants.of(
-          source.catalog().acls(), topics, name -> image.get(User.TABLE, name) != null);
+      return new CarriedGrants(image, topics).of(source.catalog().acls());
     }
   }
 
@@ -83,13 +85,14 @@ public final class SourceInspector {
       var settings = source.settingsOf(found.keySet());
       Map<String, Long> bytes = source.catalog().bytes();
       Set<String> transactional = source.catalog().transactionalWriters(partitions).keySet();
-      var groups = source.groups().assignedByTopic(source.groups().list());
+      var groups = source.groups().readersByTopic(source.groups().list());
+      var obstacles = obstaclesTo(admission.rows(), source, new NamePatterns(look.match()), found);
       var topics = new ArrayList<SourceRoutes.Topic>();
       found.forEach(
           (name, topic) -> {
             String given = look.policies() == null ? null : look.policies().get(name);
             Outlook outlook = outlookOf(admission, topic, settings.apply(name), given);
-            var missing = MissingFeature.of(settings.apply(name), outlook.settings);
+
             topics.add(
                 new SourceRoutes.Topic(
                     name,
@@ -101,9 +104,7 @@ public final class SourceInspector {
                     List.copyOf(groups.getOrDefault(name, Set.of())),
                     Import.of(admission.rows(), name) != null,
                     outlook.policy,
-                    Stream.concat(
-                            Stream.ofNullable(outlook.refusal),
-                            missing.stream().map(MissingFeature::objection))
+                    Stream.concat(Stream.ofNullable(outlook.refusal), obstacles.apply(name))
                         .toList()));
           });
       int more =
@@ -124,26 +125,51 @@ public final class SourceInspector {
     }
   }
 
-  /**
-   * The policy and the Kafka settings that a topic's stream would end with, or why it would be
-   * refused.
-   */
-  private record Outlook(
-      @Nullable String policy, Map<String, String> settings, @Nullable String refusal) {}
+  /** What promotion would say of each topic. */
+  private Function<String, Stream<String>> obstaclesTo(
+      Rows rows, Source source, NamePatterns patterns, Map<String, TopicDescription> topics) {
+    var obstacles = new Obstacles(rows, source);
+    Map<String, String> leftBehind = new HashMap<>();
+    ImportJob.ofSources(rows, source.catalog().clusterId())
+        .forEach(job -> leftBehind.putAll(obstacles.leftBehind(job, patterns)));
+    // Whatever keeps an awaited topic from its stream is in its outlook.
+    leftBehind.values().removeIf(Obstacles.AWAITED::equals);
+    Map<String, Import> imports = new HashMap<>();
+    topics.forEach(
+        (name, topic) ->
+            Optional.ofNullable(Import.of(rows, name))
+                .filter(row -> row.isOf(topic))
+                .ifPresent(row -> imports.put(name, row)));
+    var missing = obstacles.missingFeatures(topics.keySet());
+    Map<String, CompletableFuture<?>> positions = new HashMap<>();
+    imports.values().stream()
+        .filter(row -> row.streamId() != null && row.isCopying())
+        .forEach(row -> positions.put(row.stream(), Positions.requireNoLastingDoubt(node, row)));
+    return name -> {
+      Optional<Import> row = Optional.ofNullable(imports.get(name));
+      if (row.filter(one -> one.finalOffsets() != null).isPresent()) {
+        return Stream.empty();
+      }
+      return Stream.of(
+              Stream.ofNullable(leftBehind.get(name)),
+              row
+                  .filter(one -> one.stopped() != null && !one.stoppedForGood())
+                  .map(Obstacles::stopped)
+                  .stream(),
+              missing.apply(name, row).values().stream(),
+              refusalOf(() -> source.await(positions.getOrDefault(name, Futures.done()))))
+          .flatMap(some -> some);
+    };
+  }
+
+  /** The policy that a topic's stream would end with, or why it would be refused. */
+  private record Outlook(@Nullable String policy, @Nullable String refusal) {}
 
   /** The policy of a stream that has been made is for its migration to judge. */
   private static Outlook outlookOf(
       Admission admission, TopicDescription topic, TopicSettings settings, @Nullable String given) {
-    var order = new ImportJob.Order(List.of(topic.name()), false, true);
+    var order = new ImportJob.Order(List.of(topic.name()), false, true, false);
     StreamInfo stream = admission.rows().get(StreamInfo.TABLE, topic.name());
-    Map<String, String> ours =
-        Objects.requireNonNullElse(
-            stream == null
-                ? settings
-                    .newStream(topic.name(), 1, Contents.PLAINTEXT, null, false)
-                    .topicSettings()
-                : stream.topicSettings(),
-            Map.of());
     try {
       return new Outlook(
           admission
@@ -156,10 +182,9 @@ public final class SourceInspector {
                                   StreamRule.covering(admission.rows(), made.name())
                                       .map(StreamRule::policy)))
               .orElse(null),
-          ours,
           null);
     } catch (Refusal refusal) {
-      return new Outlook(null, ours, refusal.getMessage());
+      return new Outlook(null, refusal.getMessage());
     }
   }
 

@@ -16,7 +16,7 @@ record SourceMembersWatch(NodeContext node, Source source, LedPartitions led)
   public void step(Setbacks setbacks) throws InterruptedException {
     List<Import> rows = led.firstOf();
     if (!rows.isEmpty()) {
-      var assigned = source.groups().assignedByTopic(source.groups().list());
+      var assigned = source.groups().readersByTopic(source.groups().list());
       rows.forEach(row -> note(row, assigned.getOrDefault(row.topic(), Set.of())));
     }
     Thread.sleep(StrandedGroups.LOOK_EVERY);

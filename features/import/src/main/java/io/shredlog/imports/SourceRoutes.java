@@ -78,7 +78,7 @@ public final class SourceRoutes {
       @Nullable String policy,
       List<String> obstacles) {}
 
-  /** The grants to make, and a line for each reason why some ACLs have none. */
+  /** The grants to make, and a line for each ACL that has none. */
   public record Grants(List<UserRoutes.Change> grants, List<String> notCarried) {}
 
   /** The topics, and what would stop them all. */

@@ -23,6 +23,14 @@ record SourceStartWatch(Source source, LedPartitions led, Metadata metadata) imp
     Map<Import, SourceStarts> news = new HashMap<>();
     setbacks.attemptEach(rows, row -> news.put(row, startsOf(row, earliest.apply(row.topic()))));
     source.requireUnchanged(rows, setbacks);
+    noteSightings(
+        rows.stream()
+            .filter(
+                row ->
+                    !setbacks.has(row)
+                        && !row.topicId().isEmpty()
+                        && Sighting.of(image, row).isEmpty())
+            .toList());
     news.entrySet()
         .removeIf(
             e ->
@@ -40,6 +48,19 @@ record SourceStartWatch(Source source, LedPartitions led, Metadata metadata) imp
                       })));
     }
     Thread.sleep(Duration.ofSeconds(5));
+  }
+
+  /** Releases before 0.5.0 recorded none. */
+  private void noteSightings(List<Import> rows) {
+    if (!rows.isEmpty()) {
+      String sourceId = source.catalog().clusterId();
+      source.await(
+          metadata.update(
+              tx ->
+                  rows.stream()
+                      .filter(row -> row.equals(tx.get(Import.TABLE, row.stream())))
+                      .forEach(row -> Sighting.note(tx, row, sourceId))));
+    }
   }
 
   /** A takeover marks a stream too, but leaves it a row. */

@@ -16,6 +16,7 @@ import io.shredlog.partitions.SourceStarts;
 import io.shredlog.sealing.Policy;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
 
@@ -62,8 +63,9 @@ final class Starter {
       }
       String topicId =
           row.topicId().isEmpty() ? source.describe().topicId().toString() : row.topicId();
+      String sourceId = client.catalog().clusterId();
       metadata
-          .update(tx -> resume(tx, start, address, topicId))
+          .update(tx -> resume(tx, start, address, topicId, sourceId))
           .thenCompose(_ -> metadata.awaitSpread())
           .join();
     }
@@ -105,7 +107,8 @@ final class Starter {
     return claim;
   }
 
-  private static void resume(MetadataEdit tx, Start start, Import.Address address, String topicId) {
+  private static void resume(
+      MetadataEdit tx, Start start, Import.Address address, String topicId, String sourceId) {
     Import row = Import.require(tx, start.name());
     StreamInfo stream = StreamInfo.require(tx, start.name());
     if (row.finalOffsets() != null) {
@@ -113,7 +116,9 @@ final class Starter {
           "Stream '" + stream.name() + "' has been promoted. Choose another name.");
     }
     requireMadeSo(row, stream, start.policy(), start.keepAll());
-    follow(tx, row, address, topicId);
+    Optional<ImportJob> job = ImportJob.of(tx, row);
+    follow(tx, row, address, topicId, sourceId);
+    job.ifPresent(own -> own.put(tx, ImportJob.Topic.takenBy(Import.require(tx, start.name()))));
   }
 
   /** Refuses unless the import can be resumed, and its stream is as these options would make it. */
@@ -135,11 +140,13 @@ final class Starter {
     }
   }
 
-  /** Sets an import going, whose stream has been made. */
-  static void follow(MetadataEdit tx, Import row, Import.Address address, String topicId) {
+  /** Sets an import going, whose stream has been made and whose topic that address has shown. */
+  static void follow(
+      MetadataEdit tx, Import row, Import.Address address, String topicId, String sourceId) {
     StreamInfo stream = StreamInfo.require(tx, row.stream());
     Import following = row.following(stream.id(), address, topicId);
     tx.put(Import.TABLE, stream.name(), following);
+    Sighting.note(tx, following, sourceId);
     UsedOffsets.noteImport(tx, stream);
     if (tx.get(SourceStarts.TABLE, stream.id()) == null) {
       tx.put(SourceStarts.TABLE, stream.id(), new SourceStarts(row.startOffsets()));

@@ -87,7 +87,7 @@ record Statuses(NodeContext node) {
           source
               .groups()
               .placedByTopic(listed.stream().map(GroupListing::groupId).toList(), unanswered);
-      var assigned = source.groups().assignedByTopic(listed);
+      var assigned = source.groups().readersByTopic(listed);
       return row -> {
         var groups = new TreeSet<>(placed.getOrDefault(row.topic(), Set.of()));
         groups.removeIf(group -> hasMoved(row, group));
@@ -146,6 +146,9 @@ record Statuses(NodeContext node) {
     } else if (atSource.ends != null) {
       behind = reach.toCompare(atSource.ends);
       toCopy = reach.toCopy(atSource.ends);
+      if (problem == null && reach.hasUnjudgedRows()) {
+        problem = MissingFeature.TRIMMED_TOMBSTONES.objection();
+      }
     }
     State unpromoted = row.stopped() == null ? State.FOLLOWING : State.STOPPED;
     return new Status(

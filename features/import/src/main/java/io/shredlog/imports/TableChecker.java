@@ -31,6 +31,12 @@ final class TableChecker implements ImportTask {
   private static final int PAGE_BYTES = 2 << 20;
   private static final int PARTS_OF_MEMORY = 64;
 
+  /** Release 0.4.0 stopped an import for good with these words, though it had only a doubt. */
+  static final String UNJUDGED_IN_0_4 = "the tombstone of a row that the source has trimmed since";
+
+  static final String UNJUDGED_BEFORE_SWITCH =
+      "Rows that the source has trimmed can't be compared. Once every node runs release 0.5.0, run `shredlog stream import` again.";
+
   private record Doubt(Import row, Partition partition) {
     int index() {
       return partition.id().index();
@@ -91,51 +97,53 @@ final class TableChecker implements ImportTask {
     Import row = doubt.row;
     long beganNanos = System.nanoTime();
     long holesEnd = progressOf(doubt).holesOf(row).end();
+    if (hasOrphans(doubt, holesEnd, false)) {
+      throw new ImportStopped(
+          "The source removed a tombstone of partition %d before it was copied. A deleted row could come back. Import into a new stream, with the topic's delete.retention.ms above the time that the copy takes."
+              .formatted(doubt.index()));
+    }
     SourceTopic topic = source.topic(row.topic());
-    boolean trimmedToo =
-        topic.isOutlivedBy(StreamInfo.require(node.metadata().image(), row.stream()));
+    boolean unjudged =
+        topic.isOutlivedBy(StreamInfo.require(node.metadata().image(), row.stream()))
+            && sourceStartOf(doubt) > startOf(doubt)
+            && hasOrphans(doubt, holesEnd, true);
+    if (unjudged && topic.settings().areHidden()) {
+      throw Refusal.conflict(
+          "Partition %d has a gap, which may have been a tombstone if the topic is compacted. Allow the import DescribeConfigs on the topic, so that it can tell."
+              .formatted(doubt.index()));
+    }
+    if (unjudged && !Releases.allows(node.metadata().image(), Release.V0_5)) {
+      throw ImportStopped.untilResumed(UNJUDGED_BEFORE_SWITCH);
+    }
+    conclude(doubt, new Holes(holesEnd, holesEnd, unjudged));
+    LOG.info(
+        "Compared the table of {} with its source's in {} ms.",
+        doubt.partition.id(),
+        Duration.ofNanos(System.nanoTime() - beganNanos).toMillis());
+  }
+
+  private boolean hasOrphans(Doubt doubt, long holesEnd, boolean trimmedToo) {
     // An erasure, or a cleaning that overtakes the reading, can mislead one comparison.
     for (int tries = 0; tries < 2; tries++) {
       if (!OrphanRows.exist(
           node.memoryBytes() / PARTS_OF_MEMORY,
           holesEnd,
           orphans -> read(doubt, trimmedToo, orphans))) {
-        acquit(doubt, holesEnd);
-        LOG.info(
-            "Compared the table of {} with its source's in {} ms.",
-            doubt.partition.id(),
-            Duration.ofNanos(System.nanoTime() - beganNanos).toMillis());
-        return;
+        return false;
       }
     }
     source.await(doubt.partition.replica().confirmLeadership());
-    throw verdict(doubt, trimmedToo && sourceStartOf(doubt) > startOf(doubt));
+    return true;
   }
 
-  private RuntimeException verdict(Doubt doubt, boolean trimmed) {
-    if (!trimmed) {
-      return new ImportStopped(
-          "The source removed a tombstone of partition %d before it was copied. A deleted row could come back. Import into a new stream, with the topic's delete.retention.ms above the time that the copy takes."
-              .formatted(doubt.index()));
-    }
-    if (source.topic(doubt.row.topic()).settings().areHidden()) {
-      return Refusal.conflict(
-          "Partition %d has a gap, which may have been a tombstone if the topic is compacted. Allow the import DescribeConfigs on the topic, so that it can tell."
-              .formatted(doubt.index()));
-    }
-    return new ImportStopped(
-        "Partition %d has a gap, which may have been the tombstone of a row that the source has trimmed since. A deleted row could come back. Import into a new stream, and let the source trim nothing until promotion."
-            .formatted(doubt.index()));
-  }
-
-  private void acquit(Doubt doubt, long holesEnd) {
+  private void conclude(Doubt doubt, Holes found) {
     source.await(
         node.metadata()
             .update(
                 tx -> {
                   CheckProgress checked = CheckProgress.of(tx, doubt.row, doubt.index());
-                  if (checked.through() >= holesEnd) {
-                    checked.knowing(doubt.row, new Holes(holesEnd, holesEnd)).store(tx);
+                  if (checked.through() >= found.end()) {
+                    checked.knowing(doubt.row, found).store(tx);
                   }
                 }));
   }

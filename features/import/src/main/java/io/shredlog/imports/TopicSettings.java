@@ -11,7 +11,9 @@ import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
+import io.shredlog.cluster.streams.StreamLimits;
 import io.shredlog.kafka.topics.TopicConfigs;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -86,6 +88,29 @@ record TopicSettings(@Nullable Config config) {
 
   boolean mayCompact() {
     return value(CLEANUP_POLICY_CONFIG, CLEANUP_POLICY_COMPACT).contains(CLEANUP_POLICY_COMPACT);
+  }
+
+  /** What the topic's applications would miss in that stream. */
+  List<MissingFeature> missingFrom(StreamInfo stream) {
+    var missing = new ArrayList<MissingFeature>();
+    if (isCompacted() && !stream.compacted()) {
+      missing.add(MissingFeature.COMPACTION);
+    }
+    if (StreamLimits.isTighter(stream.keptMillis(), retentionMillis())
+        || StreamLimits.isTighter(stream.keptBytes(), retentionBytes())
+        || (stream.compacted() && isCompactedLaterThan(Cleanup.of(stream.topicSettings())))) {
+      missing.add(MissingFeature.RETENTION);
+    }
+    return missing;
+  }
+
+  private boolean isCompactedLaterThan(Cleanup ours) {
+    if (!isCompacted()) {
+      return true;
+    }
+    Cleanup theirs = Cleanup.of(compaction());
+    return ours.leastLagMillis() < theirs.leastLagMillis()
+        || ours.tombstoneMillis() < theirs.tombstoneMillis();
   }
 
   /** A sentence for each setting that the stream doesn't share. */

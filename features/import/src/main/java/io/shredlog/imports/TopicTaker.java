@@ -18,11 +18,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.common.Uuid;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -72,7 +74,7 @@ final class TopicTaker {
   private void look() {
     Image image = metadata.image();
     List<ImportJob> jobs =
-        image.all(ImportJob.TABLE).stream().filter(job -> job.looksForTopics(image)).toList();
+        image.all(ImportJob.TABLE).stream().filter(job -> !job.isOver(image)).toList();
     Map.copyOf(sources)
         .forEach(
             (link, source) -> {
@@ -85,28 +87,51 @@ final class TopicTaker {
       try {
         takeAll(job, sources.computeIfAbsent(job.link(), new Credentials(node)::connect));
       } catch (RuntimeException e) {
-        LOG.info("New topics can't be looked for yet: {}", Refusal.of(e).getMessage());
-        job.due(metadata.image()).stream().limit(1).forEach(topic -> raise(topic, Refusal.of(e)));
+        reportBlind(job, Refusal.of(e));
       }
+    }
+  }
+
+  private void reportBlind(ImportJob job, Refusal cause) {
+    Image image = metadata.image();
+    // After promotion, the source is expected to go away.
+    if (!job.takesTopics(image)) {
+      return;
+    }
+    LOG.info("New topics can't be looked for yet: {}", cause.getMessage());
+    job.due(image).stream().limit(1).forEach(topic -> raise(topic, cause));
+    // An import that shares the job's link is stalled, and says so.
+    if (!cause.retriable() && job.imports(image).map(Import::link).noneMatch(job.link()::equals)) {
+      raise(job.servers(), Obstacles.blind(cause));
     }
   }
 
   private void takeAll(ImportJob job, Source source) {
     Image image = metadata.image();
-    Set<String> present = source.catalog().topics();
-    List<String> gone = job.due(image).stream().filter(topic -> !present.contains(topic)).toList();
+    SortedMap<String, Uuid> present = source.catalog().topics();
+    List<String> gone =
+        job.due(image).stream().filter(topic -> !present.containsKey(topic)).toList();
     if (!gone.isEmpty()) {
       change(
           job,
           tx ->
               gone.forEach(
                   topic ->
-                      job.put(tx, new Topic(topic, Turn.EXPECTED, job.topic(tx, topic).policy()))));
+                      job.put(
+                          tx, Topic.waiting(topic, Turn.EXPECTED, job.topic(tx, topic).policy()))));
     }
-    present.stream()
-        .filter(topic -> job.awaits(image, topic))
-        .gather(Gatherers.windowFixed(AT_ONCE))
-        .forEach(some -> take(job, source, some));
+    Stream<String> awaited =
+        present.entrySet().stream()
+            .filter(topic -> job.awaits(image, topic.getKey(), topic.getValue()))
+            .map(Map.Entry::getKey);
+    if (job.takesTopics(image)) {
+      awaited.gather(Gatherers.windowFixed(AT_ONCE)).forEach(some -> take(job, source, some));
+    } else {
+      var late =
+          Refusal.conflict(
+              "It appeared when the others had been promoted. To move it too, run `shredlog stream import` again.");
+      awaited.filter(topic -> Import.of(image, topic) == null).forEach(topic -> raise(topic, late));
+    }
   }
 
   /** Claims the names, makes the streams, and then sets their imports going. */
@@ -122,7 +147,7 @@ final class TopicTaker {
             .of(
                 topics.apply(name),
                 settings.apply(name),
-                job.orderFor(name).orElseThrow(),
+                job.wishes().forTopic(name).orElseThrow(),
                 job.topic(image, name).policy())
             .ifPresent(stream -> streams.put(name, stream));
         admitted.put(name, topics.apply(name).partitions().size());
@@ -156,11 +181,13 @@ final class TopicTaker {
                 .map(claim -> create(Objects.requireNonNull(streams.get(claim.stream()))))
                 .toList())
         .join();
-    change(job, tx -> admitted.keySet().forEach(name -> follow(tx, job, name)));
+    String sourceId = source.catalog().clusterId();
+    change(job, tx -> admitted.keySet().forEach(name -> follow(tx, job, name, sourceId)));
   }
 
   private static void claim(MetadataEdit tx, ImportJob job, Import claim) {
-    if (tx.get(StreamInfo.TABLE, claim.stream()) != null || !job.awaits(tx, claim.topic())) {
+    if (tx.get(StreamInfo.TABLE, claim.stream()) != null
+        || !job.awaits(tx, claim.topic(), Uuid.fromString(claim.topicId()))) {
       throw Refusal.unavailable("A stream has just been made.");
     }
     tx.put(Import.TABLE, claim.stream(), claim);
@@ -177,15 +204,20 @@ final class TopicTaker {
             });
   }
 
-  private static void follow(MetadataEdit tx, ImportJob job, String name) {
+  private static void follow(MetadataEdit tx, ImportJob job, String name, String sourceId) {
     Import row = Import.of(tx, name);
     if (row == null) {
       return;
     }
     if (row.streamId() == null) {
-      Starter.follow(tx, row, job.addressOf(name), row.topicId());
+      Starter.follow(tx, row, job.addressOf(name), row.topicId(), sourceId);
     }
-    job.put(tx, new Topic(name, Turn.TAKEN, null));
+    Import following = Import.require(tx, name);
+    job.put(
+        tx,
+        ImportJob.of(tx, following).orElse(job).equals(job)
+            ? Topic.takenBy(following)
+            : Topic.takenByAnotherJob(name, following.topicId()));
   }
 
   private void change(ImportJob job, Consumer<MetadataEdit> changes) {
@@ -203,10 +235,14 @@ final class TopicTaker {
   /** What passes by itself has other alarms, if it lasts. */
   private void raise(String topic, Refusal cause) {
     if (!cause.retriable()) {
-      String message = "Topic '%s' gets no stream. %s".formatted(topic, cause.getMessage());
-      node.alarms()
-          .raise(
-              Alarm.of(ImportJobRoutes.NOT_IMPORTED, message).about(topic), Duration.ofSeconds(15));
+      raise(topic, "Topic '%s' gets no stream. %s".formatted(topic, cause.getMessage()));
     }
+  }
+
+  private void raise(String subject, String message) {
+    node.alarms()
+        .raise(
+            Alarm.of(ImportJobRoutes.NOT_IMPORTED, message).about(subject),
+            ImportJobRoutes.ALARM_LIFE);
   }
 }

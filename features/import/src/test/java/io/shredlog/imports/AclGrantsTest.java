@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.access.UserRoutes.Change;
-import io.shredlog.envsim.KnownBug;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -17,6 +17,7 @@ import org.apache.kafka.common.resource.ResourcePattern;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** No grant allows more than the source's ACLs did. */
@@ -42,7 +43,8 @@ class AclGrantsTest {
                             AclOperation.fromString(word[3]),
                             AclPermissionType.fromString(word[0]))))
             .toList();
-    return AclGrants.of(acls, List.of("shop.a", "shop.b", "logs"), "app"::equals);
+    return AclGrants.of(
+        acls, List.of("shop.a", "shop.b", "logs"), "app"::equals, reading("shop.b")::equals);
   }
 
   private static Change reading(String topic) {
@@ -81,15 +83,47 @@ class AclGrantsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"describe topic", "describe_configs topic", "delete group"})
-  @KnownBug("final-6")
-  void soDoesADenialOfWhatAGrantImplies(String denied) {
+  @CsvSource({
+    "read, describe, topic",
+    "read, describe_configs, topic",
+    "write, describe, topic",
+    "all, describe, topic",
+    "read, delete, group",
+    "read, describe, group",
+    "write, describe, transactional_id"
+  })
+  void soDoesADenialOfWhatAGrantImplies(String allowed, String denied, String resource) {
     var mapped =
         map(
-            "allow User:app * read %s literal logs".formatted(denied.replaceFirst(".* ", "")),
-            "deny User:app * %s literal logs".formatted(denied));
+            "allow User:app * %s %s literal logs".formatted(allowed, resource),
+            "deny User:app * %s %s literal logs".formatted(denied, resource));
 
     assertThat(mapped.grants()).isEmpty();
+    assertThat(mapped.notCarried()).hasSize(1);
+  }
+
+  @Test
+  void suchAGrantIsNamedIfItsUserHasItAlready() {
+    var mapped =
+        map(
+            "allow User:app * read topic prefixed shop.",
+            "deny User:app * describe topic literal *");
+
+    assertThat(mapped.notCarried())
+        .filteredOn(line -> line.contains("revoke"))
+        .singleElement()
+        .asString()
+        .contains("on shop.b here");
+  }
+
+  @Test
+  void everyAclThatIsLeftOutHasALine() {
+    String[] acls =
+        IntStream.range(0, 15)
+            .mapToObj("allow User:CN=app-%d * read topic literal logs"::formatted)
+            .toArray(String[]::new);
+
+    assertThat(map(acls).notCarried()).hasSize(15);
   }
 
   private static Change on(String topic, Grant grant) {

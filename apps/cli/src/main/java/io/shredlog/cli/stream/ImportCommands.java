@@ -9,7 +9,7 @@ import io.shredlog.cli.policy.PolicyFolder;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Grant;
-import io.shredlog.cluster.Objections;
+import io.shredlog.cluster.access.Right;
 import io.shredlog.cluster.access.UserRoutes;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.streams.ConsumerRoutes;
@@ -17,6 +17,7 @@ import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
 import io.shredlog.cluster.streams.ConsumerRoutes.Named;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Words;
 import io.shredlog.imports.ImportJobRoutes;
 import io.shredlog.imports.ImportJobRoutes.Imports;
 import io.shredlog.imports.ImportRoutes;
@@ -30,12 +31,16 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.TypeConversionException;
 
 /** The commands that bring topics over from another Kafka cluster. */
 public final class ImportCommands {
@@ -148,17 +153,38 @@ public final class ImportCommands {
               : new SourceRoutes.Grants(List.of(), List.of());
       Imports imports = client().callPatiently(ImportJobRoutes.START, start);
       grant(grants);
+      Objects.requireNonNullElse(imports.notes(), List.<String>of()).forEach(this::say);
       say("The cluster has the job, and goes on if you interrupt this.");
+      imports = awaitStreams(match, imports);
+      declareReaders(grants, imports);
+      return imports;
+    }
+
+    private Imports awaitStreams(List<String> match, Imports begun) {
+      List<String> names =
+          Stream.concat(begun.imports().stream().map(Status::name), begun.due().stream()).toList();
+      // A pattern whose topics were all passed over would be refused.
+      var taken =
+          new ImportJobRoutes.Matching(
+              match.stream()
+                  .filter(
+                      pattern ->
+                          pattern.startsWith("!")
+                              || names.stream().anyMatch(name -> Right.matches(pattern, name)))
+                  .toList());
+      long beganNanos = System.nanoTime();
+      Imports imports = begun;
       while (!imports.due().isEmpty()) {
         progress("%d streams are yet to be made.".formatted(imports.due().size()));
         Waiting.pause(Duration.ofMillis(Math.min(3000, 200 + 20L * imports.due().size())));
         List<String> before = imports.due();
-        imports = look();
-        if (imports.due().equals(before)) {
+        imports = client().callPatiently(ImportJobRoutes.STATUS, taken);
+        // Until then, an alarm may be one whose cause this run has removed.
+        if (imports.due().equals(before)
+            && System.nanoTime() - beganNanos > ImportJobRoutes.ALARM_LIFE.toNanos()) {
           requireNoAlarmAbout(before);
         }
       }
-      declareReaders(grants, imports);
       return imports;
     }
 
@@ -277,6 +303,19 @@ public final class ImportCommands {
     }
   }
 
+  static final class FeatureWord implements ITypeConverter<MissingFeature> {
+    @Override
+    public MissingFeature convert(String word) {
+      return Stream.of(MissingFeature.values())
+          .filter(feature -> Words.of(feature).equalsIgnoreCase(word))
+          .findAny()
+          .orElseThrow(
+              () ->
+                  new TypeConversionException(
+                      "give one of " + Stream.of(MissingFeature.values()).map(Words::of).toList()));
+    }
+  }
+
   @Command(
       name = "promote",
       description = "End imports that have caught up, all or none, and take appends.")
@@ -290,8 +329,8 @@ public final class ImportCommands {
         names = "--without",
         paramLabel = "FEATURE",
         split = ",",
-        description =
-            "With --match, go ahead though a topic uses this feature, which a refusal names.")
+        converter = FeatureWord.class,
+        description = "Go ahead though a topic uses this feature, which a refusal names.")
     @Nullable List<MissingFeature> without;
 
     @Mixin Confirmation confirmation = new Confirmation();
@@ -299,7 +338,8 @@ public final class ImportCommands {
     @Override
     Status actOn(String name) {
       confirmation.require("Stream '" + name + "' will stop following its source for good.");
-      return client().call(ImportRoutes.PROMOTE, new ImportRoutes.Promotion(name, sourceLost));
+      return client()
+          .call(ImportRoutes.PROMOTE, new ImportRoutes.Promotion(name, sourceLost, without));
     }
 
     @Override
@@ -323,11 +363,7 @@ public final class ImportCommands {
       var match =
           new ImportJobRoutes.Matching(choice.name().map(List::of).orElseGet(choice::patterns));
       ImportJobRoutes.Finished done = client().call(ImportJobRoutes.FINISH, match);
-      print(
-          done,
-          () ->
-              "The source no longer has %s, and holds up no erasure for them."
-                  .formatted(Objections.some(done.streams())));
+      print(done, () -> ImportText.of(done));
     }
   }
 }

@@ -233,8 +233,9 @@ public final class StreamCommands {
 
     /** Both limits are given, so that none which compaction had set aside comes into force. */
     private Alteration ofTable(StreamView before, @Nullable Long millis) {
-      long time = Objects.requireNonNullElse(millis, before.retentionMillis());
-      long bytes = Objects.requireNonNullElse(retentionBytes, before.retentionBytes());
+      long time = onlyCompacts() ? 0 : Objects.requireNonNullElse(millis, before.retentionMillis());
+      long bytes =
+          onlyCompacts() ? 0 : Objects.requireNonNullElse(retentionBytes, before.retentionBytes());
       return new Alteration(
           name,
           partitions,
@@ -244,8 +245,17 @@ public final class StreamCommands {
           overrideHolds);
     }
 
+    /** As on {@code create}, a table's rows expire only if a limit is given with it. */
+    private boolean onlyCompacts() {
+      return Boolean.TRUE.equals(compact) && retention == null && retentionBytes == null;
+    }
+
     private void confirm(StreamView before, @Nullable Long millis) {
       var effects = new ArrayList<String>();
+      if (onlyCompacts() && (before.retentionMillis() > 0 || before.retentionBytes() > 0)) {
+        effects.add(
+            "Its retention will end. To keep one, give --retain-for or --retain-bytes too.");
+      }
       if (Boolean.TRUE.equals(compact) && !before.compacted()) {
         effects.add(
             "All but the last record of each key in stream '"

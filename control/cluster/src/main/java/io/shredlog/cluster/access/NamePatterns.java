@@ -23,11 +23,22 @@ public record NamePatterns(List<String> patterns) {
     return pattern.startsWith("!");
   }
 
+  /** The patterns that take names in. */
+  public List<String> included() {
+    return patterns.stream().filter(pattern -> !excludes(pattern)).toList();
+  }
+
+  /** Those that leave names out, without their {@code !}. */
+  public List<String> excluded() {
+    return patterns.stream()
+        .filter(NamePatterns::excludes)
+        .map(pattern -> pattern.substring(1))
+        .toList();
+  }
+
   public boolean matches(String name) {
     return patterns.stream().anyMatch(pattern -> Right.matches(pattern, name))
-        && patterns.stream()
-            .filter(NamePatterns::excludes)
-            .noneMatch(pattern -> Right.matches(pattern.substring(1), name));
+        && excluded().stream().noneMatch(pattern -> Right.matches(pattern, name));
   }
 
   /**

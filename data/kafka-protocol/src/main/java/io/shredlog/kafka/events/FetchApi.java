@@ -19,6 +19,7 @@ import io.shredlog.partitions.FetchCodec;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.Partitions;
+import io.shredlog.partitions.Partitions.FoundOffset;
 import io.shredlog.records.AppendTime;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.FilteredBatches;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
@@ -63,12 +65,30 @@ public final class FetchApi {
   // kafka-python fails on a null, so a partition with nothing has zero bytes.
   private static final Batches NOTHING = new Batches(List.of());
 
+  /** The sources of the streams that are being imported, whose logs go further than ours. */
+  public interface Sources {
+    /**
+     * Where a partition ends there, as of some moment after this call, or 0 if the end here will
+     * do. It fails while that can't be said.
+     *
+     * @param awaitsCopy it completes only once the committed events below that are here
+     */
+    CompletableFuture<Long> endOf(
+        String clientId, PartitionId partition, boolean pastOpen, boolean awaitsCopy);
+
+    /** Whether the stream is an import that has not been promoted. */
+    boolean feed(String stream);
+  }
+
   private final Partitions partitions;
+  private final Sources sources;
   private final Metadata metadata;
   private final Guard guard;
   private final ReplyMemory replies;
 
-  public FetchApi(Partitions partitions, Metadata metadata, Guard guard, ReplyMemory replies) {
+  public FetchApi(
+      Partitions partitions, Metadata metadata, Guard guard, ReplyMemory replies, Sources sources) {
+    this.sources = sources;
     this.partitions = partitions;
     this.metadata = metadata;
     this.guard = guard;
@@ -271,18 +291,51 @@ public final class FetchApi {
       return completedFuture(line.setErrorCode(refusal.code()));
     }
     var id = new PartitionId(topic, asked.partitionIndex());
-    // Streams and Connect ask for the end past open transactions, and restore their state up to it.
-    boolean pastOpen =
-        asked.timestamp() == Partitions.LATEST
-            && request.body().data().isolationLevel() == IsolationLevel.READ_UNCOMMITTED.id();
     return (asked.timestamp() == Partitions.EARLIEST
             ? partitions.earliestFor(request.consumer(), id)
-            : partitions.offsetAt(id, pastOpen ? Partitions.APPENDED_END : asked.timestamp()))
+            : find(request, id, asked.timestamp()))
         .thenApply(
             found ->
                 line.setErrorCode(codeOf(found.outcome(), request.requestVersion()))
                     .setOffset(found.offset())
                     .setTimestamp(found.timestamp()));
+  }
+
+  /**
+   * Groups have the positions of an import's source, so the log must seem to end where that does.
+   * Otherwise Streams would restore part of its state, and skip the input that made the rest.
+   */
+  private CompletableFuture<FoundOffset> find(
+      Request<ListOffsetsRequest> request, PartitionId id, long timestamp) {
+    boolean latest = timestamp == Partitions.LATEST;
+    // Streams and Connect ask for the end past open transactions, and restore their state up to it.
+    boolean pastOpen =
+        latest && request.body().data().isolationLevel() == IsolationLevel.READ_UNCOMMITTED.id();
+    Supplier<CompletableFuture<FoundOffset>> here =
+        () -> partitions.offsetAt(id, pastOpen ? Partitions.APPENDED_END : timestamp);
+    if (!sources.feed(id.stream())) {
+      return here.get();
+    }
+    boolean mayRunAhead = latest && request.peer().waitsPastTheEnd();
+    Supplier<CompletableFuture<FoundOffset>> bySource =
+        () ->
+            sources
+                .endOf(request.header().clientId(), id, pastOpen, !mayRunAhead)
+                .thenCompose(
+                    end -> here.get().thenApply(found -> mayRunAhead ? atLeast(end, found) : found))
+                .exceptionally(_ -> new FoundOffset(Outcome.OFFSET_NOT_AVAILABLE, -1, -1));
+    return here.get()
+        .thenCompose(
+            found ->
+                found.outcome() != Outcome.OK || (timestamp >= 0 && found.offset() >= 0)
+                    ? completedFuture(found)
+                    : bySource.get());
+  }
+
+  private static FoundOffset atLeast(long offset, FoundOffset found) {
+    return found.outcome() == Outcome.OK && found.offset() < offset
+        ? new FoundOffset(Outcome.OK, offset, -1)
+        : found;
   }
 
   static short codeOf(Outcome outcome, int version) {

@@ -345,7 +345,7 @@ public final class OffsetsApi {
   private CompletableFuture<OffsetFetchResponseGroup> awaitImport(
       Request<?> request, OffsetFetchResponseGroup found) {
     Image image = node.metadata().image();
-    if (request.peer().isJava() || request.peer().isLibrdkafka()) {
+    if (request.peer().waitsPastTheEnd()) {
       return CompletableFuture.completedFuture(found);
     }
     var reached = new ArrayList<CompletableFuture<?>>();

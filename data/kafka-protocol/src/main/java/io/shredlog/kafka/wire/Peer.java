@@ -47,6 +47,11 @@ public record Peer(InetAddress address, @Nullable Login login, String library) {
         || library.equals("ClickHouse");
   }
 
+  /** Whether it is known to wait at an offset that an import has yet to reach, and not to reset. */
+  public boolean waitsPastTheEnd() {
+    return isJava() || isLibrdkafka();
+  }
+
   /** Whether it has named itself or logged in here, and so has waited for an answer. */
   public boolean hasGreeted() {
     return login != null || !library.isEmpty();

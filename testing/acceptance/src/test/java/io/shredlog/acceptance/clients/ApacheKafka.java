@@ -46,13 +46,17 @@ final class ApacheKafka implements AutoCloseable {
 
   /** With further settings for each broker, as {@code key=value}. */
   ApacheKafka(Path scratch, int count, String... more) throws IOException {
+    this(Uuid.randomUuid().toString(), scratch, count, more);
+  }
+
+  ApacheKafka(String clusterId, Path scratch, int count, String... more) throws IOException {
     this.scratch = scratch;
     folder = Files.createTempDirectory(scratch, "kafka");
     keys = folder.resolve("keys.p12");
     certificate = folder.resolve("certificate.pem");
     keytool(keys, "-genkeypair -keyalg EC -dname CN=source -ext SAN=ip:127.0.0.1");
     keytool(keys, "-exportcert -rfc -file " + certificate);
-    String clusterId = Uuid.randomUuid().toString();
+
     for (int id = 0; id < count; id++) {
       Properties broker = configure(id);
       broker.load(new StringReader(String.join("\n", more)));

@@ -57,7 +57,8 @@ class EstateRunbookTest extends Importing {
     long stoppedAtNanos = acknowledgedAtNanos;
     var moved =
         CompletableFuture.runAsync(() -> write(Account.on(cluster, "shop"), 2, () -> false));
-    assertThat(next().orThrow().text()).contains(TOPICS.size() + 2 + " promoted");
+    String promotion = next().orThrow().text();
+    assertThat(promotion).contains(TOPICS.size() + 2 + " promoted");
     moved.get();
     System.out.printf("%6.1f s  without writes%n", (acknowledgedAtNanos - stoppedAtNanos) / 1e9);
     readOn(Account.on(cluster, "billing"), orders.count() - read.size());
@@ -65,12 +66,19 @@ class EstateRunbookTest extends Importing {
 
     assertThat(shredlog.attempt("stream", "import-finish", "--match", "*").text())
         .contains("still has its topic");
-    String deletion =
-        runbook.next().replace("'", "").replace("kafka-1:9092", kafka.account("").bootstrap());
-    Program.tool(cluster.scratch(), "TopicCommand", deletion.split(" ", 2)[1]);
+    create("shop-t000", 1);
+    promotion
+        .lines()
+        .map(String::strip)
+        .filter(line -> line.startsWith("kafka-topics.sh "))
+        .forEach(
+            line ->
+                Program.tool(
+                    cluster.scratch(), "TopicCommand", line.replace("'", "").split(" ", 2)[1]));
     String finish = runbook.next();
     Program.await(() -> attempt(finish).exitCode() == 0, () -> attempt(finish).text());
     assertThat(runbook).isExhausted();
+    assertThat(source.listTopics().names().get()).containsExactly("shop-t000");
     shredlog.run("erase", "buyer-5", "--yes");
     assertThat(shredlog.json("copy", "list", "--all")).isEmpty();
     assertThat(new DiskScan(Orders.CANARY).all(cluster.folder())).isEmpty();

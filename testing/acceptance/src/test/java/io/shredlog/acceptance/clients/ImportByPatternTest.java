@@ -1,13 +1,10 @@
 package io.shredlog.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -23,54 +20,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** What imports by pattern refuse, and what they follow. Each test has a prefix of its own. */
-class ImportByPatternTest extends Importing {
-  private static Shredlog.Result importing(String pattern, Object... options) {
-    return withSource(List.of("stream", "import", "--match", pattern), options);
-  }
-
-  /** With a login, so that all of a job's imports share a secret. */
-  private static Shredlog.Result withSource(List<Object> command, Object... options) {
-    List<Object> from =
-        List.of(
-            "--from",
-            kafka.securedAddress(),
-            "--source-config",
-            assertDoesNotThrow(() -> kafka.securedSettings("right")));
-    return shredlog.attempt(
-        Stream.of(command, from, List.of(options)).flatMap(List::stream).toArray());
-  }
-
-  private static Shredlog.Result promoting(String pattern) {
-    return shredlog.attempt("stream", "promote", "--match", pattern, "--yes");
-  }
-
-  private static void fill(String... topics) throws Exception {
-    for (String topic : topics) {
-      create(topic, 1);
-      write(kafka.account("w"), topic, 0, 50);
-    }
-  }
-
-  private static Path policiesFor(String... topics) throws Exception {
-    Path folder = Files.createTempDirectory(cluster.scratch(), "policies");
-    for (String topic : topics) {
-      Files.copy(policy, folder.resolve(topic + ".yaml"));
-    }
-    return folder;
-  }
-
-  private static String streams() {
-    return shredlog.run("stream", "list").out();
-  }
-
-  private static void awaitChecked(String stream, long events) {
-    Program.await(
-        () ->
-            shredlog.attempt("stream", "import-status", stream).exitCode() == 0
-                && checked(stream) == events,
-        () -> status(stream).toString());
-  }
-
+class ImportByPatternTest extends ImportingByPattern {
   @Test
   void whatWouldStopOneTopicIsRefusedBeforeAnyStreamIsMade() throws Exception {
     fill("a.one", "a.two", "a.taken");
@@ -111,7 +61,9 @@ class ImportByPatternTest extends Importing {
     commitAtSource("b-readers", added, 12);
 
     awaitChecked("b.first", 80);
-    promoting("b.*").orThrow();
+    assertThat(promoting("b.*").text())
+        .contains("No stream is promoted", "b.unwanted: Its stream was deleted");
+    shredlog.run("stream", "promote", "--match", "b.*", "--match", "!b.unwanted", "--yes");
     assertThat(read(Account.on(cluster, "r"), "b.first", 2, 80))
         .isEqualTo(read(kafka.account("r"), "b.first", 2, 80));
     assertThat(committedHere("b-readers", added)).isEqualTo(12);

@@ -571,7 +571,7 @@ class ImportFaultsTest extends Importing {
     importTopic("stale");
     awaitCaughtUp("stale");
     shredlog.run("stream", "alter", "stale", "--retain-for", "7d", "--yes");
-    shredlog.run("stream", "promote", "stale", "--yes");
+    shredlog.run("stream", "promote", "stale", "--without", "retention", "--yes");
 
     try (var consumer = Account.on(cluster, "r").consumer()) {
       Time.sleep(A_WHILE.multipliedBy(2));

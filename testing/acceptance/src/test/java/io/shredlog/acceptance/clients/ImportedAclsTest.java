@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.acceptance.Clusters;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
@@ -76,6 +77,39 @@ class ImportedAclsTest extends Importing {
           .isInstanceOf(TransactionalIdAuthorizationException.class);
     }
     assertThat(read(payer, "payments", 1, 3)).hasSize(3);
+  }
+
+  @Test
+  void aLaterRunGivesBackNothingThatWasTakenAway() throws Exception {
+    var acls = new ArrayList<AclBinding>();
+    for (var type :
+        List.of(ResourceType.TOPIC, ResourceType.GROUP, ResourceType.TRANSACTIONAL_ID)) {
+      for (String user : List.of("User:ANONYMOUS", "User:billing")) {
+        acls.add(
+            new AclBinding(
+                new ResourcePattern(type, "r.", PatternType.PREFIXED),
+                new AccessControlEntry(user, "*", AclOperation.ALL, AclPermissionType.ALLOW)));
+      }
+    }
+    source.createAcls(acls).all().get();
+    create("r.revoked", 1);
+    create("r.undeclared", 1);
+    addUser("billing");
+    importWithAcls("r.*");
+    shredlog.run("revoke", "billing", "open", "--stream", "r.revoked");
+    shredlog.run("revoke", "billing", "--group", "r.*");
+    shredlog.run("revoke", "billing", "--transactional-id", "r.*");
+    shredlog.run("consumer", "remove", "billing", "--stream", "r.undeclared");
+    var users = shredlog.json("user", "list");
+
+    importWithAcls("r.*");
+
+    assertThat(shredlog.json("user", "list")).isEqualTo(users);
+    create("r.later", 1);
+    importWithAcls("r.*");
+    assertThat(shredlog.json("consumer", "list").findValuesAsString("stream"))
+        .contains("r.later")
+        .doesNotContain("r.undeclared");
   }
 
   private static Account addUser(String name) {

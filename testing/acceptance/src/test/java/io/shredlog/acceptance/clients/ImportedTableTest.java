@@ -283,6 +283,57 @@ class ImportedTableTest extends SharedCluster {
     }
   }
 
+  @Test
+  void oneWhoseOldGapsCannotBeJudgedGoesOnAndIsPromotedOnTheOperatorsWord() throws Exception {
+    create("totals", 600_000);
+    set("totals", "min.compaction.lag.ms", "3600000");
+    set("totals", "cleanup.policy", "compact,delete");
+    try (var old = LocalCluster.start(EarlierRelease.require("0.3.0").launcher(), List.of());
+        var producer = source.producer("transactional.id=totals");
+        var admin = source.admin()) {
+      producer.initTransactions();
+      for (int n = 0; n < 4; n++) {
+        producer.beginTransaction();
+        producer.send(new ProducerRecord<>("totals", "" + n, "row")).get();
+        producer.commitTransaction();
+      }
+      old.shredlog()
+          .run(
+              "stream",
+              "import",
+              "totals",
+              "--from",
+              source.bootstrap(),
+              "--topic",
+              "totals",
+              "--keep-all");
+      Program.await(
+          () ->
+              old.shredlog()
+                      .json("stream", "import-status", "totals")
+                      .path("offsets_behind")
+                      .asLong(-1)
+                  == 0,
+          () -> "the comparison");
+      admin
+          .deleteRecords(Map.of(new TopicPartition("totals", 0), RecordsToDelete.beforeOffset(4)))
+          .all()
+          .get();
+      Server.killTogether(old.servers());
+
+      var upgraded = new Shredlog(Clusters.LAUNCHER, old.profile().file());
+      upgraded.run("local", "start", old.folder());
+
+      Supplier<String> status = () -> upgraded.attempt("stream", "import-status", "totals").text();
+      Program.await(() -> status.get().contains("A deleted row could come back"), status);
+      assertThat(status.get()).contains("following");
+      assertThat(upgraded.attempt("stream", "promote", "totals", "--yes").text())
+          .contains("--without trimmed-tombstones");
+      upgraded.run("stream", "promote", "totals", "--without", "trimmed-tombstones", "--yes");
+      assertThat(Tables.fold(Account.on(old, "folder"), "totals")).hasSize(4);
+    }
+  }
+
   private static void awaitKey(LocalCluster at, String topic, String key) {
     Program.await(
         () -> Tables.fold(Account.on(at, "folder"), topic).containsKey(key),

@@ -1,0 +1,38 @@
+package io.shredlog.imports;
+
+import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.Table;
+import java.util.Optional;
+
+/**
+ * Where an import's topic was seen. Only that cluster, at that address, can say that it is gone:
+ * any other lacks it too, and may have the same id. Like its plaintext copy, it outlives a deleted
+ * stream.
+ */
+public record Sighting(
+    String copyId, String clusterId, String servers, String topic, String topicId) {
+  /** By the id of the source's plaintext copy. */
+  static final Table<Sighting> TABLE = new Table<>("import-sightings", Sighting.class);
+
+  /** That of an import's topic at its present address, if there has been one. */
+  static Optional<Sighting> of(Rows rows, Import row) {
+    return Optional.ofNullable(rows.get(TABLE, row.copyId()))
+        .filter(seen -> seen.servers.equals(row.source().servers()));
+  }
+
+  static void note(MetadataEdit tx, Import row, String clusterId) {
+    tx.put(
+        TABLE,
+        row.copyId(),
+        new Sighting(row.copyId(), clusterId, row.source().servers(), row.topic(), row.topicId()));
+  }
+
+  /** Forgets those whose copies hold nothing up any more. */
+  static void forgetNeedless(MetadataEdit tx) {
+    tx.unchecked().all(TABLE).stream()
+        .filter(seen -> !PlaintextCopy.isOutstanding(tx.unchecked(), seen.copyId))
+        .forEach(seen -> tx.delete(TABLE, seen.copyId));
+  }
+}

@@ -1,0 +1,84 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Test;
+
+/** No client takes the end of a lagging copy for the end of the log. */
+class ImportedEndsTest extends ImportingByPattern {
+  private static final Duration BRIEFLY = Duration.ofSeconds(1);
+
+  @Test
+  void aReaderThatRestoresUpToTheEndGetsAllThatTheSourceHad() throws Exception {
+    var log = create("a.log", 1);
+    var table = new TopicPartition("a.table", 0);
+    ApacheKafka.create(
+        source, new NewTopic("a.table", 1, (short) 1).configs(Map.of("cleanup.policy", "compact")));
+    write(kafka.account("w"), "a.log", 0, 50);
+    write(kafka.account("w"), "a.table", 0, 50);
+    importing("a.*").orThrow();
+    awaitChecked("a.log", 50);
+    awaitChecked("a.table", 50);
+    // The import may still ask for ends, but copies nothing.
+    ApacheKafka.deny(source, ResourceType.TOPIC, "a.log", AclOperation.READ);
+    ApacheKafka.deny(source, ResourceType.TOPIC, "a.table", AclOperation.READ);
+    long later = System.currentTimeMillis();
+    try (var producer = kafka.account("w").producer("transactional.id=job")) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("a.log", 0, later, "k", "last")).get();
+      producer.send(new ProducerRecord<>("a.table", 0, later, "k", "last")).get();
+      producer.commitTransaction();
+      // This waits for the markers.
+      transact(producer, "a.log", 1, false);
+    }
+
+    try (var reader = Account.on(cluster, "r").consumer("isolation.level=read_committed")) {
+      long end = reader.endOffsets(Set.of(log)).get(log);
+      assertThat(end).isBetween(52L, 54L);
+      assertThatThrownBy(() -> reader.offsetsForTimes(Map.of(log, later), BRIEFLY))
+          .isInstanceOf(TimeoutException.class);
+      try (var other = Account.on(cluster, "r").consumer()) {
+        assertThatThrownBy(() -> other.endOffsets(Set.of(table), BRIEFLY))
+            .isInstanceOf(TimeoutException.class);
+      }
+
+      source.deleteAcls(List.of(AclBindingFilter.ANY)).all().get();
+
+      assertThat(reader.endOffsets(Set.of(table))).containsValue(52L);
+      assertThat(reader.offsetsForTimes(Map.of(log, later)).get(log).offset()).isEqualTo(50);
+      reader.assign(List.of(log));
+      Program.await(
+          () -> reader.poll(Duration.ofMillis(100)).isEmpty() && reader.position(log) >= end,
+          () -> "the end");
+    }
+  }
+
+  @Test
+  void withoutItsSourceAStreamHasAnEndOnlyOnTheOperatorsWord() throws Exception {
+    fill("b.lost");
+    var partition = Set.of(new TopicPartition("b.lost", 0));
+    importTopic("b.lost");
+    awaitChecked("b.lost", 50);
+    deleteAt(source, "b.lost");
+
+    try (var reader = Account.on(cluster, "r").consumer()) {
+      assertThatThrownBy(() -> reader.endOffsets(partition, BRIEFLY))
+          .isInstanceOf(TimeoutException.class);
+      shredlog.run("stream", "accept-positions", "b.lost", "--all", "--yes");
+      assertThat(reader.endOffsets(partition)).containsValue(50L);
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Running {@code stream import} again undoes nothing. Each test has a prefix of its own. */
+class RepeatedImportTest extends ImportingByPattern {
+  private static String open() {
+    return kafka.account("").bootstrap();
+  }
+
+  @Test
+  void topicsThatAreHeldBackOrLeftOutStaySo() throws Exception {
+    fill("a.hr.first");
+    importing("a.hr.*", "--policies", policiesFor("a.hr.first")).orThrow();
+    importing("a.*").orThrow();
+    importing("a.*", "--match", "!a.out*").orThrow();
+    fill("a.hr.held", "a.out");
+
+    String said = shredlog.run("stream", "import", "--match", "a.*", "--from", open()).text();
+    fill("a.hr.later", "a.out.later", "a.plain");
+    awaitChecked("a.plain", 50);
+
+    assertThat(streams()).doesNotContain("a.hr.held", "a.hr.later", "a.out");
+    assertThat(said).contains("a.hr.held: It has no policy", "a.out: A ! pattern");
+    importing("a.hr.held").orThrow();
+    importing("a.out").orThrow();
+    awaitChecked("a.hr.held", 50);
+    awaitChecked("a.out", 50);
+    assertThat(streams()).doesNotContain("a.hr.later", "a.out.later");
+  }
+
+  @Test
+  void aDeletedStreamComesBackOnlyByItsName() throws Exception {
+    fill("b.kept", "b.deleted");
+    importing("b.*").orThrow();
+    shredlog.run("stream", "delete", "b.deleted", "--yes");
+
+    importing("b.*").orThrow();
+    importing("b.kept", "--match", "b.deleted").orThrow();
+    assertThat(streams()).doesNotContain("b.deleted");
+
+    importing("b.deleted").orThrow();
+    awaitChecked("b.deleted", 50);
+  }
+
+  @Test
+  void aNewTopicIsFollowedThoughADeletedOneHadItsName() throws Exception {
+    fill("c.kept", "c.remade");
+    importing("c.*").orThrow();
+    deleteAt(source, "c.remade");
+    shredlog.run("stream", "delete", "c.remade", "--yes");
+
+    fill("c.remade", "c.witness");
+    awaitChecked("c.witness", 50);
+
+    assertThat(streams()).contains("c.remade");
+    awaitChecked("c.remade", 50);
+  }
+
+  @Test
+  void aStreamThatIsResumedByNameStaysInItsJob() throws Exception {
+    fill("d.first");
+    importing("d.*", "--policies", policiesFor("d.first")).orThrow();
+    importTopic("d.first");
+    awaitChecked("d.first", 50);
+    fill("d.held");
+
+    assertThat(promoting("d.*").text()).contains("d.held: It has no stream yet");
+  }
+
+  @Test
+  void finishingClearsTheSourceOfADeletedStreamToo() throws Exception {
+    fill("e.twice");
+    importing("e.*").orThrow();
+    shredlog.run("stream", "delete", "e.twice", "--yes");
+    importing("e.twice").orThrow();
+    awaitChecked("e.twice", 50);
+    promoting("e.*").orThrow();
+
+    deleteAt(source, "e.twice");
+    awaitFinish("e.*");
+
+    assertThat(shredlog.run("copy", "list").out()).doesNotContain("topic 'e.twice'");
+  }
+}

@@ -1,0 +1,66 @@
+package io.shredlog.acceptance.clients;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.api.Test;
+
+/** Sources that share a cluster id, and logins that share a source. */
+class SeveralSourcesTest extends ImportingByPattern {
+  @Test
+  void aSourceDoesNotSpeakForAnotherThatHasItsId() throws Exception {
+    String id = source.describeCluster().clusterId().get();
+    try (var twin = new ApacheKafka(id, cluster.scratch(), 1);
+        var admin = twin.account("admin").admin()) {
+      fill("a.shop.orders");
+      ApacheKafka.create(admin, new NewTopic("a.pay.orders", 1, (short) 1));
+      importing("a.shop.*").orThrow();
+      shredlog.run(
+          "stream", "import", "--match", "a.pay.*", "--from", twin.account("").bootstrap());
+
+      assertThat(status("a.shop.orders").path("from").asString()).isEqualTo(kafka.securedAddress());
+      fill("a.shop.later");
+      awaitChecked("a.shop.later", 50);
+      promoting("a.*").orThrow();
+      deleteAt(admin, "a.pay.orders");
+      assertThat(finishing("a.*").text()).contains("a.shop.orders: The source still has");
+
+      ApacheKafka.create(admin, new NewTopic("a.pay.late", 1, (short) 1));
+      awaitNotImported("a.pay.late");
+      awaitFinish("a.pay.*");
+      assertThat(shredlog.run("copy", "list").out())
+          .contains("topic 'a.shop.orders'")
+          .doesNotContain("topic 'a.pay.orders'");
+    }
+  }
+
+  @Test
+  void aLoginReplacesNoOtherWhoseTopicsItCannotRead() throws Exception {
+    fill("b.shop.orders", "b.pay.orders");
+    ApacheKafka.deny(source, ResourceType.TOPIC, "b.shop.orders", AclOperation.READ);
+    String open = kafka.account("").bootstrap();
+    shredlog.run(
+        "stream",
+        "import",
+        "--match",
+        "b.*",
+        "--from",
+        open,
+        "--policies",
+        policiesFor("b.shop.orders", "b.pay.orders"));
+    fill("b.pay.held");
+
+    importing("b.pay.*").orThrow();
+
+    assertThat(status("b.shop.orders").path("from").asString()).isEqualTo(open);
+    assertThat(status("b.pay.orders").path("from").asString()).isEqualTo(kafka.securedAddress());
+    for (String topic : List.of("b.shop.orders", "b.pay.orders")) {
+      write(kafka.account("w"), topic, 0, 1);
+      awaitChecked(topic, 51);
+    }
+    assertThat(streams()).doesNotContain("b.pay.held");
+  }
+}
