@@ -79,11 +79,18 @@ class PurposesTest {
   void aPurposeGainsWhatWasUnderAnotherKey() {
     assertThat(gained(POLICY)).isEqualTo("{}");
     assertThat(gained(POLICY.replace("[$.invoice]", "[$.invoice.a, '$.invoice.b.*~']")))
-        .isEqualTo("{}");
+        .isEqualTo("{=[tax]}");
     assertThat(List.of("$.name.last", "$.x", "'header:vat'", "'$.name{}.vat'"))
         .map(path -> gained(POLICY.replace("[$.invoice]", "[$.invoice, " + path + "]")))
         .containsOnly("{tax=[]}");
     assertThat(gained(POLICY.replace("ads", "tax"))).isEqualTo("{tax=[ads]}");
+  }
+
+  @Test
+  void anUndeclaredValueComesFromAPurposeThatAloneNamesItsPerson() {
+    Policy onlyAds = Policy.parse(POLICY.replaceAll(".*(name|invoice).*\n", ""));
+    assertThat(Policy.parse(POLICY).purposesGainedSince(onlyAds))
+        .hasToString("{=[ads], tax=[ads]}");
   }
 
   private static String gained(String later) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * and turns it into a {@link #LOST_DISK} when its node comes back with another. Whoever cleans or
  * deletes a copy updates or deletes its row.
  *
- * @param kind one of the constants here, or another module's, such as {@code backup}
+ * @param kind one of the constants here, or another module's, such as {@code drill}
  * @param stream the stream's name, which may have been deleted since
  * @param cleanThrough it holds nothing of people whose erasure entries are at or before this
  *     position
@@ -42,6 +42,9 @@ public record PlaintextCopy(
 
   /** Such a disk that the cluster can no longer reach. */
   public static final String LOST_DISK = "lost-disk";
+
+  /** One stream in a backup. */
+  public static final String BACKUP = "backup";
 
   /** The topic that a stream was imported from. */
   public static final String IMPORT_SOURCE = "import-source";
@@ -81,6 +84,19 @@ public record PlaintextCopy(
   /** The id of a stream's copy on a disk. */
   public static String idOf(String streamId, DiskId disk) {
     return prefixOf(streamId) + disk;
+  }
+
+  /** The id of a stream's copy in a backup. */
+  public static String idOfBackup(String backup, String streamId) {
+    return BACKUP + "-" + backup + suffixOf(streamId);
+  }
+
+  private static String suffixOf(String streamId) {
+    return "-" + streamId.substring(0, 8);
+  }
+
+  boolean isBackupOf(String ofStream) {
+    return kind.equals(BACKUP) && id.endsWith(suffixOf(ofStream));
   }
 
   /** The id of the topic that a stream was imported from. */

@@ -81,6 +81,7 @@ class RestoredPurposesTest {
     owner.erase("ben", KEY_DESTROYED);
 
     owner.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+    owner.backUp(store);
     owner.erase("ada", KEY_DESTROYED);
     assertThat(owner.cities()).containsExactly(true, false, true, false);
   }
@@ -96,6 +97,7 @@ class RestoredPurposesTest {
         .hasMessageContaining("still being given the purpose tax");
 
     owner.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+    owner.backUp(store);
     owner.migrate(POLICY.replace("[$.name]", "[$.name, $.age]"), Step.READERS, Step.WRITERS);
     owner.erase("ada", KEY_DESTROYED);
     assertThat(owner.cities()).containsExactly(true, true, true, false);
@@ -135,6 +137,7 @@ class RestoredPurposesTest {
     assertThatThrownBy(() -> release("ada")).hasMessageContaining("no hold was released");
 
     owner.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+    owner.backUp(store);
     release("ada");
     owner.awaitErasure("ada", KEY_DESTROYED);
     assertThat(owner.names()).containsExactly("null", "BEN", "CY", "null");
@@ -149,6 +152,7 @@ class RestoredPurposesTest {
   @Test
   void whatIsKeptIsExportedAndHeld() {
     owner.migrate(POLICY, Step.READERS, Step.RETIRE);
+    owner.backUp(store);
     assertThat(exported("ada")).contains("ADA", "Hull");
     owner.erase("ada", KEY_DESTROYED);
     assertThat(exported("ada")).contains("Hull").doesNotContain("ADA");

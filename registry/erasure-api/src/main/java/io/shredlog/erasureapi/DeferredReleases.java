@@ -66,7 +66,7 @@ record DeferredReleases(Env env, LedgerClient ledger, People people, PeopleComma
   /** Has the controller's leader ask for them all again whenever the holds may have changed. */
   static void watch(NodeContext node, LedgerClient ledger) {
     var people = new People(node, ledger);
-    var commands = new PeopleCommands(ledger, people, new Notices(node, ledger));
+    var commands = new PeopleCommands(node, ledger, people, new Notices(node, ledger));
     var releases = new DeferredReleases(node.env(), ledger, people, commands);
     Loop loop = node.env().threads().sharedLoop();
     node.metadata().whileLeading(loop, () -> loop.every(LOOK_EVERY, new Sweep(node, releases)));

@@ -52,7 +52,7 @@ public final class ErasureHandler {
     this.node = node;
     this.ledger = ledger;
     this.people = people;
-    this.commands = new PeopleCommands(ledger, people, notices);
+    this.commands = new PeopleCommands(node, ledger, people, notices);
     this.keys = new PurposeKeys(node, ledger, keys);
     this.workers = node.env().threads().live();
   }
@@ -127,8 +127,9 @@ public final class ErasureHandler {
         .nameForErasure(ids, new NamesakeKeys(node, ledger, keys))
         .thenCompose(
             named ->
-                new UnmigratedPurposes(node, ledger, people)
-                    .checkErasure(named, asker.purpose())
+                PurposeView.read(node, ledger)
+                    .thenCompose(
+                        view -> new MoveGuard(people, view).checkErasure(named, asker.purpose()))
                     .thenCompose(_ -> commands.erase(named, asker, keys))
                     .thenCompose(done -> accepted(named, done, until, deadline)));
   }

@@ -33,7 +33,7 @@ public final class HoldHandler {
     this.node = node;
     this.ledger = ledger;
     this.people = people;
-    this.commands = new PeopleCommands(ledger, people, notices);
+    this.commands = new PeopleCommands(node, ledger, people, notices);
     this.deferred = new DeferredReleases(node.env(), ledger, people, commands);
   }
 
@@ -97,11 +97,7 @@ public final class HoldHandler {
     }
     return people
         .name(request.ids())
-        .thenCompose(
-            named ->
-                new UnmigratedPurposes(node, ledger, people)
-                    .checkRelease(named)
-                    .thenCompose(_ -> commands.release(named, request.ref(), request.asOf())))
+        .thenCompose(named -> commands.release(named, request.ref(), request.asOf()))
         .thenCompose(
             done ->
                 Futures.afterCommit(

@@ -1,6 +1,9 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.KeyMove;
+import io.shredlog.cluster.MovingValues;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PurposeNames;
 import io.shredlog.cluster.Releases;
@@ -15,6 +18,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The controller's duty of erasing kept purposes and anonymous events once their dates have come.
@@ -75,12 +79,50 @@ final class KeepWatcher {
         .call(LedgerQueries.KEEPS_DUE, reachedMillis)
         .thenCompose(
             due ->
-                !due
-                    ? Futures.done()
-                    : notices
-                        .contextFor(List.of())
-                        .thenCompose(
-                            context -> ledger.submit(new Command.EndKeeps(reachedMillis, context)))
-                        .thenAccept(_ -> {}));
+                due
+                    ? node.metadata()
+                        .witnessed()
+                        .thenCompose(image -> endKeeps(reachedMillis, image))
+                    : Futures.done());
+  }
+
+  private CompletableFuture<Void> endKeeps(long reachedMillis, Image image) {
+    List<MovingValues.Pending> pending =
+        MovingValues.pending(image).stream()
+            .filter(
+                one ->
+                    !one.move().from().equals(KeyMove.OWN) && !one.move().to().equals(KeyMove.OWN))
+            .toList();
+    if (pending.isEmpty()) {
+      return submit(reachedMillis, null);
+    }
+    Releases.require(image, Release.V0_5, "Ending a keep while values change their purpose");
+    List<KeyMove> moves = pending.stream().map(MovingValues.Pending::move).distinct().toList();
+    return ledger
+        .call(LedgerQueries.KEEPS_DUE_AMID, new LedgerQueries.Dates(reachedMillis, moves))
+        .thenCompose(
+            due -> {
+              pending.stream()
+                  .filter(one -> due.awaited().contains(one.move()))
+                  .forEach(this::alarmAbout);
+              return due.any() ? submit(reachedMillis, moves) : Futures.done();
+            });
+  }
+
+  private void alarmAbout(MovingValues.Pending pending) {
+    String message =
+        "The purpose %s is kept past its date, because its keys still have values of %s, which is kept longer. %s."
+            .formatted(pending.move().from(), pending.move().to(), pending.wayOn());
+    node.alarms()
+        .raise(
+            Alarm.of("keep-overdue", message).onStream(pending.stream()),
+            LOOK_EVERY.multipliedBy(6));
+  }
+
+  private CompletableFuture<Void> submit(long reachedMillis, @Nullable List<KeyMove> moves) {
+    return notices
+        .contextFor(List.of())
+        .thenCompose(context -> ledger.submit(new Command.EndKeeps(reachedMillis, context, moves)))
+        .thenAccept(_ -> {});
   }
 }

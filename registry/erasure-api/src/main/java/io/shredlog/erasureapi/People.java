@@ -284,8 +284,16 @@ public final class People {
 
   /** A long list is read in parts, and the progress is that of the last. */
   CompletableFuture<Found> find(Named people) {
-    long[] positions = new long[people.ids.size()];
-    return find(people.ids, 0, positions, 0);
+    return find(people.ids);
+  }
+
+  CompletableFuture<Found> find(KeyIds ids) {
+    return find(ids, 0, new long[ids.size()], 0);
+  }
+
+  /** Where a long list is worked on. */
+  Workers workers() {
+    return node.env().threads().live();
   }
 
   private CompletableFuture<Found> find(KeyIds ids, int from, long[] positions, long last) {

@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.People.Named;
@@ -21,7 +22,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Has the ledger erase, hold and release people. Each part's answer is of one moment. */
-record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
+record PeopleCommands(NodeContext node, LedgerClient ledger, People people, Notices notices) {
   /** Enough for the longest list of ordinary ids. Some ids have twenty key ids. */
   private static final int IDS_PER_COMMAND = 2 * ErasureRoutes.MOST_IDS;
 
@@ -141,8 +142,13 @@ record PeopleCommands(LedgerClient ledger, People people, Notices notices) {
         .thenApply(now -> asOf == null ? now : Math.clamp(asOf, 0, now))
         .thenCompose(
             version ->
-                inParts(
-                    named.parts(HELD_IDS_PER_COMMAND), part -> releasePart(part, ref, version)));
+                PurposeView.read(node, ledger)
+                    .thenCompose(view -> new MoveGuard(people, view).checkRelease(named))
+                    .thenCompose(
+                        _ ->
+                            inParts(
+                                named.parts(HELD_IDS_PER_COMMAND),
+                                part -> releasePart(part, ref, version))));
   }
 
   private CompletableFuture<Done> releasePart(Named named, @Nullable String ref, long version) {

@@ -24,6 +24,7 @@ final class OfficerView {
           "erasure-delayed",
           "erasure-held-by-finding",
           "erasure-held-by-amendment",
+          "keep-overdue",
           "erasure-held-by-mismatch",
           "erasure-overdue",
           "erasure-topic-stalled",

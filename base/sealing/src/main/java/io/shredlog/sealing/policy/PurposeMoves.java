@@ -1,18 +1,20 @@
 package io.shredlog.sealing.policy;
 
 import io.shredlog.sealing.Purpose;
+import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
-/**
- * Finds the values that a later policy gives a purpose, and an earlier sealed under another key.
- */
+/** Finds the values that two policies put under different keys of a person. */
 public final class PurposeMoves {
+  private static final String OWN = "";
+
   private final Entity earlier;
   private final Entity later;
   private final SortedMap<String, SortedSet<String>> moves;
@@ -23,13 +25,16 @@ public final class PurposeMoves {
     this.moves = moves;
   }
 
-  /** Each purpose that gains such values, with any other purposes that they had. */
+  /**
+   * Each purpose that gains such values, with those that they had. The person's own key has an
+   * empty name.
+   */
   public static SortedMap<String, SortedSet<String>> between(
       CompiledPolicy earlier, CompiledPolicy later) {
     var moves = new TreeMap<String, SortedSet<String>>();
     for (Entity after : later.entities()) {
       for (Entity before : Succession.likelyForerunners(earlier, later, after)) {
-        if (!after.purposes().isEmpty() && !before.roles().isEmpty()) {
+        if (!after.purposes().isEmpty() || !before.purposes().isEmpty()) {
           new PurposeMoves(before, after, moves).compareEntities();
         }
       }
@@ -57,18 +62,34 @@ public final class PurposeMoves {
   }
 
   private void note(Rule before, Rule after) {
-    Purpose had = purposeOf(earlier, before);
-    Purpose has = purposeOf(later, after);
-    if (has != null && !has.equals(had) && !before.isClear()) {
-      SortedSet<String> sources = moves.computeIfAbsent(has.name(), _ -> new TreeSet<>());
-      if (had != null) {
-        sources.add(had.name());
-      }
+    Set<String> had = keysOf(earlier, before);
+    Set<String> has = keysOf(later, after);
+    if (had.equals(has)) {
+      return;
+    }
+    for (String to : has) {
+      had.stream()
+          .filter(from -> !from.equals(to))
+          .forEach(from -> moves.computeIfAbsent(to, _ -> new TreeSet<>()).add(from));
     }
   }
 
-  private static @Nullable Purpose purposeOf(Entity entity, Rule rule) {
-    return rule.role() < 0 ? null : entity.roles().get(rule.role()).purpose();
+  /** An undeclared value is under a purpose's key where its event has no own id of that person. */
+  private static Set<String> keysOf(Entity entity, Rule rule) {
+    if (!rule.isUndeclared()) {
+      return rule.isClear() ? Set.of() : Set.of(keyOf(entity.roles().get(rule.role())));
+    }
+    List<PersonRule> own = entity.roles().stream().filter(role -> role.purpose() == null).toList();
+    return entity.roles().stream()
+        .filter(
+            role -> role.purpose() == null || own.stream().noneMatch(one -> one.readsIdsOf(role)))
+        .map(PurposeMoves::keyOf)
+        .collect(Collectors.toSet());
+  }
+
+  private static String keyOf(PersonRule role) {
+    Purpose purpose = role.purpose();
+    return purpose == null ? OWN : purpose.name();
   }
 
   /** One for each name that any of them spells out, and one for all other names. */

@@ -1,6 +1,7 @@
 package io.shredlog.cluster.placement;
 
 import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.MovingValues;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
@@ -72,6 +73,7 @@ public final class Placements {
   public static void listRetired(MetadataEdit tx, StreamInfo stream, NodeInfo node, DiskId disk) {
     PlaintextCopy copy =
         new StreamOnDisk(stream.id(), node.id(), node.name(), disk).asCopyOf(stream);
+    MovingValues.reopen(tx, stream);
     if (tx.get(PlaintextCopy.TABLE, copy.id()) == null) {
       tx.put(PlaintextCopy.TABLE, copy.id(), copy);
     }

@@ -29,7 +29,7 @@ import java.util.concurrent.CompletableFuture;
  * destroyed. A drill is listed once a policy makes it plaintext, until it is written off.
  */
 final class BackupCopies {
-  static final String KIND = "backup";
+  static final String KIND = PlaintextCopy.BACKUP;
   static final String DRILL = "drill";
 
   /** Ends the id of a copy that is listed only until its backup has been searched. */
@@ -115,7 +115,7 @@ final class BackupCopies {
   }
 
   private static String idOf(Begun backup, Held held) {
-    return KIND + "-" + backup.backup() + "-" + held.streamId().substring(0, 8);
+    return PlaintextCopy.idOfBackup(backup.backup(), held.streamId());
   }
 
   /** Only a change to a stream, or a new backup, gives a review anything to do. */

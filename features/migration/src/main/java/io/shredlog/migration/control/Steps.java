@@ -1,7 +1,6 @@
 package io.shredlog.migration.control;
 
 import io.shredlog.cluster.ConsumerInfo;
-import io.shredlog.cluster.GainedPurposes;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.MetadataEdit;
@@ -23,6 +22,7 @@ import io.shredlog.migration.model.Hosts;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.model.PolicyMoves;
 import io.shredlog.migration.model.ScheduledRun;
 import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.model.ScrubReach;
@@ -126,6 +126,7 @@ final class Steps {
       begin(policy);
     } else if (migration.stage().isBefore(Stage.MARKING)) {
       OrderedPolicy present = Objects.requireNonNull(OrderedPolicy.find(tx, stream.id()));
+      PolicyMoves.noteAmendment(tx, stream, policy);
       order(stream.amended(policy.text()), present.replacedBy(policy.text()));
     } else {
       amend(policy);
@@ -145,6 +146,7 @@ final class Steps {
   }
 
   private void begin(Policy policy) {
+    PolicyMoves.noteMigration(tx, stream, policy);
     StreamInfo migrating = stream.migratingTo(policy.text());
     OrderedPolicy present = OrderedPolicy.inForce(tx, stream);
     if (present == null) {
@@ -328,6 +330,7 @@ final class Steps {
     OrderedPolicy next =
         last.amendedTo(
             amended.text(), stream.migrating(), quarantined, ScrubReach.of(tx, stream.id()));
+    PolicyMoves.noteAmendment(tx, stream, amended);
     order(stream.amended(amended.text()), next);
     Migration migration = Migration.find(tx, stream.id());
     if (migration != null) {
@@ -536,10 +539,6 @@ final class Steps {
     // A drill masks by whatever its original has, which may be compacted no longer.
     if (changed.compacted() && Restoring.find(tx) == null) {
       policy.requireCompactable();
-    }
-    if (changed.migrating() && !ordered.earlier().isEmpty()) {
-      Policy old = Policy.parse(ordered.earlier().getLast().text());
-      GainedPurposes.note(tx, changed, policy.purposesGainedSince(old));
     }
     tx.put(OrderedPolicy.TABLE, stream.id(), ordered);
     tx.put(StreamInfo.TABLE, stream.name(), changed);

@@ -10,6 +10,7 @@ import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.ErasureTable;
 import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.Holds;
+import io.shredlog.keeper.ledger.Keeps;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.keeper.ledger.LedgerQueries;
@@ -277,12 +278,18 @@ final class LedgerRpcHandler {
   }
 
   CompletableFuture<Boolean> keepsDue(Long reachedMillis) {
+    return keepsDueAmid(new LedgerQueries.Dates(reachedMillis, List.of()))
+        .thenApply(LedgerQueries.Due::any);
+  }
+
+  CompletableFuture<LedgerQueries.Due> keepsDueAmid(LedgerQueries.Dates dates) {
     return confirmed(
-        () ->
-            state
-                .erasures()
-                .keeps()
-                .anyDue(Math.min(reachedMillis, term.env().clock().epochMillis())));
+        () -> {
+          Keeps keeps = state.erasures().keeps();
+          long now = Math.min(dates.reachedMillis(), term.env().clock().epochMillis());
+          return new LedgerQueries.Due(
+              keeps.anyDue(now, dates.moves()), keeps.awaited(now, dates.moves()));
+        });
   }
 
   CompletableFuture<Long> version(Nothing unused) {

@@ -1,6 +1,7 @@
 package io.shredlog.keeper.ledger;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import io.shredlog.cluster.KeyMove;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.ShardExtent;
@@ -96,8 +97,14 @@ public sealed interface Command {
       String name, @Nullable Lifetime keepFor, @Nullable String basis, String principal)
       implements Request {}
 
-  /** Erases some of what was kept until a time that most of some nodes' clocks have reached. */
-  record EndKeeps(long reachedMillis, Context context) implements Request {}
+  /**
+   * Erases some of what was kept until a time that most of some nodes' clocks have reached.
+   *
+   * @param moves those that stand, if any do. A keep waits while one leads to a keep that isn't
+   *     due.
+   */
+  record EndKeeps(long reachedMillis, Context context, @Nullable List<KeyMove> moves)
+      implements Request {}
 
   /** Erases a day's anonymous events, if they are due by the leader's clock too. */
   record ExpireDay(AnonymousKey key) implements Request {}

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.ledger;
 
+import io.shredlog.cluster.KeyMove;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -83,15 +84,31 @@ public final class Keeps {
     return at(position).isEmpty() ? null : spans.ceilingEntry(position).getValue().get(purpose);
   }
 
-  /** The first of them whose date has come, and has not been acted on. */
-  @Nullable Keep firstDue(long nowMillis) {
-    return unended.isEmpty() || unended.first().what.untilMillis > nowMillis
-        ? null
-        : unended.first();
+  /** Those whose date has come, and has not been acted on, the earliest first. */
+  private Stream<Keep> due(long nowMillis) {
+    return unended.stream().takeWhile(keep -> keep.what.untilMillis <= nowMillis);
   }
 
-  public boolean anyDue(long nowMillis) {
-    return firstDue(nowMillis) != null;
+  /** The same, but for those whose values are moving to a purpose that their people still keep. */
+  Stream<Keep> due(long nowMillis, List<KeyMove> moves) {
+    return due(nowMillis)
+        .filter(keep -> moves.stream().noneMatch(move -> holdsUp(move, keep, nowMillis)));
+  }
+
+  private boolean holdsUp(KeyMove move, Keep keep, long nowMillis) {
+    Keep other = move.from().equals(keep.what.purpose) ? at(keep.through, move.to()) : null;
+    return other != null && other.left > 0 && other.what.untilMillis > nowMillis;
+  }
+
+  public boolean anyDue(long nowMillis, List<KeyMove> moves) {
+    return due(nowMillis, moves).findAny().isPresent();
+  }
+
+  /** The moves that some date waits for. */
+  public List<KeyMove> awaited(long nowMillis, List<KeyMove> moves) {
+    return moves.stream()
+        .filter(move -> due(nowMillis).anyMatch(keep -> holdsUp(move, keep, nowMillis)))
+        .toList();
   }
 
   void put(Keep keep) {

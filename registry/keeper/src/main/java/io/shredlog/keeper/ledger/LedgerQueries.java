@@ -3,6 +3,7 @@ package io.shredlog.keeper.ledger;
 import static io.shredlog.env.Method.Lane.CONTROL;
 import static io.shredlog.env.Method.Lane.LIVE;
 
+import io.shredlog.cluster.KeyMove;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -62,7 +63,16 @@ public final class LedgerQueries {
   public static final Method<Long, Boolean> KEEPS_DUE =
       Method.of("ledger.keeps-due", CONTROL, Long.class, Boolean.class);
 
+  /** The same, while some moves stand. It needs release 0.5.0. */
+  public static final Method<Dates, Due> KEEPS_DUE_AMID =
+      Method.of("ledger.keeps-due-amid", LIVE, Dates.class, Due.class);
+
   private LedgerQueries() {}
+
+  public record Dates(long reachedMillis, List<KeyMove> moves) {}
+
+  /** Whether any keep can end, and the moves that others wait for. */
+  public record Due(boolean any, List<KeyMove> awaited) {}
 
   /** The reply waits up to a second for a position to reach a state beyond {@code accepted}. */
   public record Awaited(long position, ErasureState until) {
@@ -114,10 +124,14 @@ public final class LedgerQueries {
     public static final long HELD = -1;
     public static final long HELD_AND_ASKED = -2;
 
+    public PurposeStates purposesOf(int id) {
+      return purposes == null ? PurposeStates.NONE : purposes.get(id);
+    }
+
     /** The state of one of the ids. */
     public ErasureState stateOf(int id) {
       ErasureState state = progress.stateOf(positions[id]);
-      return state == ErasureState.ERASED && purposes != null && !purposes.get(id).kept().isEmpty()
+      return state == ErasureState.ERASED && !purposesOf(id).kept().isEmpty()
           ? ErasureState.ERASED_IN_PART
           : state;
     }

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.ledger;
 
+import io.shredlog.cluster.KeyMove;
 import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Holds.Asker;
 import io.shredlog.keeper.ledger.Keeps.Keep;
@@ -37,8 +38,11 @@ record PurposeRequests(Erasures erasures) {
   Outcome endKeeps(Command.EndKeeps request, long atMillis) {
     long now = Math.min(request.reachedMillis(), atMillis);
     long done = 0;
-    for (Keep due; done < IDS_AT_ONCE && (due = erasures.keeps().firstDue(now)) != null; ) {
-      done += endSome(due, request.context(), atMillis) - due.ended();
+    List<KeyMove> moves = Objects.requireNonNullElse(request.moves(), List.of());
+    for (Keep due : erasures.keeps().due(now, moves).limit(IDS_AT_ONCE).toList()) {
+      if (done < IDS_AT_ONCE) {
+        done += endSome(due, request.context(), atMillis) - due.ended();
+      }
     }
     return new Outcome((int) done, 0, 0);
   }

@@ -1,0 +1,118 @@
+package io.shredlog.erasureapi;
+
+import io.shredlog.cluster.KeyMove;
+import io.shredlog.cluster.MovingValues.Pending;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Repeat;
+import io.shredlog.keeper.ledger.LedgerQueries.Found;
+import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.Purpose;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Refuses to destroy a key of someone while a move leads from it to a key that they would keep. */
+record MoveGuard(People people, PurposeView purposes) {
+  /** What a request would do to one key. */
+  private enum Fate {
+    GONE_ALREADY,
+    GOES,
+    STAYS
+  }
+
+  private interface Request {
+    /** Whether it takes a living key of one of the list's ids. */
+    boolean takes(Entries entries, int id, String key);
+  }
+
+  /** By key, where the ledger has each of a list's ids. */
+  private record Entries(Map<String, Found> byKey) {
+    Found of(String key) {
+      return Objects.requireNonNull(byKey.get(key));
+    }
+
+    boolean waitsForRelease(int id, String key) {
+      return of(key).positions()[id] == Found.HELD_AND_ASKED;
+    }
+
+    Fate fate(Request request, int id, String key) {
+      Found own = of(KeyMove.OWN);
+      boolean lives =
+          of(key).positions()[id] <= 0
+              && (own.positions()[id] <= 0
+                  || own.purposesOf(id).kept().stream()
+                      .anyMatch(kept -> kept.purpose().equals(key)));
+      return !lives ? Fate.GONE_ALREADY : request.takes(this, id, key) ? Fate.GOES : Fate.STAYS;
+    }
+  }
+
+  /** For a request that erases one purpose, or with null the people. */
+  CompletableFuture<Void> checkErasure(People.Named named, @Nullable String only) {
+    return check(
+        named,
+        "nobody was erased",
+        (entries, id, key) ->
+            only != null
+                ? key.equals(only)
+                : entries.of(KeyMove.OWN).positions()[id] <= 0 && !purposes.keeps(key));
+  }
+
+  /** A release runs the requests that waited for it. */
+  CompletableFuture<Void> checkRelease(People.Named named) {
+    return check(
+        named,
+        "no hold was released, since an erasure waits for it",
+        (entries, id, key) ->
+            entries.waitsForRelease(id, key)
+                || (entries.waitsForRelease(id, KeyMove.OWN) && !purposes.keeps(key)));
+  }
+
+  private CompletableFuture<Void> check(People.Named named, String outcome, Request request) {
+    List<Pending> pending = purposes.moves();
+    if (pending.isEmpty()) {
+      return Futures.done();
+    }
+    return find(named.ids(), pending)
+        .thenAccept(
+            entries -> {
+              for (Pending one : pending) {
+                for (int id = 0; id < named.ids().size(); id++) {
+                  if (entries.fate(request, id, one.move().from()) == Fate.GOES
+                      && entries.fate(request, id, one.move().to()) == Fate.STAYS) {
+                    throw refusal(one, outcome);
+                  }
+                }
+              }
+            });
+  }
+
+  private CompletableFuture<Entries> find(KeyIds ids, List<Pending> pending) {
+    var keys = new TreeSet<>(Set.of(KeyMove.OWN));
+    pending.forEach(one -> keys.addAll(List.of(one.move().from(), one.move().to())));
+    var byKey = new ConcurrentHashMap<String, Found>();
+    return Repeat.forEach(
+            people.workers(),
+            List.copyOf(keys),
+            key ->
+                people
+                    .find(key.equals(KeyMove.OWN) ? ids : new Purpose(key).idsOf(ids))
+                    .thenAccept(found -> byKey.put(key, found)))
+        .thenApplyAsync(_ -> new Entries(byKey), people.workers());
+  }
+
+  private static Refusal refusal(Pending pending, String outcome) {
+    String to = pending.move().to();
+    return Refusal.conflict(
+        to.equals(KeyMove.OWN)
+            ? "Stream '%s' is still moving values from the purpose %s to people's own keys, so they would be lost, and %s. %s."
+                .formatted(pending.stream(), pending.move().from(), outcome, pending.wayOn())
+            : "Stream '%s' is still being given the purpose %s, so it would lose values that are to stay, and %s. %s, or first erase that with --purpose %2$s --override-keep."
+                .formatted(pending.stream(), to, outcome, pending.wayOn()));
+  }
+}
