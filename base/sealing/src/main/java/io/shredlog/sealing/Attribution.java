@@ -142,6 +142,23 @@ final class Attribution {
     return walk.keyGuess;
   }
 
+  /** The purposes that the last event's values with no id may have. Damage may hide any. */
+  List<Purpose> purposesWithNoId() {
+    List<Purpose> all = walk.entity.purposes();
+    if (!rules.release().covers(Release.V0_5) || (reason != null && reason != Reason.NO_ID && reason != Reason.UNDECLARED_FIELD)) {
+      return all;
+    }
+    // An event that followed a program has left no holes here, and lacks no id.
+    List<PersonRule> unnamed =
+        IntStream.range(0, reason == null ? 0 : found.size())
+            .filter(hole -> !found.isLength(hole))
+            .map(found::owner)
+            .filter(part -> part >= 0 && cast.person(part) < 0)
+            .mapToObj(part -> walk.entity.roles().get(cast.role(part)))
+            .toList();
+    return all.stream().filter(purpose -> unnamed.stream().anyMatch(role -> purpose.equals(role.purpose()))).toList();
+  }
+
   /** The people that the last event names. */
   KeyBatch people() {
     return cast.people;

@@ -121,6 +121,11 @@ public record StreamRules(
     return erasureEntries.erasedAt(purpose.start().hi(), purpose.start().lo());
   }
 
+  /** The rules that the stream would have under another policy. */
+  public StreamRules under(Policy other, Schemas ofCluster) {
+    return new StreamRules(other, hasher, quarantineKey, erasureEntries, ofCluster, assigned, release, epochDay);
+  }
+
   /** The same rules, with these schemas. */
   public StreamRules with(Schemas schemas) {
     return new StreamRules(

@@ -77,7 +77,7 @@ final class Verdicts {
       if (assigned.get(event)) {
         List<KeyId> people =
             owners.stream().filter(id -> !id.equals(Assigned.ONLY_UNNAMED)).toList();
-        found.rules().withIdsFor(found.walk.entity.purposes(), people).forEach(found.people()::add);
+        found.rules().withIdsFor(found.purposesWithNoId(), people).forEach(found.people()::add);
       }
     }
     // Nobody can say what is personal in an event whose schema is missing, whoever's it is.

@@ -1,5 +1,7 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.migration.quarantine.QuarantineReview;
+import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
@@ -103,13 +105,18 @@ final class EstateAdmin {
                     patterns.streams(rows).stream()
                         .map(StreamInfo::name)
                         .map(
-                            name ->
-                                StreamSize.of(node, name).thenAccept(size -> sizes.put(name, size)))
+                            name -> requireAssignedSurvive(rows, name, request).thenCompose(_ -> StreamSize.of(node, name)).thenAccept(size -> sizes.put(name, size)))
                         .toList()))
         .thenCompose(_ -> node.metadata().update(scheduleAll))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenCompose(_ -> node.streams().restoreGuard().notePolicies())
         .thenCompose(_ -> status(new EstateRoutes.Shown(request.match(), true)));
+  }
+
+  private CompletableFuture<?> requireAssignedSurvive(Rows rows, String name, EstateRoutes.Run request) {
+    StreamInfo stream = StreamInfo.require(rows, name);
+    Policy policy = SavedAssignment.partitionsOf(rows, stream).isEmpty() ? null : policyFor(rows, stream, request.policies().get(name));
+    return policy == null ? Futures.done() : QuarantineReview.requireAssignedSurvive(node, rows, stream, policy);
   }
 
   private CompletableFuture<EstateRoutes.Trial> tryOut(String by, EstateRoutes.Run request) {

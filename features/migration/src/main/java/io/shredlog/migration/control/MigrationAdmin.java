@@ -1,5 +1,6 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.migration.quarantine.QuarantineReview;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
@@ -85,12 +86,7 @@ public final class MigrationAdmin {
               String began = ordered == null ? null : ordered.beganWith();
               Policy policy =
                   Policy.given(request.policy(), stream.policy(), began).requireSettled();
-              return take(
-                  by,
-                  stream.name(),
-                  steps ->
-                      steps.readers(
-                          policy, again, request.all(), strict, node.streams().restoreGuard()));
+              return QuarantineReview.requireAssignedSurvive(node, rows, stream, policy).thenCompose(_ -> take( by, stream.name(), steps -> steps.readers( policy, again, request.all(), strict, node.streams().restoreGuard())));
             })
         .thenCompose(status -> notePolicies().thenApply(_ -> status));
   }

@@ -1,5 +1,6 @@
 package io.shredlog.migration.model;
 
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import io.shredlog.partitions.Partition;
@@ -20,6 +21,11 @@ public record SavedAssignment(
   /** All of a partition's. */
   public static List<SavedAssignment> of(Partition partition, Rows rows) {
     return rows.withPrefix(TABLE, prefixOf(partition.streamId(), partition.id().index()));
+  }
+
+  /** A stream's partitions that have any. */
+  public static List<Integer> partitionsOf(Rows rows, StreamInfo stream) {
+    return rows.withPrefix(TABLE, stream.id() + "/").stream().map(SavedAssignment::partition).distinct().toList();
   }
 
   /** Those that the partition must take before it serves its present generation, or leaves it. */

@@ -1,5 +1,8 @@
 package io.shredlog.migration.quarantine;
 
+import io.shredlog.sealing.Policy;
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -49,6 +52,11 @@ public final class QuarantineReview {
       Method.of("quarantine.show", Method.Lane.BULK, Request.class, Exported.class);
   private static final Method<Request, Nothing> ASSIGN =
       Method.of("quarantine.assign", Method.Lane.BULK, Request.class, Nothing.class).asChange();
+  private record Trial(GroupId group, String policy) {}
+
+  private static final Method<Trial, Nothing> TRY_POLICY =
+      Method.of("quarantine.try-policy", Method.Lane.BULK, Trial.class, Nothing.class);
+
   private static final Duration PER_TRY = Duration.ofSeconds(12);
   private static final Duration LIMIT = Duration.ofSeconds(25);
 
@@ -89,6 +97,8 @@ public final class QuarantineReview {
             QuarantineRoutes.SHOW,
             (by, at) -> node.metadata().recent().thenCompose(_ -> show(by, at)));
     node.admin().serve(QuarantineRoutes.ASSIGN, (_, assignment) -> assign(assignment));
+    node.env().rpc().serve(TRY_POLICY, (_, trial) -> node.env().threads().bulk().compose(
+        () -> led(trial.group(), List.of()).requireAssignedSurvive(Policy.parse(trial.policy()))));
     onLeader(LIST, (events, request) -> events.list(request.place()));
     onLeader(SHOW, (events, request) -> events.show(request.place().offset()));
     onLeader(
@@ -99,6 +109,21 @@ public final class QuarantineReview {
                     request.place().offset(),
                     request.ids().stream().map(id -> PersonId.parse(id).forms().getLast()).toList())
                 .thenCompose(_ -> save(request)));
+  }
+
+  /** Refuses a migration whose purposes would destroy a living person's assigned event. */
+  public static CompletableFuture<?> requireAssignedSurvive(NodeContext node, Rows rows, StreamInfo stream, Policy next) {
+    List<Integer> assigned =
+        SavedAssignment.partitionsOf(rows, stream);
+    if (assigned.isEmpty() || stream.migrating() || next.purposes().isEmpty()) {
+      return Futures.done();
+    }
+    Releases.require(rows, Release.V0_5, "Giving purposes to assigned events");
+    return Futures.all(
+        assigned.stream()
+            .map(stream::group)
+            .map(group -> node.leaders().call(group, TRY_POLICY, new Trial(group, next.text()), PER_TRY, LIMIT))
+            .toList());
   }
 
   private CompletableFuture<Nothing> save(Request request) {
@@ -275,14 +300,13 @@ public final class QuarantineReview {
                 partitions
                     .confirmAwake()
                     .thenComposeAsync(
-                        _ -> action.apply(led(request), request), node.env().threads().bulk()));
+                        _ -> action.apply(led(request.group(), request.quarantineKeys()), request), node.env().threads().bulk()));
   }
 
-  private QuarantinedEvents led(Request request) {
-    Partition partition = histories.require(request.group()).partition();
+  private QuarantinedEvents led(GroupId group, List<KeyId> quarantineKeys) { Partition partition = histories.require(group).partition();
     if (!partition.replica().hasLeaderLease()) {
       throw Refusal.notLeader(partition.replica().status().leader());
     }
-    return eventsOf(partition, request.quarantineKeys());
+    return eventsOf(partition, quarantineKeys);
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.migration.quarantine;
 
+import io.shredlog.sealing.Policy;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
@@ -168,8 +169,10 @@ final class QuarantinedEvents {
                       .anyMatch(this::isErased)) {
                 throw Refusal.conflict(
                     "Assigned to several people, all of an event goes with any of them, and one is erased. Assign its values with no id to one person.");
-              } else if (!plan.isPartlyQuarantined(0)
-                  && takesTheLiving(plan, rules.withIdsFor(purposes, given))) {
+              } else if (!plan.isPartlyQuarantined(0) && anyIsErasedInPart(rules, given)) {
+                throw Refusal.conflict(
+                    "All of an assigned event goes with any of its keys, and someone who is given is erased in part: a purpose of theirs has gone, or is all that stays. To keep the rest, migrate the stream again with a policy that attributes the event.");
+              } else if (!plan.isPartlyQuarantined(0) && takesTheLiving(plan, keysOf(rules, given).flatMap(List::stream).toList())) {
                 throw Refusal.conflict(
                     "All of an assigned event goes with any of its people, and one is erased. To keep the others' values, migrate the stream again: `shredlog migrate run --again`, with a policy that attributes the event.");
               }
@@ -191,6 +194,46 @@ final class QuarantinedEvents {
             .toList();
     return (plan.findings().isEmpty() ? everyone : named).stream().anyMatch(this::isErased)
         && !everyone.stream().allMatch(this::isErased);
+  }
+
+  /** For each owner, their keys that the open event would be under. */
+  private Stream<List<KeyId>> keysOf(StreamRules rules, List<KeyId> owners) {
+    var plan = new SealPlan();
+    plan.scan(rules.assigning(_ -> owners), page.events(), Form.MASKED, new KeyBatch());
+    List<KeyId> named = plan.named(0);
+    return owners.stream()
+        .map(owner -> rules.withIdsFor(rules.policy().purposes(), List.of(owner)).stream().filter(named::contains).toList());
+  }
+
+  private boolean anyIsErasedInPart(StreamRules rules, List<KeyId> owners) {
+    return keysOf(rules, owners).anyMatch(ids -> ids.stream().anyMatch(this::isErased) && !ids.stream().allMatch(this::isErased));
+  }
+
+  /** Refuses a policy that would put a readable assigned event under a purpose that has gone. */
+  CompletableFuture<Nothing> requireAssignedSurvive(Policy next) {
+    StreamRules rules = partition.rules(Objects.requireNonNull(state.policy()));
+    List<Long> atRisk =
+        partition.assignedOffsets().stream()
+            .filter(offset -> offset >= state.startOffset())
+            .filter(offset -> rules.withIdsFor(next.purposes(), partition.assignedTo(offset)).stream().anyMatch(this::isErased))
+            .toList();
+    return Repeat.forEach(
+            env.threads().bulk(),
+            atRisk,
+            offset -> read(partition, true, offset, offset + 1).thenRun(() -> requireSurvives(offset, rules, next)))
+        .thenApply(_ -> Nothing.NOTHING);
+  }
+
+  private void requireSurvives(long offset, StreamRules rules, Policy next) {
+    List<KeyId> owners = partition.assignedTo(offset);
+    if (page.events().count() > 0
+        && !owners.contains(Assigned.ONLY_UNNAMED)
+        && keysOf(rules, owners).flatMap(List::stream).noneMatch(this::isErased)
+        && anyIsErasedInPart(rules.under(next, schemas), owners)) {
+      throw Refusal.conflict(
+          "This policy would destroy the event at offset %d of %s. It is assigned to someone who has withdrawn a purpose that it would get, and an assigned event goes with any of its keys. Leave that purpose out of its entity, or wait until the person is erased or the event is deleted."
+              .formatted(offset, partition.id()));
+    }
   }
 
   /** Repeats an assignment that a recovery took back. An event that is gone keeps its owners. */
