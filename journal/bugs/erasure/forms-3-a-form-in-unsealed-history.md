@@ -31,3 +31,5 @@ It would then have to hold up every later erasure until someone said whether `ad
 `LateFormsTest` expected `erasure/wait` to report the form. It now demands the flag, and that the repeated request is refused.
 
 `ErasureTest.aFileThatNamesNobodyErasedIsNotEvenRead` then failed. It took a repair as a sign that the scrub had read a damaged file, but the patrol had, a moment sooner than before. It now damages every copy, and still fails if the filter is ignored.
+
+**A wait said nothing.** The tester of purposes and receipts (a model) showed that a caller who polls `erasure/wait` got a bare `erased`. That answer now has `history_unsealed` too, from the flag that the run stores, at the cost of one more call to the ledger. `LateFormsTest` demands it.

@@ -145,7 +145,8 @@ final class Attribution {
   /** The purposes that the last event's values with no id may have. Damage may hide any. */
   List<Purpose> purposesWithNoId() {
     List<Purpose> all = walk.entity.purposes();
-    if (!rules.release().covers(Release.V0_5) || (reason != null && reason != Reason.NO_ID && reason != Reason.UNDECLARED_FIELD)) {
+    if (!rules.release().covers(Release.V0_5)
+        || (reason != null && reason != Reason.NO_ID && reason != Reason.UNDECLARED_FIELD)) {
       return all;
     }
     // An event that followed a program has left no holes here, and lacks no id.
@@ -156,7 +157,9 @@ final class Attribution {
             .filter(part -> part >= 0 && cast.person(part) < 0)
             .mapToObj(part -> walk.entity.roles().get(cast.role(part)))
             .toList();
-    return all.stream().filter(purpose -> unnamed.stream().anyMatch(role -> purpose.equals(role.purpose()))).toList();
+    return all.stream()
+        .filter(purpose -> unnamed.stream().anyMatch(role -> purpose.equals(role.purpose())))
+        .toList();
   }
 
   /** The people that the last event names. */

@@ -123,7 +123,8 @@ public record StreamRules(
 
   /** The rules that the stream would have under another policy. */
   public StreamRules under(Policy other, Schemas ofCluster) {
-    return new StreamRules(other, hasher, quarantineKey, erasureEntries, ofCluster, assigned, release, epochDay);
+    return new StreamRules(
+        other, hasher, quarantineKey, erasureEntries, ofCluster, assigned, release, epochDay);
   }
 
   /** The same rules, with these schemas. */

@@ -43,6 +43,9 @@ public record PlaintextCopy(
   /** Such a disk that the cluster can no longer reach. */
   public static final String LOST_DISK = "lost-disk";
 
+  /** The key of a stream's events that name nobody. */
+  public static final String QUARANTINE = "quarantine";
+
   /** One stream in a backup. */
   public static final String BACKUP = "backup";
 
@@ -135,6 +138,15 @@ public record PlaintextCopy(
   private PlaintextCopy setAsideAs(String newId) {
     return new PlaintextCopy(
         newId, kind, "earlier " + description, stream, streamId, null, null, 0, writtenOff);
+  }
+
+  /** Whether an import or a migration may still give its events to people, written off or not. */
+  public boolean mayYetBeSealed(Rows rows) {
+    return kind.equals(IMPORT_SOURCE)
+        || (Stream.of(QUARANTINE, GUESSED_KEYS, AMENDED, UNSEARCHED)
+                .anyMatch(ofEvents -> id.startsWith(ofEvents + "-"))
+            && streamId != null
+            && StreamInfo.withId(rows, streamId) != null);
   }
 
   public boolean holdsUp(long erasureEntryPosition) {

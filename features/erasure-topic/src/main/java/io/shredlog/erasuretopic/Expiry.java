@@ -19,10 +19,12 @@ import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Makes each day's ids unreadable in time. It warns about, and notes, whoever hasn't read them. */
@@ -174,11 +176,15 @@ final class Expiry {
         .thenCompose(known -> known.withCommits(node).exceptionally(_ -> known))
         .thenCompose(
             purges ->
-                Futures.all(
-                    purges.missedIfExpired(notices).entrySet().stream()
-                        .map(missed -> notes.noteMissed(missed.getKey(), missed.getValue()))
-                        .toList()))
+                noteEach(purges.missedIfExpired(notices), notes::noteMissed)
+                    .thenCompose(_ -> noteEach(purges.toldIfExpired(notices), notes::noteTold)))
         .thenAccept(_ -> {});
+  }
+
+  private static <T> CompletableFuture<List<Void>> noteEach(
+      Map<String, T> byName, BiFunction<String, T, CompletableFuture<Void>> note) {
+    return Futures.all(
+        byName.entrySet().stream().map(one -> note.apply(one.getKey(), one.getValue())).toList());
   }
 
   // The secret goes last: while it lives, the day is known to need expiring.

@@ -75,15 +75,16 @@ record ErasureAlarms(NodeContext node, LedgerClient ledger) {
         .call(LedgerQueries.STORIES, new LedgerQueries.After(watermark, 1, false))
         .thenAccept(
             reply -> {
-              long now = node.env().clock().epochMillis();
+              long now = node.time().bestGuess();
               for (var story : reply.stories()) {
-                if (now - story.run().atMillis() > limit.toMillis()) {
+                if (now - story.run().waitingSinceMillis() > limit.toMillis()) {
                   List<String> reasons =
                       Copies.waitingFor(node.metadata().image(), progress, watermark + 1);
                   String message =
                       "An erasure accepted at %s is still waiting for: %s."
                           .formatted(
-                              Words.time(story.run().atMillis()), String.join("; ", reasons));
+                              Words.time(story.run().waitingSinceMillis()),
+                              String.join("; ", reasons));
                   node.alarms().raise(Alarm.of(kind, message), ALARM_LASTS);
                 }
               }

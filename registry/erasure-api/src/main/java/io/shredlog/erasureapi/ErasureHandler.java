@@ -127,15 +127,13 @@ public final class ErasureHandler {
         .nameForErasure(ids, new NamesakeKeys(node, ledger, keys))
         .thenCompose(
             named ->
-                PurposeView.read(node, ledger)
-                    .thenCompose(
-                        view -> new MoveGuard(people, view).checkErasure(named, asker.purpose()))
-                    .thenCompose(_ -> commands.erase(named, asker, keys))
-                    .thenCompose(done -> accepted(named, done, until, deadline)));
+                commands
+                    .erase(named, asker, keys.keys())
+                    .thenCompose(done -> accepted(named, asker, done, until, deadline)));
   }
 
   private CompletableFuture<Accepted> accepted(
-      Named named, PeopleCommands.Done done, ErasureState until, long deadline) {
+      Named named, Holds.Asker asker, PeopleCommands.Done done, ErasureState until, long deadline) {
     int held = done.with(Standing.HELD).size();
     Function<Reached, Accepted> answer =
         reached ->
@@ -163,7 +161,9 @@ public final class ErasureHandler {
         .thenCompose(
             progress -> {
               Accepted accepted = answer.apply(reached(done.position(), progress));
-              return progress.inPart()
+              boolean mayKeep =
+                  progress.inPart() || (asker.purpose() == null && PeopleCommands.isSplit(named));
+              return mayKeep
                   ? keptOf(named).thenApply(accepted::keeping)
                   : CompletableFuture.completedFuture(accepted);
             })
@@ -188,7 +188,22 @@ public final class ErasureHandler {
     long millis = Math.clamp(Objects.requireNonNullElse(request.waitMillis(), limit), 0, limit);
     long deadline = node.env().clock().nanos() + Duration.ofMillis(millis).toNanos();
     return await(request.position(), checkGoal(request.until()), deadline)
-        .thenApply(progress -> reached(request.position(), progress));
+        .thenApply(progress -> reached(request.position(), progress))
+        .thenCompose(reached -> withDoubts(request.position(), reached));
+  }
+
+  /** The search for other forms needs the ids, so only the caller can have it repeated. */
+  private CompletableFuture<Reached> withDoubts(long position, Reached reached) {
+    if (!reached.state().reached(ErasureState.ERASED_IN_PART)) {
+      return CompletableFuture.completedFuture(reached);
+    }
+    return ledger
+        .call(LedgerQueries.STORIES, new LedgerQueries.After(position - 1, 1, false))
+        .thenApply(
+            reply ->
+                reply.stories().getFirst().run().context().unsealedHistory()
+                    ? new Reached(reached.state(), reached.waitingFor(), reached.readableIn(), true)
+                    : reached);
   }
 
   private CompletableFuture<Progress> await(long position, ErasureState until, long deadline) {
@@ -288,7 +303,7 @@ public final class ErasureHandler {
             (reply, reference) ->
                 new ErasureRoutes.Listed(
                     Stream.concat(
-                            Stream.ofNullable(reference.repeated()).map(Erasures.Repeated::story),
+                            reference.repeats().stream().map(Erasures.Repeated::story),
                             reply.stories().stream())
                         .filter(story -> story.run().termsInForce().isRequest())
                         .filter(story -> page.ref() == null || page.ref().equals(story.run().ref()))

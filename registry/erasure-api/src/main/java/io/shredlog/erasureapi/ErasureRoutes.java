@@ -206,7 +206,27 @@ public final class ErasureRoutes {
       boolean keysUnknown,
       @Nullable List<PurposeHandler.Row> keeps) {}
 
-  public record OtherCase(String id, String knownAs) {}
+  /**
+   * An id's other form.
+   *
+   * @param heldApart true if a legal hold covers only one of the two, and otherwise absent
+   */
+  public record OtherCase(String id, String knownAs, @Nullable Boolean heldApart) {
+    public OtherCase(String id, String knownAs) {
+      this(id, knownAs, null);
+    }
+
+    /**
+     * Refuses to take the two for one person, if half of them would then be erased under a hold.
+     */
+    public void requireHeldAlike(List<String> ids) {
+      if (Boolean.TRUE.equals(heldApart)) {
+        throw Refusal.conflict(
+            "Of id number %d and its other form, only one is under a legal hold, so nobody was erased. Hold both, or skip the other forms if they are someone else's."
+                .formatted(1 + ids.indexOf(id)));
+      }
+    }
+  }
 
   /** The reply waits up to {@code waitMillis}, and 20 s at most. */
   public record Wait(long position, ErasureState until, @Nullable Long waitMillis) {}
@@ -216,8 +236,18 @@ public final class ErasureRoutes {
    *
    * @param readableIn the streams with no policy, which still serve whatever they hold of the
    *     people
+   * @param historyUnsealed it has finished, and was accepted before other forms of its ids could
+   *     all be found. Send the request again.
    */
-  public record Reached(ErasureState state, List<String> waitingFor, List<String> readableIn) {}
+  public record Reached(
+      ErasureState state,
+      List<String> waitingFor,
+      List<String> readableIn,
+      @Nullable Boolean historyUnsealed) {
+    public Reached(ErasureState state, List<String> waitingFor, List<String> readableIn) {
+      this(state, waitingFor, readableIn, null);
+    }
+  }
 
   /**
    * The people in the order asked, and what the least advanced of their erasures waits for.

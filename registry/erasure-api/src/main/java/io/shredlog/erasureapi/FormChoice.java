@@ -39,6 +39,7 @@ record FormChoice(ErasureRoutes.Erase request, Previews previews, Workers worker
                     "Id number %d has another form, which may be the same person or someone else, so nobody was erased. See the forms with `erase/dry-run`. Then list them, or set `include_other_forms` or `skip_other_forms`."
                         .formatted(1 + ids.indexOf(forms.found().getFirst().id())));
               }
+              forms.found().forEach(form -> form.requireHeldAlike(ids));
               Stream<String> others = forms.found().stream().map(OtherCase::knownAs).distinct();
               return new Chosen(
                   Stream.concat(ids.stream(), others).toList(), forms.partial(), early);

@@ -8,15 +8,22 @@ import io.shredlog.env.Repeat;
 import io.shredlog.erasureapi.ErasureRoutes.OtherCase;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeyInspector;
+import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -25,7 +32,7 @@ import java.util.stream.Stream;
  * slices: no worker is held for long, and the guesses are garbage before a collection has to copy
  * them.
  */
-record FormSearch(NodeContext node, People people, KeyInspector keys) {
+public record FormSearch(NodeContext node, People people, KeyInspector keys) {
   private static final int MOST_CASES = 100_000;
   private static final int MOST_CASES_OF_ONE = 4096;
   private static final int LEAST_IDS_A_SLICE = 1024;
@@ -39,14 +46,30 @@ record FormSearch(NodeContext node, People people, KeyInspector keys) {
   private static final int MOST_SLICES_AT_ONCE = 16;
 
   /** The other forms that aren't listed. It is partial if a key shard did not answer. */
-  record Forms(List<OtherCase> found, boolean partial) {}
+  public record Forms(List<OtherCase> found, boolean partial) {}
 
-  CompletableFuture<Forms> otherForms(List<String> ids) {
+  /** One of a guess's key ids. */
+  private record Guess(OtherCase form, KeyId key) {}
+
+  /** A search for forms that have a key for any purpose. */
+  public static FormSearch of(NodeContext node, KeyInspector keys) {
+    var ledger = new LedgerClient(node);
+    return new FormSearch(node, new People(node, ledger), new PurposeKeys(node, ledger, keys));
+  }
+
+  public CompletableFuture<Forms> otherForms(List<String> ids) {
+    return people
+        .hasher()
+        .thenComposeAsync(hasher -> otherForms(hasher, ids), people.workers())
+        .thenCompose(this::withHolds);
+  }
+
+  private CompletableFuture<Forms> otherForms(PersonHasher hasher, List<String> ids) {
     Set<String> listed = ids.stream().map(id -> new PersonId(id).text()).collect(toSet());
     int mostCases = Math.min(MOST_CASES_OF_ONE, MOST_CASES / ids.size());
     int size = Math.max(LEAST_IDS_A_SLICE, IDS_A_SLICE_AND_SHARD * node.settings().keyShards());
     List<Integer> starts = Stream.iterate(0, at -> at < ids.size(), at -> at + size).toList();
-    var found = new ConcurrentSkipListMap<Integer, List<OtherCase>>();
+    var found = new ConcurrentSkipListMap<Integer, List<Guess>>();
     var partial = new AtomicBoolean();
     return Repeat.forEach(
             node.env().threads().live(),
@@ -57,33 +80,67 @@ record FormSearch(NodeContext node, People people, KeyInspector keys) {
                 return Futures.done();
               }
               List<String> slice = ids.subList(start, Math.min(ids.size(), start + size));
-              return withKeys(guesses(slice, listed, mostCases))
+              List<Guess> guesses = guesses(hasher, slice, listed, mostCases);
+              if (guesses.isEmpty()) {
+                return Futures.done();
+              }
+              return keys.inspectIfAble(KeyIds.of(guesses.stream().map(Guess::key).toList()))
                   .thenAccept(
-                      forms -> {
-                        found.put(start, forms.found);
-                        partial.compareAndSet(false, forms.partial);
+                      has -> {
+                        found.put(
+                            start, those(guesses, guess -> has[guess] == KeyInspector.HAS_KEY));
+                        partial.compareAndSet(false, has[has.length - 1] == KeyInspector.UNKNOWN);
                       });
             })
-        .thenCombine(
+        .thenCombineAsync(
             notAskedFor(texts(ids, listed)),
             (_, texts) ->
                 new Forms(
-                    Stream.concat(found.values().stream().flatMap(List::stream), texts.stream())
+                    Stream.concat(
+                            unreached(
+                                hasher,
+                                ids,
+                                found.values().stream().flatMap(List::stream).toList()),
+                            texts.stream())
                         .distinct()
                         .toList(),
-                    partial.get()));
+                    partial.get()),
+            people.workers());
   }
 
-  private static List<OtherCase> guesses(List<String> ids, Set<String> listed, int mostCases) {
-    var guesses = new ArrayList<OtherCase>();
+  /** Each key id is looked up once, for the first guess that has it. */
+  private static List<Guess> guesses(
+      PersonHasher hasher, List<String> ids, Set<String> listed, int mostCases) {
+    var guesses = new ArrayList<Guess>();
     for (String id : ids) {
+      var seen = new HashSet<>(keyIdsOf(hasher, id));
       for (String other : OtherForms.of(id, mostCases)) {
         if (!listed.contains(new PersonId(other).text())) {
-          guesses.add(new OtherCase(id, other));
+          for (KeyId key : keyIdsOf(hasher, other)) {
+            if (seen.add(key)) {
+              guesses.add(new Guess(new OtherCase(id, other), key));
+            }
+          }
         }
       }
     }
     return guesses;
+  }
+
+  private static List<KeyId> keyIdsOf(PersonHasher hasher, String id) {
+    var keys = new ArrayList<KeyId>();
+    People.addKeyIds(hasher, new PersonId(id), keys);
+    return keys;
+  }
+
+  /** The forms with a key that no listed id has too. */
+  private static Stream<OtherCase> unreached(
+      PersonHasher hasher, List<String> ids, List<Guess> found) {
+    Set<KeyId> left = found.stream().map(Guess::key).collect(Collectors.toCollection(HashSet::new));
+    for (int id = 0; id < ids.size() && !left.isEmpty(); id++) {
+      keyIdsOf(hasher, ids.get(id)).forEach(left::remove);
+    }
+    return found.stream().filter(guess -> left.contains(guess.key)).map(Guess::form);
   }
 
   private static List<OtherCase> texts(List<String> ids, Set<String> listed) {
@@ -96,22 +153,40 @@ record FormSearch(NodeContext node, People people, KeyInspector keys) {
     return texts;
   }
 
-  private CompletableFuture<Forms> withKeys(List<OtherCase> guesses) {
-    if (guesses.isEmpty()) {
-      return CompletableFuture.completedFuture(new Forms(List.of(), false));
-    }
-    List<PersonId> spellings =
-        guesses.stream().map(guess -> new PersonId(guess.knownAs())).toList();
+  private CompletableFuture<Forms> withHolds(Forms forms) {
+    var marked = new ArrayList<OtherCase>();
+    return Repeat.forEach(
+            people.workers(),
+            forms.found.stream().gather(Gatherers.windowFixed(ErasureRoutes.MOST_IDS / 2)).toList(),
+            some -> withHolds(some).thenAccept(marked::addAll))
+        .thenApply(_ -> new Forms(marked, forms.partial));
+  }
+
+  private CompletableFuture<List<OtherCase>> withHolds(List<OtherCase> forms) {
     return people
-        .hasher()
-        .thenComposeAsync(
-            h -> keys.inspectIfAble(KeyIds.of(spellings.stream().map(h::hash).toList())),
-            node.env().threads().live())
-        .thenApply(
-            has ->
-                new Forms(
-                    those(guesses, guess -> has[guess] == KeyInspector.HAS_KEY),
-                    has[has.length - 1] == KeyInspector.UNKNOWN));
+        .name(forms.stream().flatMap(form -> Stream.of(form.id(), form.knownAs())).toList())
+        .thenCompose(
+            pairs ->
+                people
+                    .find(pairs)
+                    .thenApply(
+                        found ->
+                            IntStream.range(0, forms.size())
+                                .mapToObj(
+                                    n ->
+                                        (isHeldApart(pairs, found, 2 * n, 2 * n + 1)
+                                                || isHeldApart(pairs, found, 2 * n + 1, 2 * n))
+                                            ? new OtherCase(
+                                                forms.get(n).id(), forms.get(n).knownAs(), true)
+                                            : forms.get(n))
+                                .toList()));
+  }
+
+  private static boolean isHeldApart(
+      People.Named pairs, LedgerQueries.Found found, int held, int free) {
+    return pairs.held(held, found)
+        && !pairs.held(free, found)
+        && pairs.state(free, found) != ErasureState.ERASED;
   }
 
   // No binary key is ever named by these ids, so their text counts before it has a key.
@@ -132,7 +207,7 @@ record FormSearch(NodeContext node, People people, KeyInspector keys) {
                                 t -> !named.state(t, found).reached(ErasureState.ACCEPTED))));
   }
 
-  private static List<OtherCase> those(List<OtherCase> forms, IntPredicate wanted) {
+  private static <T> List<T> those(List<T> forms, IntPredicate wanted) {
     return IntStream.range(0, forms.size()).filter(wanted).mapToObj(forms::get).toList();
   }
 }

@@ -70,7 +70,13 @@ record MoveGuard(People people, PurposeView purposes) {
         "no hold was released, since an erasure waits for it",
         (entries, id, key) ->
             entries.waitsForRelease(id, key)
-                || (entries.waitsForRelease(id, KeyMove.OWN) && !purposes.keeps(key)));
+                || (entries.waitsForRelease(id, KeyMove.OWN)
+                    && !isKeptAtRelease(entries, id, key)));
+  }
+
+  private boolean isKeptAtRelease(Entries entries, int id, String key) {
+    List<String> kept = entries.of(KeyMove.OWN).purposesOf(id).keptAtRelease();
+    return kept == null ? purposes.keeps(key) : kept.contains(key);
   }
 
   private CompletableFuture<Void> check(People.Named named, String outcome, Request request) {

@@ -1,7 +1,9 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.PurposeNames;
 import io.shredlog.cluster.Releases;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
@@ -12,6 +14,7 @@ import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Command.Notice;
 import io.shredlog.keeper.ledger.Command.Spelling;
 import io.shredlog.keeper.ledger.LedgerCalls;
+import io.shredlog.keeper.ledger.Purposes;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -121,7 +124,8 @@ public final class Notices {
     if (last.isEmpty()) {
       throw Refusal.of(doubt);
     }
-    return PurposeKeys.kept(node, ledger)
+    return PurposeView.settings(ledger)
+        .thenApply(all -> all.stream().filter(Purposes.Setting::isKept).toList())
         .thenApply(
             kept -> {
               if (!kept.isEmpty()) {
@@ -148,9 +152,12 @@ public final class Notices {
               var notice =
                   new Notice(secret, nonce, Crypto.encrypt(key, nonce, UNBOUND, plaintext));
               // A keeper of an earlier release would drop the time, and its state would differ.
-              Long agreed = Releases.allows(node.metadata().image(), Release.V0_4) ? now : null;
+              Image image = node.metadata().image();
+              Long agreed = Releases.allows(image, Release.V0_4) ? now : null;
+              boolean perPerson =
+                  Releases.allows(image, Release.V0_5) && image.sizeOf(PurposeNames.TABLE) > 0;
               return CompletableFuture.completedFuture(
-                  new Context(notice, unsealedHistory(), null, agreed));
+                  new Context(notice, unsealedHistory(), null, agreed, perPerson ? true : null));
             },
             node.env().threads().live());
   }

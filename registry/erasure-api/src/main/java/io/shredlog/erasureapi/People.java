@@ -18,6 +18,7 @@ import io.shredlog.sealing.PersonId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -332,13 +333,7 @@ public final class People {
       for (PersonId form : formsOf(ids.get(person))) {
         int first = keys.size();
         forms.add(form.text());
-        List<KeyId> more = hasher.furtherIds(form);
-        further.set(keys.size(), keys.size() + more.size());
-        keys.addAll(more);
-        if (form.hasCase()) {
-          keys.add(hasher.hashInLowerCase(form));
-        }
-        keys.add(hasher.hash(form));
+        further.set(first, first + addKeyIds(hasher, form, keys));
         // Earlier releases knew only the id as given, and the whole number that it begins with.
         if (!requested.isEmpty()
             || (!given.startsWith(form.text()) && given.equals(parse(typed.get(person)).text()))) {
@@ -348,6 +343,17 @@ public final class People {
       starts[person + 1] = keys.size();
     }
     return new Named(typed, ids, forms, starts, KeyIds.of(keys), further);
+  }
+
+  /** Adds every key id that a stream may have for one form, and says how many are further ones. */
+  static int addKeyIds(PersonHasher hasher, PersonId form, Collection<KeyId> keys) {
+    List<KeyId> further = hasher.furtherIds(form);
+    keys.addAll(further);
+    if (form.hasCase()) {
+      keys.add(hasher.hashInLowerCase(form));
+    }
+    keys.add(hasher.hash(form));
+    return further.size();
   }
 
   private static List<PersonId> formsOf(@Nullable String text) {

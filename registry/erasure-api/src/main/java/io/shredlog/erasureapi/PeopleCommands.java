@@ -4,6 +4,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.People.Named;
+import io.shredlog.keeper.KeyInspector;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.Command.Spelling;
@@ -11,12 +12,16 @@ import io.shredlog.keeper.ledger.Holds;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.Standing;
+import io.shredlog.keeper.ledger.Terms;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -55,8 +60,44 @@ record PeopleCommands(NodeContext node, LedgerClient ledger, People people, Noti
     }
   }
 
-  CompletableFuture<Done> erase(Named named, Holds.Asker asker, PurposeKeys keys) {
-    return inParts(named.parts(IDS_PER_COMMAND), part -> erasePart(part, asker, keys));
+  CompletableFuture<Done> erase(Named named, Holds.Asker asker, KeyInspector keys) {
+    return PurposeView.read(node, ledger)
+        .thenCompose(
+            view ->
+                new MoveGuard(people, view)
+                    .checkErasure(named, asker.purpose())
+                    .thenCompose(_ -> unused(named, asker, keys, view)))
+        .thenCompose(
+            unused -> {
+              var sent = new AtomicInteger();
+              return inParts(
+                  named.parts(IDS_PER_COMMAND),
+                  part ->
+                      erasePart(
+                          part, asker, slice(unused, sent.getAndAdd(part.count()), part.count())));
+            });
+  }
+
+  private CompletableFuture<Map<String, BitSet>> unused(
+      Named named, Holds.Asker asker, KeyInspector keys, PurposeView view) {
+    Terms terms = asker.terms();
+    return asker.purpose() != null
+        ? CompletableFuture.completedFuture(Map.of())
+        : new UnusedPurposes(
+                people, keys, view, named, terms == null ? null : terms.keepUntilMillis())
+            .find();
+  }
+
+  private static Map<String, long[]> slice(Map<String, BitSet> unused, int first, int count) {
+    var slice = new TreeMap<String, long[]>();
+    unused.forEach(
+        (purpose, bits) -> slice.put(purpose, bits.get(first, first + count).toLongArray()));
+    return slice;
+  }
+
+  /** Whether a list takes several commands, so that no one position stands for all of it. */
+  static boolean isSplit(Named named) {
+    return named.ids().size() > IDS_PER_COMMAND;
   }
 
   private static CompletableFuture<Done> inParts(
@@ -81,27 +122,24 @@ record PeopleCommands(NodeContext node, LedgerClient ledger, People people, Noti
     return done;
   }
 
-  private CompletableFuture<Done> erasePart(Named named, Holds.Asker asker, PurposeKeys keys) {
-    CompletableFuture<Map<String, long[]>> found =
-        asker.purpose() == null ? keys.unused(named) : CompletableFuture.completedFuture(Map.of());
-    return found.thenCompose(
-        unused ->
-            notices
-                .contextFor(named.forms())
-                .thenCompose(
-                    context ->
-                        erase(
-                            named,
-                            Map.of(),
-                            spellings ->
-                                new Command.ErasePeople(
-                                    named.grouped(),
-                                    asker.ref(),
-                                    asker.principal(),
-                                    context,
-                                    spellings,
-                                    asker.terms(),
-                                    unused.isEmpty() ? null : unused))));
+  private CompletableFuture<Done> erasePart(
+      Named named, Holds.Asker asker, Map<String, long[]> unused) {
+    return notices
+        .contextFor(named.forms())
+        .thenCompose(
+            context ->
+                erase(
+                    named,
+                    Map.of(),
+                    spellings ->
+                        new Command.ErasePeople(
+                            named.grouped(),
+                            asker.ref(),
+                            asker.principal(),
+                            context,
+                            spellings,
+                            asker.terms(),
+                            unused.isEmpty() ? null : unused)));
   }
 
   // Only the ledger knows who is held at the commit, so it says whose spellings it must keep.

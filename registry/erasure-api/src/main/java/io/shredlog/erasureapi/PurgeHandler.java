@@ -16,6 +16,18 @@ record PurgeHandler(NodeContext node, NotedConsumers notes) {
     admin.serve(ConsumerRoutes.PURGED, (_, asked) -> purged(asked.name()).thenApply(_ -> asked));
   }
 
+  /** Says whether the consumer is one whose commits a receipt goes by. */
+  private CompletableFuture<Boolean> noteRebuilt(String name) {
+    return Purges.uncommitted(notes, node.streams().restoreGuard(), node.metadata()::latest)
+        .thenCompose(
+            purges ->
+                purges.knows(name)
+                        || purges.told().containsKey(name)
+                        || purges.missed().containsKey(name)
+                    ? notes.noteRebuilt(name).thenApply(_ -> purges.confirming().contains(name))
+                    : CompletableFuture.completedFuture(false));
+  }
+
   /** It answers once no node goes by the deleted notes, so that any later read is noted afresh. */
   private CompletableFuture<Void> purged(String name) {
     Metadata metadata = node.metadata();
@@ -26,6 +38,7 @@ record PurgeHandler(NodeContext node, NotedConsumers notes) {
                 Recipients.of(image).contains(name)
                     ? metadata.update(tx -> Recipients.purged(tx, name)).thenApply(_ -> true)
                     : CompletableFuture.completedFuture(false))
+        .thenCompose(known -> noteRebuilt(name).thenApply(noted -> known || noted))
         .thenCompose(known -> notes.forget(name).thenApply(noted -> known || noted))
         .thenCompose(
             known ->

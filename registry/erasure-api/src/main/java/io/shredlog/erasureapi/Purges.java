@@ -11,6 +11,9 @@ import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.env.Nothing;
 import io.shredlog.keeper.NotedConsumers;
 import io.shredlog.keeper.NotedConsumers.Span;
+import io.shredlog.keeper.NotedConsumers.Told;
+import io.shredlog.keeper.ledger.Erasures;
+import io.shredlog.keeper.ledger.Erasures.Story;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,9 +33,13 @@ import java.util.stream.Stream;
  * @param readThrough every group on the topic, and every consumer that was given personal data
  * @param confirming those that are declared to commit only once they have purged
  * @param missed where ids expired before each had read them, so that no commit counts
+ * @param told from where each has been there to read ids before they expired
  */
 public record Purges(
-    SortedMap<String, Long> readThrough, Set<String> confirming, Map<String, Span> missed) {
+    SortedMap<String, Long> readThrough,
+    Set<String> confirming,
+    Map<String, Span> missed,
+    Map<String, Told> told) {
   /** The erasure topic. */
   public static final String TOPIC = "shredlog-erasures";
 
@@ -52,13 +59,27 @@ public record Purges(
                         rows ->
                             restores
                                 .drillReaders(rows)
-                                .thenCombine(
-                                    notes.missed(),
-                                    (drilled, missed) -> of(rows, served, drilled, missed))));
+                                .thenCompose(
+                                    drilled ->
+                                        notes
+                                            .missed()
+                                            .thenCompose(
+                                                missed ->
+                                                    notes
+                                                        .told()
+                                                        .thenApply(
+                                                            told ->
+                                                                of(
+                                                                    rows, served, drilled, missed,
+                                                                    told))))));
   }
 
   private static Purges of(
-      Rows rows, Set<String> served, Set<String> drilled, Map<String, Span> missed) {
+      Rows rows,
+      Set<String> served,
+      Set<String> drilled,
+      Map<String, Span> missed,
+      Map<String, Told> told) {
     var read = new TreeMap<String, Long>();
     Stream.of(served, drilled, Recipients.of(rows))
         .flatMap(Set::stream)
@@ -68,7 +89,7 @@ public record Purges(
             .filter(consumer -> consumer.habits().commitConfirmsPurge())
             .map(ConsumerInfo::name)
             .collect(Collectors.toSet());
-    return new Purges(read, confirming, missed);
+    return new Purges(read, confirming, missed, told);
   }
 
   /** The same, with the groups' commits as they are now. */
@@ -86,21 +107,21 @@ public record Purges(
                   read.put(committed.group(), committed.offset());
                 }
               }
-              return new Purges(read, confirming, missed);
+              return new Purges(read, confirming, missed, told);
             });
   }
 
-  public List<String> confirmed(Span people) {
-    return names(name -> hasRead(name, people) && confirming.contains(name));
+  public List<String> confirmed(Story request) {
+    return names(name -> hasRead(name, request) && confirming.contains(name));
   }
 
-  public List<String> unconfirmed(Span people) {
-    return names(name -> !hasRead(name, people) || !confirming.contains(name));
+  public List<String> unconfirmed(Story request) {
+    return names(name -> !hasRead(name, request) || !confirming.contains(name));
   }
 
   /** The unconfirmed that have read those notices, and whose commits say no more than that. */
-  public List<String> notified(Span people) {
-    return names(name -> hasRead(name, people) && !confirming.contains(name));
+  public List<String> notified(Story request) {
+    return names(name -> hasRead(name, request) && !confirming.contains(name));
   }
 
   /** Those that have not committed as far as a position. */
@@ -123,10 +144,49 @@ public record Purges(
     return changed;
   }
 
-  private boolean hasRead(String name, Span people) {
+  /** Whose notes of what they were told would change in the same case. */
+  public SortedMap<String, Told> toldIfExpired(Span notices) {
+    var changed = new TreeMap<String, Told>();
+    for (Set<String> names : List.of(readThrough.keySet(), confirming, told.keySet())) {
+      for (String name : names) {
+        Told before = told.getOrDefault(name, Told.NOTHING);
+        boolean wasThere = before.after() != Told.NOTHING.after();
+        if (knows(name) != wasThere) {
+          changed.put(
+              name,
+              new Told(wasThere ? Told.NOTHING.after() : notices.after(), before.purgedThrough()));
+        }
+      }
+    }
+    return changed;
+  }
+
+  /** Whether an expiry would note what a consumer misses. */
+  boolean knows(String name) {
+    return readThrough.containsKey(name) || confirming.contains(name);
+  }
+
+  private boolean hasRead(String name, Story request) {
+    long through =
+        request
+            .marks()
+            .mapToLong(Erasures.Mark::through)
+            .reduce(request.run().through(), Math::max);
     Span lost = missed.get(name);
-    return readThrough.getOrDefault(name, 0L) >= people.through()
-        && (lost == null || !lost.overlaps(people));
+    return readThrough.getOrDefault(name, 0L) >= through
+        && (lost == null || !lost.overlaps(new Span(request.run().after(), through)))
+        && request.sequels().stream()
+            .allMatch(sequel -> canPurge(told.getOrDefault(name, Told.NOTHING), sequel));
+  }
+
+  /** The notice of a keep's end has no id, and only points to the person's own. */
+  private static boolean canPurge(Told told, Erasures.Sequel sequel) {
+    Long namedAfter = sequel.namedAfter();
+    Erasures.Mark erased = sequel.erased();
+    return namedAfter == null
+        || erased == null
+        || told.after() <= namedAfter
+        || told.purgedThrough() >= erased.through();
   }
 
   private List<String> names(Predicate<String> which) {

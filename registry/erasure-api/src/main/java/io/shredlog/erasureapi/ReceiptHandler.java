@@ -13,7 +13,6 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.env.Words;
-import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.KeyInspector;
 import io.shredlog.keeper.NotedConsumers;
@@ -29,7 +28,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -74,9 +72,14 @@ public final class ReceiptHandler {
    * @param unfinished how many requests have no receipt because they haven't got that far
    * @param repeat whether the first receipt is for the reference's people whom other requests had
    *     erased already
+   * @param repeats how many of the first are, if several are: each purpose has its own
    */
   public record Issued(
-      List<Receipt> receipts, int unfinished, @Nullable Long next, boolean repeat) {}
+      List<Receipt> receipts,
+      int unfinished,
+      @Nullable Long next,
+      boolean repeat,
+      @Nullable Integer repeats) {}
 
   public record PublicKey(String publicKey) {}
 
@@ -84,7 +87,12 @@ public final class ReceiptHandler {
   private record Subject(Story story, @Nullable KeyIds ids) {}
 
   private record Issuer(
-      String registry, byte[] seed, Purges purges, Standing copies, List<String> anonymous) {}
+      String registry,
+      byte[] seed,
+      Purges purges,
+      Standing copies,
+      List<String> anonymous,
+      DestroyedKeys keys) {}
 
   /** What lists the plaintext copies, read after the requests were seen to be key-destroyed. */
   private record Standing(Image image, LedgerQueries.Progress progress) {}
@@ -126,9 +134,7 @@ public final class ReceiptHandler {
   private CompletableFuture<Issued> issue(
       Wanted wanted, long through, LedgerQueries.Reference reference, LedgerQueries.Stories page) {
     var asked = new ArrayList<Subject>();
-    if (reference.repeated() != null) {
-      asked.add(new Subject(reference.repeated().story(), reference.repeated().ids()));
-    }
+    reference.repeats().forEach(repeat -> asked.add(new Subject(repeat.story(), repeat.ids())));
     page.stories().stream()
         .filter(story -> story.run().after() < through && story.run().termsInForce().isRequest())
         .filter(story -> wanted.ref() == null || wanted.ref().equals(story.run().ref()))
@@ -140,8 +146,11 @@ public final class ReceiptHandler {
             .toList();
     int unfinished = asked.size() - due.size() + (reference.anyKept() ? 1 : 0);
     Long next = page.next() != null && page.next() < through ? page.next() : null;
-    boolean repeat = !due.isEmpty() && due.getFirst().ids != null;
-    return receipts(due).thenApply(receipts -> new Issued(receipts, unfinished, next, repeat));
+    int repeats = (int) due.stream().filter(one -> one.ids != null).count();
+    return receipts(due)
+        .thenApply(
+            receipts ->
+                new Issued(receipts, unfinished, next, repeats > 0, repeats > 1 ? repeats : null));
   }
 
   private CompletableFuture<List<Receipt>> receipts(List<Subject> due) {
@@ -167,13 +176,21 @@ public final class ReceiptHandler {
                 new NotedConsumers(ledger), node.streams().restoreGuard(), node.metadata()::latest)
             .thenCompose(known -> known.withCommits(node));
     var copies = node.metadata().latest().thenCombine(ledger.progress(), Standing::new);
-    return ledger
-        .secret(SIGNING_SECRET)
-        .thenCompose(
-            seed ->
-                purges.thenCombine(
-                    copies,
-                    (p, c) -> new Issuer(identity.registryId(), seed, p, c, anonymousIn(c.image))));
+    var counter =
+        PurposeView.settings(ledger)
+            .thenApply(all -> all.stream().map(one -> new Purpose(one.name())).toList())
+            .thenApply(all -> new DestroyedKeys(ledger, new People(node, ledger), keys, all));
+    var seed = ledger.secret(SIGNING_SECRET);
+    return CompletableFuture.allOf(purges, copies, counter, seed)
+        .thenApply(
+            _ ->
+                new Issuer(
+                    identity.registryId(),
+                    seed.resultNow(),
+                    purges.resultNow(),
+                    copies.resultNow(),
+                    anonymousIn(copies.resultNow().image),
+                    counter.resultNow()));
   }
 
   private static List<String> anonymousIn(Image image) {
@@ -198,60 +215,11 @@ public final class ReceiptHandler {
   private CompletableFuture<Receipt> receipt(Issuer issuer, Subject subject) {
     Story story = subject.story;
     return (subject.ids == null
-            ? countDestroyedKeys(story, story.run().after())
-            : countDestroyedKeys(story, subject.ids))
+            ? issuer.keys.count(story.run())
+            : issuer.keys.count(story.run(), subject.ids))
         .thenApplyAsync(
             count -> Receipt.sign(statement(issuer, story, count), issuer.seed),
             node.env().threads().bulk());
-  }
-
-  // The shards are asked afresh, so that nothing is signed on the ledger's word alone.
-  private CompletableFuture<Long> countDestroyedKeys(Story story, long after) {
-    long through = story.run().through();
-    if (after >= through) {
-      return CompletableFuture.completedFuture(0L);
-    }
-    return ledger
-        .erasureEntries(after, through)
-        .thenCompose(
-            batch ->
-                countDestroyedKeys(story, idsOf(batch))
-                    .thenCompose(
-                        n -> countDestroyedKeys(story, batch.through()).thenApply(m -> n + m)));
-  }
-
-  /** Those of some ids, and of their purposes that were kept and have gone. */
-  private CompletableFuture<Long> countDestroyedKeys(Story story, KeyIds ids) {
-    var gone = new TreeSet<String>();
-    story.sequels().forEach(sequel -> gone.add(sequel.kept().purpose()));
-    story.kept().forEach(kept -> gone.remove(kept.purpose()));
-    return Futures.all(
-            Stream.concat(Stream.of(ids), gone.stream().map(name -> new Purpose(name).idsOf(ids)))
-                .map(keys::inspect)
-                .toList())
-        .thenApply(all -> all.stream().mapToLong(ReceiptHandler::countPunctured).sum());
-  }
-
-  private static long countPunctured(byte[] answers) {
-    long punctured = 0;
-    for (byte answer : answers) {
-      if (answer == KeyInspector.HAS_KEY) {
-        throw Refusal.conflict(
-            "A key shard can still unwrap an erased person's key, so no receipt is issued. Report"
-                + " this as a fault.");
-      }
-      punctured += answer == KeyInspector.KEY_PUNCTURED ? 1 : 0;
-    }
-    return punctured;
-  }
-
-  private static KeyIds idsOf(ErasureEntries batch) {
-    long[] ids = new long[2 * batch.size()];
-    for (int i = 0; i < batch.size(); i++) {
-      ids[2 * i] = batch.hi(i);
-      ids[2 * i + 1] = batch.lo(i);
-    }
-    return new KeyIds(ids);
   }
 
   private Receipt.Statement statement(Issuer issuer, Story story, long keysDestroyed) {
@@ -272,12 +240,9 @@ public final class ReceiptHandler {
     if (unsealed && erased != null) {
       destroyed.add("their plaintext" + scope + ", in every copy that is not written off");
     }
-    var people =
-        new NotedConsumers.Span(
-            run.after(), Math.max(run.through(), finished == null ? 0 : finished.through()));
     // A command of an earlier release would drop the member, and so spoil the signature.
     List<String> notified =
-        Releases.allows(image, Release.V0_4) ? issuer.purges.notified(people) : List.of();
+        Releases.allows(image, Release.V0_4) ? issuer.purges.notified(story) : List.of();
     List<String> declared = declaredNoPersonalData(image);
     return new Receipt.Statement(
         Receipt.versionOf(
@@ -303,8 +268,8 @@ public final class ReceiptHandler {
         erased == null
             ? Copies.writtenOff(image, run.through())
             : story.marks().flatMap(mark -> mark.writtenOff().stream()).distinct().toList(),
-        issuer.purges.confirmed(people),
-        issuer.purges.unconfirmed(people),
+        issuer.purges.confirmed(story),
+        issuer.purges.unconfirmed(story),
         notified.isEmpty() ? null : notified,
         erased == null ? true : null,
         erased == null ? Copies.outstanding(image, issuer.copies.progress, run.through()) : null,

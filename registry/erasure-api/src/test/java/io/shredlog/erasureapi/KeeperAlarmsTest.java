@@ -71,6 +71,17 @@ class KeeperAlarmsTest {
   }
 
   @Test
+  void soDoesOneThatAKeeperDatedInTheFuture() {
+    registry.enrol("ada");
+    var leader = registry.cluster.machine(registry.leader());
+    withhold("keeper.deposit");
+    leader.jumpWallClock(Duration.ofDays(30));
+    registry.erase(ErasureState.ACCEPTED, "ada");
+    leader.jumpWallClock(Duration.ofDays(-30));
+    expect("erasure-delayed");
+  }
+
+  @Test
   void aNewLeaderGetsNoShares() {
     registry.enrol("ada");
     withhold("keeper.share");

@@ -24,6 +24,10 @@ class LateFormsTest {
     registry.enrol("ada");
     registry.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff("x", "shredded"));
 
+    var wait =
+        new ErasureRoutes.Wait(registry.show("Ada").people().getFirst().position(), ERASED, null);
+    assertThat(registry.call(ErasureRoutes.WAIT, wait))
+        .hasFieldOrPropertyWithValue("historyUnsealed", true);
     var again = new ErasureRoutes.Erase(List.of("Ada"), null, ERASED);
     assertThatThrownBy(() -> registry.call(ErasureRoutes.ERASE, again))
         .hasMessageContaining("another form");

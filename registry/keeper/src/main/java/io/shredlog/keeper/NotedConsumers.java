@@ -16,6 +16,8 @@ public record NotedConsumers(Ledger ledger) {
   private static final String SERVED = Ledger.REVOCATION_NOTES + "served/";
 
   private static final String MISSED = "missed-notices/";
+  private static final String TOLD = "told-notices/";
+  private static final Codec<Told> TOLD_NOTE = Codec.cbor(Told.class);
   private static final byte[] PRESENT = {1};
   private static final Codec<Span> SPAN = Codec.cbor(Span.class);
 
@@ -29,6 +31,26 @@ public record NotedConsumers(Ledger ledger) {
     public Span and(Span other) {
       return new Span(Math.min(after, other.after), Math.max(through, other.through));
     }
+  }
+
+  /**
+   * What a consumer can know of people whose ids have expired, and whose kept values it could still
+   * read.
+   *
+   * @param after it has been there at the expiry of every id after this position
+   * @param purgedThrough it has no values of the keys that were destroyed through this position
+   */
+  public record Told(long after, long purgedThrough) {
+    public static final Told NOTHING = new Told(Long.MAX_VALUE, 0);
+  }
+
+  public CompletableFuture<Void> noteTold(String name, Told told) {
+    return ledger.note(
+        TOLD + name, told.equals(Told.NOTHING) ? new byte[0] : TOLD_NOTE.encode(told));
+  }
+
+  public CompletableFuture<Map<String, Told>> told() {
+    return decoded(TOLD, TOLD_NOTE);
   }
 
   /** Notes a consumer that is about to be given personal data. */
@@ -51,16 +73,41 @@ public record NotedConsumers(Ledger ledger) {
   }
 
   public CompletableFuture<Map<String, Span>> missed() {
-    return byName(MISSED)
+    return decoded(MISSED, SPAN);
+  }
+
+  private <T> CompletableFuture<Map<String, T>> decoded(String prefix, Codec<T> codec) {
+    return byName(prefix)
         .thenApply(
             notes -> {
-              Map<String, Span> spans = new TreeMap<>();
-              notes.forEach((name, note) -> spans.put(name, SPAN.decode(note)));
-              return spans;
+              Map<String, T> all = new TreeMap<>();
+              notes.forEach((name, note) -> all.put(name, codec.decode(note)));
+              return all;
             });
   }
 
-  /** Deletes both of a consumer's notes, and says whether it had either. */
+  /**
+   * Notes that a consumer has rebuilt its copy. That has whatever is still kept, also of the people
+   * whose ids it missed, so call this before {@link #forget}.
+   */
+  public CompletableFuture<Void> noteRebuilt(String name) {
+    return ledger
+        .keyDestroyedThrough()
+        .thenCompose(
+            through ->
+                told()
+                    .thenCombine(
+                        missed(),
+                        (told, missed) ->
+                            new Told(
+                                Math.max(
+                                    told.getOrDefault(name, Told.NOTHING).after,
+                                    missed.getOrDefault(name, new Span(0, 0)).through),
+                                through)))
+        .thenCompose(told -> noteTold(name, told));
+  }
+
+  /** Deletes the notes of what a consumer was served and missed, and says whether it had either. */
   public CompletableFuture<Boolean> forget(String name) {
     List<CompletableFuture<Boolean>> found =
         Stream.of(SERVED + name, MISSED + name).map(this::delete).toList();

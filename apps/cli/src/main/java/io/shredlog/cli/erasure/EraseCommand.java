@@ -123,6 +123,9 @@ final class EraseCommand extends ClusterCommand {
     if (otherForms == OtherForms.INCLUDE && !others.isEmpty()) {
       others.forEach(
           other -> say("Including '%s' for '%s'.".formatted(other.knownAs(), other.id())));
+      for (OtherCase other : others) {
+        other.requireHeldAlike(ids);
+      }
       ids =
           Stream.concat(ids.stream(), others.stream().map(OtherCase::knownAs)).distinct().toList();
       preview = preview(IdOptions.batches(ids), "Nobody was erased.");

@@ -39,9 +39,10 @@ final class HoldCommands {
 
     @Override
     protected void run() throws IOException {
+      List<String> all = people.read(this::say);
       HoldsChanged changed =
           sum(
-              people.read(this::say),
+              all,
               ids ->
                   client()
                       .callPatiently(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(ids, ref)));
@@ -57,10 +58,28 @@ final class HoldCommands {
             "Stream '%s' has no policy, so nobody can tell whose its events are, and its retention waits for the release of every hold. See `shredlog migrate run %<s`."
                 .formatted(stream));
       }
+      nameOtherForms(all);
       if (changed.erasing() > 0) {
         throw Refusal.conflict(
             "It is too late for %s, whose erasure was already accepted. See `shredlog erasure show ID`."
                 .formatted(EraseCommand.count(changed.erasing())));
+      }
+    }
+
+    /** The holds are placed by now, so a search that fails doesn't fail the command. */
+    private void nameOtherForms(List<String> all) {
+      try {
+        for (List<String> ids : IdOptions.batches(all)) {
+          client().call(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(ids)).otherCase().stream()
+              .filter(form -> Boolean.TRUE.equals(form.heldApart()))
+              .forEach(
+                  form ->
+                      say(
+                          "'%s' has another form, '%s'. If that is the same person, hold it too."
+                              .formatted(form.id(), form.knownAs())));
+        }
+      } catch (Refusal refusal) {
+        say("The ids were not searched for other forms. " + refusal.getMessage());
       }
     }
   }

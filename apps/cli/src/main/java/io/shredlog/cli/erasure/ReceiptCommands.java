@@ -16,6 +16,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -50,7 +51,7 @@ final class ReceiptCommands {
     private boolean interim;
 
     private final TreeMap<Long, Receipt> byLastPosition = new TreeMap<>();
-    private @Nullable Receipt repeat;
+    private final List<Receipt> repeats = new ArrayList<>();
     private int unfinished;
 
     @Override
@@ -61,9 +62,7 @@ final class ReceiptCommands {
         fetch(0, Long.MAX_VALUE);
       }
       var receipts = new ArrayList<>(byLastPosition.values());
-      if (repeat != null) {
-        receipts.add(repeat);
-      }
+      receipts.addAll(repeats);
       if (out != null) {
         Files.createDirectories(out);
         for (Receipt receipt : receipts) {
@@ -93,7 +92,7 @@ final class ReceiptCommands {
       Receipt.Statement statement = receipt.statement();
       return (statement.interim() == null ? "receipt-" : "interim-receipt-")
           + statement.firstPosition()
-          + (receipt.equals(repeat) ? "-" + statement.acceptedAt().replaceAll("\\D", "") : "")
+          + (repeats.contains(receipt) ? "-" + statement.acceptedAt().replaceAll("\\D", "") : "")
           + (statement.kept() == null ? "" : "-in-part")
           + ".json";
     }
@@ -124,11 +123,10 @@ final class ReceiptCommands {
                 .call(
                     ReceiptHandler.RECEIPTS,
                     new ReceiptHandler.Wanted(after, through, ref, interim));
-        if (page.repeat()) {
-          repeat = page.receipts().getFirst();
-        }
+        int repeated = Objects.requireNonNullElse(page.repeats(), page.repeat() ? 1 : 0);
+        repeats.addAll(page.receipts().subList(0, repeated));
         page.receipts().stream()
-            .skip(page.repeat() ? 1 : 0)
+            .skip(repeated)
             .forEach(receipt -> byLastPosition.put(receipt.statement().lastPosition(), receipt));
         unfinished += page.unfinished();
         after = page.next();

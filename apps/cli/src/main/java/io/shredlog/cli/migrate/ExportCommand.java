@@ -10,7 +10,9 @@ import io.shredlog.migration.api.ExportRoutes.Search;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -22,7 +24,13 @@ final class ExportCommand extends ClusterCommand {
   static final int PARTITIONS_AT_ONCE = 64;
 
   record Export(
-      String id, List<Exported> events, List<String> unsearchable, long unattributed, long lost) {}
+      String id,
+      List<Exported> events,
+      List<String> unsearchable,
+      long unattributed,
+      long lost,
+      @Nullable List<String> otherForms,
+      @Nullable Boolean formsUnknown) {}
 
   @Parameters(paramLabel = "ID", description = "The person, such as 17 or courier:17.")
   String id = "";
@@ -50,7 +58,15 @@ final class ExportCommand extends ClusterCommand {
         Comparator.comparing(Exported::stream)
             .thenComparingInt(Exported::partition)
             .thenComparingLong(Exported::offset));
-    var export = new Export(id, events, first.unsearchable(), unattributed, lost);
+    var export =
+        new Export(
+            id,
+            events,
+            first.unsearchable(),
+            unattributed,
+            lost,
+            first.otherForms(),
+            first.formsUnknown());
     print(export, () -> describe(export));
   }
 
@@ -85,9 +101,17 @@ final class ExportCommand extends ClusterCommand {
           "Not searched, for want of a policy: %s.\n"
               .formatted(String.join(", ", export.unsearchable())));
     }
+    for (String form : Objects.requireNonNullElse(export.otherForms(), List.<String>of())) {
+      text.append(
+          "Not searched: another form of the id, '%s'. If that is the same person, export it too.\n"
+              .formatted(form));
+    }
+    if (export.formsUnknown() != null) {
+      text.append("A key shard is not answering, so other forms of the id go unnoticed.\n");
+    }
     if (export.unattributed() > 0) {
       text.append(
-          "The policy cannot say whose %,d other events are. See `shredlog quarantine list` and `shredlog findings list`.\n"
+          "The policy cannot say whose %,d events are, wholly or in part, so those values are left out. See `shredlog quarantine list` and `shredlog findings list`.\n"
               .formatted(export.unattributed()));
     }
     if (export.lost() > 0) {

@@ -212,9 +212,9 @@ public final class MetricsHandler implements HttpHandler {
             Long took = null;
             for (Story story : around.stories()) {
               Mark mark = reached.apply(story);
-              long accepted = story.run().atMillis();
+              long accepted = story.run().waitingSinceMillis();
               if (mark == null) {
-                waited = Math.max(waited, node.env().clock().epochMillis() - accepted);
+                waited = Math.max(waited, node.time().bestGuess() - accepted);
               } else {
                 took = mark.atMillis() - accepted;
               }

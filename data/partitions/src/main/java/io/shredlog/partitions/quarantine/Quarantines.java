@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Quarantines {
   /** The kind of such a copy. */
-  public static final String KIND = "quarantine";
+  public static final String KIND = PlaintextCopy.QUARANTINE;
 
   private static final String ID_PREFIX = KIND + "-";
 

@@ -30,15 +30,30 @@ public final class ExportRoutes {
    *
    * @param next what is left to search, in any order
    * @param unsearchable plaintext streams with no policy to say whose their events are
-   * @param unattributed events passed over because the policy cannot say whose they are
+   * @param unattributed events passed over, wholly or in part, because the policy cannot say whose
+   *     they are
    * @param lost events passed over that have values whose key is lost, and so may have named them
+   * @param otherForms in the first answer, the id's other forms that have keys, if any. They are
+   *     not searched.
+   * @param formsUnknown true if a key shard could not be asked for those, and otherwise absent
    */
   public record Found(
       List<Exported> events,
       List<Place> next,
       List<String> unsearchable,
       long unattributed,
-      long lost) {}
+      long lost,
+      @Nullable List<String> otherForms,
+      @Nullable Boolean formsUnknown) {
+    public Found(
+        List<Exported> events,
+        List<Place> next,
+        List<String> unsearchable,
+        long unattributed,
+        long lost) {
+      this(events, next, unsearchable, unattributed, lost, null, null);
+    }
+  }
 
   /**
    * An event that names the person. Other people's values in it are null.

@@ -1,7 +1,5 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.migration.quarantine.QuarantineReview;
-import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
@@ -22,8 +20,10 @@ import io.shredlog.migration.api.EstateRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.migration.model.ScheduledRun;
 import io.shredlog.migration.model.Stage;
+import io.shredlog.migration.quarantine.QuarantineReview;
 import io.shredlog.partitions.watch.StreamSize;
 import io.shredlog.sealing.Policy;
 import java.util.List;
@@ -105,7 +105,10 @@ final class EstateAdmin {
                     patterns.streams(rows).stream()
                         .map(StreamInfo::name)
                         .map(
-                            name -> requireAssignedSurvive(rows, name, request).thenCompose(_ -> StreamSize.of(node, name)).thenAccept(size -> sizes.put(name, size)))
+                            name ->
+                                requireAssignedSurvive(rows, name, request)
+                                    .thenCompose(_ -> StreamSize.of(node, name))
+                                    .thenAccept(size -> sizes.put(name, size)))
                         .toList()))
         .thenCompose(_ -> node.metadata().update(scheduleAll))
         .thenCompose(_ -> node.metadata().awaitSpread())
@@ -113,10 +116,16 @@ final class EstateAdmin {
         .thenCompose(_ -> status(new EstateRoutes.Shown(request.match(), true)));
   }
 
-  private CompletableFuture<?> requireAssignedSurvive(Rows rows, String name, EstateRoutes.Run request) {
+  private CompletableFuture<?> requireAssignedSurvive(
+      Rows rows, String name, EstateRoutes.Run request) {
     StreamInfo stream = StreamInfo.require(rows, name);
-    Policy policy = SavedAssignment.partitionsOf(rows, stream).isEmpty() ? null : policyFor(rows, stream, request.policies().get(name));
-    return policy == null ? Futures.done() : QuarantineReview.requireAssignedSurvive(node, rows, stream, policy);
+    Policy policy =
+        SavedAssignment.partitionsOf(rows, stream).isEmpty()
+            ? null
+            : policyFor(rows, stream, request.policies().get(name));
+    return policy == null
+        ? Futures.done()
+        : QuarantineReview.requireAssignedSurvive(node, rows, stream, policy);
   }
 
   private CompletableFuture<EstateRoutes.Trial> tryOut(String by, EstateRoutes.Run request) {

@@ -1,6 +1,5 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.migration.quarantine.QuarantineReview;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
@@ -22,6 +21,7 @@ import io.shredlog.migration.control.CutoverTimes.Part;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.Stage;
+import io.shredlog.migration.quarantine.QuarantineReview;
 import io.shredlog.sealing.Policy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,7 +86,19 @@ public final class MigrationAdmin {
               String began = ordered == null ? null : ordered.beganWith();
               Policy policy =
                   Policy.given(request.policy(), stream.policy(), began).requireSettled();
-              return QuarantineReview.requireAssignedSurvive(node, rows, stream, policy).thenCompose(_ -> take( by, stream.name(), steps -> steps.readers( policy, again, request.all(), strict, node.streams().restoreGuard())));
+              return QuarantineReview.requireAssignedSurvive(node, rows, stream, policy)
+                  .thenCompose(
+                      _ ->
+                          take(
+                              by,
+                              stream.name(),
+                              steps ->
+                                  steps.readers(
+                                      policy,
+                                      again,
+                                      request.all(),
+                                      strict,
+                                      node.streams().restoreGuard())));
             })
         .thenCompose(status -> notePolicies().thenApply(_ -> status));
   }

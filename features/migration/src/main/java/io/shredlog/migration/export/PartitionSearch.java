@@ -127,7 +127,7 @@ final class PartitionSearch {
         return;
       }
 
-      boolean quarantined = plan.names(event, rules.quarantineKey()) && !names(event);
+      boolean quarantined = plan.names(event, rules.quarantineKey());
       unattributed += unclear.get(event) || quarantined ? 1 : 0;
       if (names(event) && !unclear.get(event)) {
         if (!isMasked) {

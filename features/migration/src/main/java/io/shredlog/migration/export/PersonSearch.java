@@ -7,6 +7,8 @@ import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
+import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.erasureapi.FormSearch;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.ExportRoutes.Found;
@@ -51,6 +53,7 @@ public final class PersonSearch {
   private final Partitions partitions;
   private final HeldSchemas schemas;
   private final Histories histories;
+  private final FormSearch forms;
 
   public PersonSearch(NodeContext node, Keys keys, Partitions partitions, Histories histories) {
     this.partitions = partitions;
@@ -59,6 +62,7 @@ public final class PersonSearch {
     this.keys = keys;
     this.schemas = new HeldSchemas(node.metadata());
     this.histories = histories;
+    this.forms = FormSearch.of(node, keys.inspector());
   }
 
   public void start() {
@@ -80,7 +84,7 @@ public final class PersonSearch {
     PersonId person = PersonId.parse(search.id());
     Place place = search.from();
     if (place == null) {
-      return CompletableFuture.completedFuture(everyPlace(rows));
+      return forms.otherForms(List.of(search.id())).thenApply(others -> everyPlace(rows, others));
     }
     StreamInfo stream = StreamInfo.require(rows, place.stream());
     String policy = stream.policy();
@@ -95,7 +99,7 @@ public final class PersonSearch {
     return node.leaders().call(group, SEARCH, request, PER_TRY, LIMIT);
   }
 
-  private static Found everyPlace(Rows rows) {
+  private static Found everyPlace(Rows rows, FormSearch.Forms others) {
     var places = new ArrayList<Place>();
     var unsearchable = new ArrayList<String>();
     for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
@@ -107,7 +111,15 @@ public final class PersonSearch {
         unsearchable.add(stream.name());
       }
     }
-    return new Found(List.of(), places, unsearchable, 0, 0);
+    List<String> named = others.found().stream().map(ErasureRoutes.OtherCase::knownAs).toList();
+    return new Found(
+        List.of(),
+        places,
+        unsearchable,
+        0,
+        0,
+        named.isEmpty() ? null : named,
+        others.partial() ? true : null);
   }
 
   private CompletableFuture<Found> search(Request request) {

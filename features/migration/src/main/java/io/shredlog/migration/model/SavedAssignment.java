@@ -1,7 +1,7 @@
 package io.shredlog.migration.model;
 
-import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
@@ -25,7 +25,10 @@ public record SavedAssignment(
 
   /** A stream's partitions that have any. */
   public static List<Integer> partitionsOf(Rows rows, StreamInfo stream) {
-    return rows.withPrefix(TABLE, stream.id() + "/").stream().map(SavedAssignment::partition).distinct().toList();
+    return rows.withPrefix(TABLE, stream.id() + "/").stream()
+        .map(SavedAssignment::partition)
+        .distinct()
+        .toList();
   }
 
   /** Those that the partition must take before it serves its present generation, or leaves it. */

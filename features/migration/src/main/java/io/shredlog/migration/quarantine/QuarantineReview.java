@@ -1,11 +1,9 @@
 package io.shredlog.migration.quarantine;
 
-import io.shredlog.sealing.Policy;
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedEvent;
 import io.shredlog.cluster.StreamInfo;
@@ -14,6 +12,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
@@ -33,6 +32,7 @@ import io.shredlog.raft.GroupId;
 import io.shredlog.schemas.HeldSchemas;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.Policy;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -52,6 +52,7 @@ public final class QuarantineReview {
       Method.of("quarantine.show", Method.Lane.BULK, Request.class, Exported.class);
   private static final Method<Request, Nothing> ASSIGN =
       Method.of("quarantine.assign", Method.Lane.BULK, Request.class, Nothing.class).asChange();
+
   private record Trial(GroupId group, String policy) {}
 
   private static final Method<Trial, Nothing> TRY_POLICY =
@@ -97,8 +98,18 @@ public final class QuarantineReview {
             QuarantineRoutes.SHOW,
             (by, at) -> node.metadata().recent().thenCompose(_ -> show(by, at)));
     node.admin().serve(QuarantineRoutes.ASSIGN, (_, assignment) -> assign(assignment));
-    node.env().rpc().serve(TRY_POLICY, (_, trial) -> node.env().threads().bulk().compose(
-        () -> led(trial.group(), List.of()).requireAssignedSurvive(Policy.parse(trial.policy()))));
+    node.env()
+        .rpc()
+        .serve(
+            TRY_POLICY,
+            (_, trial) ->
+                node.env()
+                    .threads()
+                    .bulk()
+                    .compose(
+                        () ->
+                            led(trial.group(), List.of())
+                                .requireAssignedSurvive(Policy.parse(trial.policy()))));
     onLeader(LIST, (events, request) -> events.list(request.place()));
     onLeader(SHOW, (events, request) -> events.show(request.place().offset()));
     onLeader(
@@ -112,9 +123,9 @@ public final class QuarantineReview {
   }
 
   /** Refuses a migration whose purposes would destroy a living person's assigned event. */
-  public static CompletableFuture<?> requireAssignedSurvive(NodeContext node, Rows rows, StreamInfo stream, Policy next) {
-    List<Integer> assigned =
-        SavedAssignment.partitionsOf(rows, stream);
+  public static CompletableFuture<?> requireAssignedSurvive(
+      NodeContext node, Rows rows, StreamInfo stream, Policy next) {
+    List<Integer> assigned = SavedAssignment.partitionsOf(rows, stream);
     if (assigned.isEmpty() || stream.migrating() || next.purposes().isEmpty()) {
       return Futures.done();
     }
@@ -122,7 +133,10 @@ public final class QuarantineReview {
     return Futures.all(
         assigned.stream()
             .map(stream::group)
-            .map(group -> node.leaders().call(group, TRY_POLICY, new Trial(group, next.text()), PER_TRY, LIMIT))
+            .map(
+                group ->
+                    node.leaders()
+                        .call(group, TRY_POLICY, new Trial(group, next.text()), PER_TRY, LIMIT))
             .toList());
   }
 
@@ -300,10 +314,12 @@ public final class QuarantineReview {
                 partitions
                     .confirmAwake()
                     .thenComposeAsync(
-                        _ -> action.apply(led(request.group(), request.quarantineKeys()), request), node.env().threads().bulk()));
+                        _ -> action.apply(led(request.group(), request.quarantineKeys()), request),
+                        node.env().threads().bulk()));
   }
 
-  private QuarantinedEvents led(GroupId group, List<KeyId> quarantineKeys) { Partition partition = histories.require(group).partition();
+  private QuarantinedEvents led(GroupId group, List<KeyId> quarantineKeys) {
+    Partition partition = histories.require(group).partition();
     if (!partition.replica().hasLeaderLease()) {
       throw Refusal.notLeader(partition.replica().status().leader());
     }

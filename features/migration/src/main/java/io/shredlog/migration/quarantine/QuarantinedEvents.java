@@ -1,6 +1,5 @@
 package io.shredlog.migration.quarantine;
 
-import io.shredlog.sealing.Policy;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
@@ -28,6 +27,7 @@ import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.Purpose;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
@@ -172,7 +172,8 @@ final class QuarantinedEvents {
               } else if (!plan.isPartlyQuarantined(0) && anyIsErasedInPart(rules, given)) {
                 throw Refusal.conflict(
                     "All of an assigned event goes with any of its keys, and someone who is given is erased in part: a purpose of theirs has gone, or is all that stays. To keep the rest, migrate the stream again with a policy that attributes the event.");
-              } else if (!plan.isPartlyQuarantined(0) && takesTheLiving(plan, keysOf(rules, given).flatMap(List::stream).toList())) {
+              } else if (!plan.isPartlyQuarantined(0)
+                  && takesTheLiving(plan, keysOf(rules, given).flatMap(List::stream).toList())) {
                 throw Refusal.conflict(
                     "All of an assigned event goes with any of its people, and one is erased. To keep the others' values, migrate the stream again: `shredlog migrate run --again`, with a policy that attributes the event.");
               }
@@ -202,11 +203,17 @@ final class QuarantinedEvents {
     plan.scan(rules.assigning(_ -> owners), page.events(), Form.MASKED, new KeyBatch());
     List<KeyId> named = plan.named(0);
     return owners.stream()
-        .map(owner -> rules.withIdsFor(rules.policy().purposes(), List.of(owner)).stream().filter(named::contains).toList());
+        .map(
+            owner ->
+                rules.withIdsFor(rules.policy().purposes(), List.of(owner)).stream()
+                    .filter(named::contains)
+                    .toList());
   }
 
   private boolean anyIsErasedInPart(StreamRules rules, List<KeyId> owners) {
-    return keysOf(rules, owners).anyMatch(ids -> ids.stream().anyMatch(this::isErased) && !ids.stream().allMatch(this::isErased));
+    return keysOf(rules, owners)
+        .anyMatch(
+            ids -> ids.stream().anyMatch(this::isErased) && !ids.stream().allMatch(this::isErased));
   }
 
   /** Refuses a policy that would put a readable assigned event under a purpose that has gone. */
@@ -215,12 +222,17 @@ final class QuarantinedEvents {
     List<Long> atRisk =
         partition.assignedOffsets().stream()
             .filter(offset -> offset >= state.startOffset())
-            .filter(offset -> rules.withIdsFor(next.purposes(), partition.assignedTo(offset)).stream().anyMatch(this::isErased))
+            .filter(
+                offset ->
+                    rules.withIdsFor(next.purposes(), partition.assignedTo(offset)).stream()
+                        .anyMatch(this::isErased))
             .toList();
     return Repeat.forEach(
             env.threads().bulk(),
             atRisk,
-            offset -> read(partition, true, offset, offset + 1).thenRun(() -> requireSurvives(offset, rules, next)))
+            offset ->
+                read(partition, true, offset, offset + 1)
+                    .thenRun(() -> requireSurvives(offset, rules, next)))
         .thenApply(_ -> Nothing.NOTHING);
   }
 

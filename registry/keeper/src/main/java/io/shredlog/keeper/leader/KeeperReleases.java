@@ -22,7 +22,9 @@ record KeeperReleases(Term term, Keepers keepers, StatusReporter reporter) {
 
   private static Release releaseOf(Command.Request request) {
     return switch (request) {
-      case Command.EndKeeps end when end.moves() != null -> Release.V0_5;
+      case Command.ErasePeople erase when erase.context().goesByPerson() -> Release.V0_5;
+      case Command.ReleasePeople release when release.context().goesByPerson() -> Release.V0_5;
+      case Command.EndKeeps end when end.context().goesByPerson() -> Release.V0_5;
       case Command.Erase _,
           Command.Hold _,
           Command.Release _,

@@ -21,6 +21,7 @@ import io.shredlog.keeper.ledger.LedgerState.Registry;
 import io.shredlog.keeper.ledger.PurposeStates;
 import io.shredlog.keeper.ledger.Purposes;
 import io.shredlog.keeper.ledger.Root;
+import io.shredlog.keeper.ledger.Sequels;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import java.time.Duration;
@@ -299,7 +300,7 @@ final class LedgerRpcHandler {
   CompletableFuture<LedgerQueries.Reference> reference(LedgerCalls.Named ref) {
     return confirmed(
         () ->
-            new LedgerQueries.Reference(
+            LedgerQueries.Reference.of(
                 holds.keepsAnyOf(ref.name()), state.erasures().repeated(ref.name())));
   }
 
@@ -389,7 +390,7 @@ final class LedgerRpcHandler {
         state.erasures().erasedThrough(),
         leadership.reporter.waitingFor(Math.min(position, state.end())),
         state.drills(),
-        state.erasures().keeps().mayKeepAnyOf(position, state.erasures().erasedThrough()));
+        new Sequels(state.erasures()).anyAwaitedAt(position));
   }
 
   private CompletableFuture<byte[]> leaf(long leaf) {

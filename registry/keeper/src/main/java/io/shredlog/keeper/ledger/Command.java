@@ -140,16 +140,24 @@ public sealed interface Command {
    * @param unsealedHistory some history was not sealed, so a person with no key may have had events
    * @param spellings of people whose request was kept, where the notice is their release's
    * @param agreedMillis when it was sent, by several nodes' clocks; absent before release 0.4.0
+   * @param perPerson whether the command follows release 0.5.0's rules for purposes: a held request
+   *     keeps its own terms and time, a repeat for a purpose is noted, and a wait goes by its own
+   *     people
    */
   record Context(
       @Nullable Notice notice,
       boolean unsealedHistory,
       @Nullable List<Spelling> spellings,
-      @Nullable Long agreedMillis) {
+      @Nullable Long agreedMillis,
+      @Nullable Boolean perPerson) {
     public static final Context NONE = new Context(null, false);
 
     public Context(@Nullable Notice notice, boolean unsealedHistory) {
-      this(notice, unsealedHistory, null, null);
+      this(notice, unsealedHistory, null, null, null);
+    }
+
+    public boolean goesByPerson() {
+      return Boolean.TRUE.equals(perPerson);
     }
 
     long sentAtMillis(long otherwise) {
@@ -157,7 +165,8 @@ public sealed interface Command {
     }
 
     Context with(List<Spelling> some) {
-      return new Context(notice, unsealedHistory, some.isEmpty() ? null : some, agreedMillis);
+      return new Context(
+          notice, unsealedHistory, some.isEmpty() ? null : some, agreedMillis, perPerson);
     }
 
     public int noticeBytes() {

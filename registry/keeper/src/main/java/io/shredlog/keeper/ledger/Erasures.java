@@ -11,13 +11,11 @@ import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.Purpose;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +44,11 @@ public final class Erasures {
     /** Its terms, which are stored only if they are unusual. */
     public Terms termsInForce() {
       return Terms.orUsual(terms);
+    }
+
+    /** When its wait began. The keeper that dated it may have had a clock that was ahead. */
+    public long waitingSinceMillis() {
+      return Math.min(atMillis, context.sentAtMillis(atMillis));
     }
 
     /** Its notice counts only if the run before it has another. */
@@ -81,7 +84,8 @@ public final class Erasures {
               notice,
               context.unsealedHistory(),
               notice == null ? null : context.spellings(),
-              context.agreedMillis());
+              context.agreedMillis(),
+              context.perPerson());
       return new Run(after, through, people, ref, principal, atMillis, other, terms);
     }
   }
@@ -136,8 +140,11 @@ public final class Erasures {
 
   /**
    * A purpose that a run kept, and the step by which it was erased for all its people, if it is.
+   *
+   * @param namedAfter if the notice of its end points to ones whose ids have expired, the position
+   *     that those follow
    */
-  public record Sequel(Keeps.Kept kept, @Nullable Mark erased) {}
+  public record Sequel(Keeps.Kept kept, @Nullable Mark erased, @Nullable Long namedAfter) {}
 
   /**
    * The people who were asked for under a reference when they had their erasure entries already.
@@ -163,6 +170,16 @@ public final class Erasures {
     }
 
     static final Stored EMPTY = new Stored(List.of(), List.of(), List.of(), List.of(), null);
+
+    /** Whether a keeper of release 0.4.0 would misread it. */
+    boolean goesByPerson() {
+      return held.stream()
+              .flatMap(id -> id.requests().stream())
+              .anyMatch(request -> request.settings() != null)
+          || (repeats != null && repeats.stream().anyMatch(repeat -> repeat.purpose() != null))
+          || (ofPurposes != null
+              && ofPurposes.reaches.stream().anyMatch(reach -> reach.named() != null));
+    }
 
     /** The same in parts of about a megabyte, so that no copy of the whole is ever made. */
     List<Stored> parts() {
@@ -337,15 +354,17 @@ public final class Erasures {
   public List<Story> stories(long after, int limit) {
     int first = firstReaching(runs, Run::through, after + 1);
     return runs.subList(first, Math.min(runs.size(), first + limit)).stream()
-        .map(run -> storyOf(run, keeps.positionsOfRun(run.through)))
+        .map(run -> storyOf(run, new Sequels(this).ofRun(run.through)))
         .toList();
   }
 
-  public @Nullable Repeated repeated(String ref) {
-    Repeat repeat = repeats.get(ref);
-    if (repeat == null) {
-      return null;
-    }
+  public List<Repeated> repeated(String ref) {
+    return repeats.of(ref).stream().map(this::repeated).toList();
+  }
+
+  private Repeated repeated(Repeat repeat) {
+    String purpose = repeat.purpose();
+    long[] ofExactIds = repeat.ofExactIds();
     long[] positions = repeat.positions();
     List<KeyId> ids = Arrays.stream(positions).mapToObj(erasureEntries::at).toList();
     boolean unsealed = Arrays.stream(positions).anyMatch(p -> runAt(p).context.unsealedHistory());
@@ -353,34 +372,28 @@ public final class Erasures {
         new Run(
             positions[0] - 1,
             positions[positions.length - 1],
-            (int) ids.stream().filter(id -> !id.caseBlind()).count(),
-            ref,
+            ofExactIds != null
+                ? ofExactIds.length
+                : (int) ids.stream().filter(id -> !id.caseBlind()).count(),
+            repeat.ref(),
             repeat.principal(),
             repeat.atMillis(),
             new Context(null, unsealed),
-            null);
-    return new Repeated(storyOf(run, Arrays.stream(positions)), KeyIds.of(ids));
+            purpose == null ? null : Terms.of(Terms.Kind.PURPOSE, purpose));
+    return new Repeated(storyOf(run, new Sequels(this).of(positions)), KeyIds.of(ids));
   }
 
   /** The same for the newest few references that contain a text, which is in lower case. */
   public List<Story> repeatsLike(String text) {
-    return repeats.newestLike(text).stream()
-        .map(ref -> Objects.requireNonNull(repeated(ref)).story())
-        .toList();
+    return repeats.newestLike(text).map(repeat -> repeated(repeat).story()).toList();
   }
 
-  private Story storyOf(Run run, LongStream positions) {
-    List<Sequel> sequels =
-        positions
-            .mapToObj(keeps::at)
-            .flatMap(Collection::stream)
-            .distinct()
-            .map(
-                keep ->
-                    new Sequel(
-                        keep.what(),
-                        keep.left() > 0 ? null : markOf(erased, keep.through(), keep.last())))
-            .toList();
+  /** The step by which the entries after one position, through another, were erased. */
+  @Nullable Mark erasedMark(long after, long through) {
+    return markOf(erased, after, through);
+  }
+
+  private Story storyOf(Run run, List<Sequel> sequels) {
     return new Story(
         run,
         markOf(keyDestroyed, run.after, run.through),

@@ -26,6 +26,7 @@ public final class Holds {
   private static final int WAITING_BYTES = 500;
   private static final int WAITING_ID_BYTES = 100;
 
+  private static final int SETTING_BYTES = 200;
   private static final int MOST_ASKERS = 100;
 
   /**
@@ -55,9 +56,33 @@ public final class Holds {
     }
   }
 
-  /** A request to erase one person, with all their ids. It hangs on one of those that is held. */
+  /**
+   * A request to erase one person, with all their ids. It hangs on one of those that is held.
+   *
+   * @param settings the purposes as they were when it was made; absent before release 0.5.0
+   */
   public record Waiting(
-      KeyIds ids, Asker asker, @Nullable Spelling spelling, @Nullable Long askedAtMillis) {}
+      KeyIds ids,
+      Asker asker,
+      @Nullable Spelling spelling,
+      @Nullable Long askedAtMillis,
+      @Nullable List<Purposes.Setting> settings) {
+    Waiting(List<KeyId> person, Asker asker) {
+      this(KeyIds.of(person), asker, null, null, null);
+    }
+
+    /** For one of a command's people. */
+    static Waiting of(Command.ErasePeople request, int person, Purposes purposes) {
+      return new Waiting(
+          KeyIds.of(request.people().of(person)),
+          request.asker(),
+          request.spellings().get(person),
+          request.context().agreedMillis(),
+          request.context().goesByPerson() && request.asker().purpose() == null
+              ? purposes.settings()
+              : null);
+    }
+  }
 
   /**
    * A held key id.
@@ -100,6 +125,10 @@ public final class Holds {
     return WAITING_BYTES
         + (long) WAITING_ID_BYTES * request.ids.size()
         + Objects.toString(request.asker.ref, "").length()
+        + Stream.ofNullable(request.settings)
+            .flatMap(List::stream)
+            .mapToLong(one -> SETTING_BYTES + Objects.toString(one.basis(), "").length())
+            .sum()
         + (request.spelling == null ? 0 : request.spelling.heapBytes());
   }
 
@@ -168,6 +197,13 @@ public final class Holds {
       }
     }
     return false;
+  }
+
+  /** The requests for whole people that hang on these ids. */
+  Stream<Waiting> erasuresOf(List<KeyId> person) {
+    return entriesOf(person)
+        .flatMap(entry -> entry.requests().stream())
+        .filter(request -> request.asker.purpose() == null);
   }
 
   /** Whether that very request is kept already. */

@@ -38,19 +38,20 @@ public final class Keeps {
    * @param left how many of the kept ids have no erasure entry
    * @param last the last position among those that have one
    */
-  record Keep(Kept what, long after, long through, long ended, int left, long last) {
-    boolean isGone(long erasedThrough) {
-      return left == 0 && last <= erasedThrough;
-    }
-  }
+  record Keep(Kept what, long after, long through, long ended, int left, long last) {}
 
   /**
    * A request that was told to wait for one position also named ids that earlier runs keep.
    *
-   * @param first the first of their positions
+   * @param first before release 0.5.0, the first of their positions; since then, the awaited one
    * @param shared those of them that its own run's people share, as two spellings may
+   * @param named from release 0.5.0, all of them
    */
-  record Reach(long position, long first, long[] shared) {}
+  record Reach(long position, long first, long[] shared, long @Nullable [] named) {
+    LongStream allNamed() {
+      return named == null ? LongStream.empty() : LongStream.of(named);
+    }
+  }
 
   // By their spans' ends, and then by purpose. The keeps of one run have one span.
   private final NavigableMap<Long, SortedMap<String, Keep>> spans = new TreeMap<>();
@@ -136,29 +137,29 @@ public final class Keeps {
   }
 
   void add(Reach reach) {
+    heapBytes += Long.BYTES * reach.allNamed().count();
     reaches.merge(
         reach.position,
         reach,
-        (old, _) -> new Reach(old.position, Math.min(old.first, reach.first), old.shared));
+        (old, _) ->
+            new Reach(
+                old.position,
+                Math.min(old.first, reach.first),
+                old.shared,
+                reach.named == null
+                    ? old.named
+                    : LongStream.concat(old.allNamed(), reach.allNamed()).toArray()));
   }
 
-  /** A position in each span that has ids of the people of the run that ends there. */
-  LongStream positionsOfRun(long through) {
-    Reach reach = reaches.get(through);
-    return LongStream.concat(
-        LongStream.of(through), reach == null ? LongStream.empty() : LongStream.of(reach.shared));
+  Reach reachOf(long position) {
+    return reaches.getOrDefault(position, new Reach(position, position, new long[0], null));
   }
 
-  /**
-   * Whether anything may be kept of the people of a request that was told to wait for a position.
-   */
-  public boolean mayKeepAnyOf(long position, long erasedThrough) {
-    Reach reach = reaches.get(position);
-    long first = reach == null ? position : reach.first;
+  /** Those of the people from one position through another. */
+  Stream<Keep> within(long first, long last) {
     return Stream.concat(
-            at(position).stream(),
-            spans.subMap(first, position).values().stream().flatMap(span -> span.values().stream()))
-        .anyMatch(keep -> !keep.isGone(erasedThrough));
+        at(last).stream(),
+        spans.subMap(first, last).values().stream().flatMap(span -> span.values().stream()));
   }
 
   List<Keep> all() {

@@ -191,8 +191,27 @@ public final class LedgerQueries {
 
   public record SummaryPage(HoldSummary summary, @Nullable KeyId next) {}
 
-  /** What was asked for under a reference, besides its runs. */
-  public record Reference(boolean anyKept, Erasures.@Nullable Repeated repeated) {}
+  /**
+   * What was asked for under a reference, besides its runs.
+   *
+   * @param repeated of whole people, which is all that a release before 0.5.0 expects there
+   */
+  public record Reference(
+      boolean anyKept,
+      Erasures.@Nullable Repeated repeated,
+      @Nullable List<Erasures.Repeated> ofPurposes) {
+    public static Reference of(boolean anyKept, List<Erasures.Repeated> all) {
+      boolean anyWhole = !all.isEmpty() && all.getFirst().story().run().terms() == null;
+      return new Reference(
+          anyKept, anyWhole ? all.getFirst() : null, all.subList(anyWhole ? 1 : 0, all.size()));
+    }
+
+    public List<Erasures.Repeated> repeats() {
+      return Stream.concat(
+              Stream.ofNullable(repeated), Stream.ofNullable(ofPurposes).flatMap(List::stream))
+          .toList();
+    }
+  }
 
   public record Names(List<String> names) {}
 

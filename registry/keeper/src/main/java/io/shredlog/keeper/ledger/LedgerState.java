@@ -25,7 +25,7 @@ public final class LedgerState {
   public static final long HASH_KEY_LEAF = Address.leafOf(Address.SECRETS, 0);
 
   private static final StoredFormat<Stored> FORMAT =
-      new StoredFormat<>("SLLS", 4, Codec.cbor(Stored.class));
+      new StoredFormat<>("SLLS", 5, Codec.cbor(Stored.class));
   private static final StoredFormat<Erasures.Stored> PART =
       new StoredFormat<>("SLLP", 1, Codec.cbor(Erasures.Stored.class));
   private static final String SNAPSHOT = "The ledger's snapshot";
@@ -151,7 +151,7 @@ public final class LedgerState {
     Erasures.Stored all = erasures.freeze();
     List<Erasures.Stored> parts = inParts ? all.parts() : List.of();
     int withoutPurposes = erasures.version() > 0 ? 3 : inParts ? 2 : 1;
-    int version = all.ofPurposes() == null ? withoutPurposes : 4;
+    int version = all.ofPurposes() == null ? withoutPurposes : all.goesByPerson() ? 5 : 4;
     var format = new StoredFormat<>(FORMAT.magic(), version, FORMAT.codec());
     var stored =
         new Stored(

@@ -1,16 +1,13 @@
 package io.shredlog.keeper.ledger;
 
-import io.shredlog.keeper.ledger.Holds.Asker;
 import io.shredlog.keeper.ledger.Holds.Waiting;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.KeyIds;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.LongStream;
 
 /**
  * Applies one request to erase people, in slices that are short enough to leave a keeper time for
@@ -27,7 +24,7 @@ final class ListErasure {
   private final PersonIds people;
   private final byte[] standings;
   private final BitSet kept = new BitSet();
-  private final LongStream.Builder repeated = LongStream.builder();
+  private final RepeatWriter repeats;
   private final RunWriter writer;
   private final Map<String, BitSet> unused = new HashMap<>();
   private boolean refused;
@@ -41,7 +38,8 @@ final class ListErasure {
     requests = new Requests(erasures);
     people = request.people();
     standings = new byte[people.count()];
-    writer = new RunWriter(erasures, request.asker());
+    writer = new RunWriter(erasures, request.asker(), erasures.purposes());
+    repeats = new RepeatWriter(erasures, request.asker(), request.context());
     stagedPurposes = erasures.purposes().all().isEmpty() ? people.count() : 0;
     Objects.requireNonNullElse(request.unused(), Map.<String, long[]>of())
         .forEach((purpose, bits) -> unused.put(purpose, BitSet.valueOf(bits)));
@@ -64,22 +62,16 @@ final class ListErasure {
 
   private void sort(int p) {
     List<KeyId> person = people.of(p);
-    if (writer.needsOverride(person)) {
+    if (writer.needsOverride(person) && !repeats.isRepeat(person)) {
       standings[p] = Standing.NEEDS_OVERRIDE;
       refused = true;
-    } else if (erasures.holds().covers(person) && !isRepeat(person)) {
+    } else if (erasures.holds().covers(person) && !repeats.isRepeat(person)) {
       kept.set(p);
       if (person.size() > 1 && !request.spellings().containsKey(p)) {
         standings[p] = Standing.UNSPELLED;
         refused = true;
       }
     }
-  }
-
-  /** Someone who is erased in part may be held, and then there is nothing for this to wait for. */
-  private boolean isRepeat(List<KeyId> person) {
-    return request.asker().purpose() == null
-        && person.stream().allMatch(id -> erasures.erasureEntries().positionOf(id) > 0);
   }
 
   private void stagePurposes(int p) {
@@ -93,9 +85,7 @@ final class ListErasure {
   private void stage(int p) {
     if (!kept.get(p)) {
       List<KeyId> person = people.of(p);
-      if (request.ref() != null && request.asker().purpose() == null) {
-        requests.repeated(person, request.ref()).forEach(repeated);
-      }
+      repeats.add(person);
       writer.stageOwn(person);
       standings[p] = Standing.of(person, _ -> 1);
     }
@@ -111,21 +101,12 @@ final class ListErasure {
     }
     erasures.nextVersion();
     long before = erasures.erasureEntries().end();
-    Asker asker = request.asker();
-    requests.noteRepeated(repeated.build().toArray(), asker, atMillis);
+    repeats.finish(atMillis);
     long last =
         writer.finish(request.context(), atMillis, request.context().sentAtMillis(atMillis));
     for (int p : kept.stream().toArray()) {
-      List<KeyId> person = people.of(p);
-      erasures
-          .holds()
-          .keep(
-              new Waiting(
-                  KeyIds.of(person),
-                  asker,
-                  request.spellings().get(p),
-                  request.context().agreedMillis()));
-      standings[p] = requests.standingOf(person);
+      erasures.holds().keep(Waiting.of(request, p, erasures.purposes()));
+      standings[p] = requests.standingOf(people.of(p));
     }
     int added = (int) (erasures.erasureEntries().end() - before);
     return new Outcome(added, kept.cardinality(), last, null, standings);

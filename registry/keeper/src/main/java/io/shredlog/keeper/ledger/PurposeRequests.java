@@ -6,7 +6,6 @@ import io.shredlog.keeper.ledger.Holds.Asker;
 import io.shredlog.keeper.ledger.Keeps.Keep;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.Purpose;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,7 +52,7 @@ record PurposeRequests(Erasures erasures) {
     Erasures.Run run = erasures.runAt(keep.through());
     var asker =
         new Asker(run.ref(), run.principal(), Terms.of(Terms.Kind.END_OF_KEEP, purpose.name()));
-    var writer = new RunWriter(erasures, asker);
+    var writer = new RunWriter(erasures, asker, erasures.purposes());
     long position = keep.ended();
     while (position < Math.min(keep.through(), keep.ended() + IDS_AT_ONCE)) {
       var person = new ArrayList<KeyId>();
@@ -63,7 +62,7 @@ record PurposeRequests(Erasures erasures) {
       if (!erasures.holds().covers(person)) {
         writer.stagePurposes(person, _ -> false);
       } else if (person.stream().anyMatch(id -> erasures.keepOf(id, purpose) != null)) {
-        erasures.holds().keep(new Holds.Waiting(KeyIds.of(person), asker, null, null));
+        erasures.holds().keep(new Holds.Waiting(person, asker));
       }
     }
     writer.finish(context, atMillis, atMillis);

@@ -3,13 +3,13 @@ package io.shredlog.keeper.ledger;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Purpose;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where one key id's purposes stand.
@@ -17,11 +17,15 @@ import java.util.TreeMap;
  * @param kept those that outlive its erasure entry, and are not erased yet
  * @param asked while it has no entry, the states of the purposes that were asked for alone
  * @param held whether it is under a hold, which a position can't say once it has an entry
+ * @param keptAtRelease what the first erasure that hangs on its hold would keep, if one does
  */
 public record PurposeStates(
-    List<Keeps.Kept> kept, SortedMap<String, ErasureState> asked, boolean held) {
+    List<Keeps.Kept> kept,
+    SortedMap<String, ErasureState> asked,
+    boolean held,
+    @Nullable List<String> keptAtRelease) {
   static final PurposeStates NONE =
-      new PurposeStates(List.of(), Collections.emptySortedMap(), false);
+      new PurposeStates(List.of(), Collections.emptySortedMap(), false, null);
 
   /** Those of a list of ids, in which most are alike. */
   public record OfList(List<PurposeStates> distinct, int[] byId) {
@@ -54,22 +58,26 @@ public record PurposeStates(
   public static PurposeStates of(Erasures erasures, KeyId own) {
     ErasureTable entries = erasures.erasureEntries();
     long position = entries.positionOf(own);
-    Holds.HeldId hold = erasures.holds().get(own);
-    var kept = new ArrayList<Keeps.Kept>();
     var asked = new TreeMap<String, ErasureState>();
-    for (Purpose purpose : erasures.purposes().all()) {
+    for (Purpose purpose : position == 0 ? erasures.purposes().all() : List.<Purpose>of()) {
       long ofPurpose = entries.positionOf(purpose.idOf(own));
-      ErasureState state =
-          ErasureState.at(ofPurpose, erasures.keyDestroyedThrough(), erasures.erasedThrough());
-      Keeps.Keep keep = erasures.keeps().at(position, purpose.name());
-      if (keep != null && outlives(ofPurpose, position) && state != ErasureState.ERASED) {
-        kept.add(keep.what());
-      } else if (position == 0 && state != ErasureState.NONE) {
-        asked.put(purpose.name(), state);
-      } else if (position == 0 && erasures.holds().isAskedFor(purpose.idOf(own))) {
+      if (ofPurpose > 0) {
+        asked.put(
+            purpose.name(),
+            ErasureState.at(ofPurpose, erasures.keyDestroyedThrough(), erasures.erasedThrough()));
+      } else if (erasures.holds().isAskedFor(purpose.idOf(own))) {
         asked.put(purpose.name(), ErasureState.HELD);
       }
     }
-    return new PurposeStates(kept, asked, hold != null);
+    return new PurposeStates(
+        new Sequels(erasures).stillKeptAt(position).toList(),
+        asked,
+        erasures.holds().get(own) != null,
+        erasures
+            .holds()
+            .erasuresOf(List.of(own))
+            .findFirst()
+            .map(first -> erasures.purposes().asOf(first).kept())
+            .orElse(null));
   }
 }

@@ -34,6 +34,10 @@ public final class Purposes {
     return List.copyOf(settings.values());
   }
 
+  Purpose named(String name) {
+    return all.stream().filter(purpose -> purpose.name().equals(name)).findAny().orElseThrow();
+  }
+
   private boolean has(String name) {
     return settings.containsKey(name);
   }
@@ -41,6 +45,22 @@ public final class Purposes {
   Setting settingOf(Purpose purpose) {
     return settings.getOrDefault(
         purpose.name(), new Setting(purpose.name(), Lifetime.NOTHING, null));
+  }
+
+  /** As a held request was told they were. Those that were first set later are as they are now. */
+  Purposes asOf(Holds.Waiting request) {
+    var then = new Purposes();
+    then.settings.putAll(settings);
+    Stream.ofNullable(request.settings())
+        .flatMap(List::stream)
+        .forEach(one -> then.settings.put(one.name, one));
+    then.all = all;
+    return then;
+  }
+
+  /** The names of those that outlive an erasure. */
+  List<String> kept() {
+    return settings.values().stream().filter(Setting::isKept).map(Setting::name).toList();
   }
 
   void put(Setting setting) {
@@ -59,8 +79,7 @@ public final class Purposes {
       if (purpose != null && !has(purpose)) {
         throw PurposeNames.unset(purpose);
       }
-      if (Terms.orUsual(erase.terms()).keepUntilMillis() != null
-          && settings.values().stream().noneMatch(Setting::isKept)) {
+      if (Terms.orUsual(erase.terms()).keepUntilMillis() != null && kept().isEmpty()) {
         throw Refusal.invalid(
             "No purpose is kept, so nothing would stay until that date, and nobody was erased. See `shredlog purpose set`.");
       }

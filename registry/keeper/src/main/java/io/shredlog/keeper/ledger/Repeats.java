@@ -6,29 +6,46 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
+import java.util.Objects;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * By reference, the people who were asked for after another request had got their erasure entries.
+ * By reference and purpose, the people who were asked for after another request had got their
+ * erasure entries.
  */
 final class Repeats {
   private static final int REF_BYTES = 300;
   private static final int POSITION_BYTES = 64;
   private static final int MOST_FOUND = 20;
 
-  /** Who last added to a reference, and when. The positions rise. */
-  record Repeat(String ref, String principal, long atMillis, long[] positions) {
+  /**
+   * Who last added to a reference, and when. The positions rise.
+   *
+   * @param purpose if that alone was asked for. The positions are then those of the ids for it.
+   * @param ofExactIds with a purpose, those of the positions that each count as a person
+   */
+  record Repeat(
+      String ref,
+      String principal,
+      long atMillis,
+      long[] positions,
+      @Nullable String purpose,
+      long @Nullable [] ofExactIds) {
     long heapBytes() {
       return heapBytesOf(ref, positions.length);
     }
   }
 
-  private record Entry(String principal, long atMillis, NavigableSet<Long> positions) {}
+  /** Its positions each say whether they are among {@link Repeat#ofExactIds}. */
+  private record Entry(String principal, long atMillis, NavigableMap<Long, Boolean> positions) {}
 
-  private final NavigableMap<String, Entry> byRef = new TreeMap<>();
+  private record Key(String ref, @Nullable String purpose) {}
+
+  private final NavigableMap<Key, Entry> byRef =
+      new TreeMap<>(
+          Comparator.comparing(Key::ref).thenComparing(key -> Objects.toString(key.purpose, "")));
   private long heapBytes;
 
   /** Of some positions, and of their reference if it is given. */
@@ -40,41 +57,60 @@ final class Repeats {
     return heapBytes;
   }
 
-  boolean has(String ref, long position) {
-    Entry entry = byRef.get(ref);
-    return entry != null && entry.positions.contains(position);
+  boolean has(String ref, @Nullable String purpose, long position) {
+    Entry entry = byRef.get(new Key(ref, purpose));
+    return entry != null && entry.positions.containsKey(position);
   }
 
   void add(Repeat repeat) {
-    Entry old = byRef.get(repeat.ref);
-    NavigableSet<Long> positions = old == null ? new TreeSet<>() : old.positions;
+    var key = new Key(repeat.ref, repeat.purpose);
+    Entry old = byRef.get(key);
+    NavigableMap<Long, Boolean> positions = old == null ? new TreeMap<>() : old.positions;
     heapBytes -= old == null ? 0 : heapBytesOf(repeat.ref, positions.size());
-    Arrays.stream(repeat.positions).forEach(positions::add);
+    Arrays.stream(repeat.positions).forEach(position -> positions.putIfAbsent(position, false));
+    Stream.ofNullable(repeat.ofExactIds)
+        .flatMapToLong(Arrays::stream)
+        .forEach(position -> positions.put(position, true));
     heapBytes += heapBytesOf(repeat.ref, positions.size());
-    byRef.put(repeat.ref, new Entry(repeat.principal, repeat.atMillis, positions));
+    byRef.put(key, new Entry(repeat.principal, repeat.atMillis, positions));
   }
 
-  @Nullable Repeat get(String ref) {
-    Entry entry = byRef.get(ref);
-    return entry == null ? null : repeatOf(ref, entry);
-  }
-
-  /** The newest few references that contain a text, which is in lower case. */
-  List<String> newestLike(String text) {
-    return byRef.entrySet().stream()
-        .filter(entry -> entry.getKey().toLowerCase(Locale.ROOT).contains(text))
-        .sorted(Comparator.comparingLong(entry -> -entry.getValue().atMillis))
-        .limit(MOST_FOUND)
-        .map(Map.Entry::getKey)
+  /** That of whole people comes first. */
+  List<Repeat> of(String ref) {
+    return byRef.tailMap(new Key(ref, null)).entrySet().stream()
+        .takeWhile(entry -> entry.getKey().ref.equals(ref))
+        .map(Repeats::repeatOf)
         .toList();
   }
 
-  List<Repeat> all() {
-    return byRef.entrySet().stream().map(e -> repeatOf(e.getKey(), e.getValue())).toList();
+  /** The newest few whose references contain a text, which is in lower case. */
+  Stream<Repeat> newestLike(String text) {
+    return byRef.entrySet().stream()
+        .filter(entry -> entry.getKey().ref.toLowerCase(Locale.ROOT).contains(text))
+        .sorted(Comparator.comparingLong(entry -> -entry.getValue().atMillis))
+        .limit(MOST_FOUND)
+        .map(Repeats::repeatOf);
   }
 
-  private static Repeat repeatOf(String ref, Entry entry) {
-    long[] positions = entry.positions.stream().mapToLong(Long::longValue).toArray();
-    return new Repeat(ref, entry.principal, entry.atMillis, positions);
+  List<Repeat> all() {
+    return byRef.entrySet().stream().map(Repeats::repeatOf).toList();
+  }
+
+  private static Repeat repeatOf(Map.Entry<Key, Entry> one) {
+    Key key = one.getKey();
+    Entry entry = one.getValue();
+    long[] positions = entry.positions.keySet().stream().mapToLong(Long::longValue).toArray();
+    return new Repeat(
+        key.ref,
+        entry.principal,
+        entry.atMillis,
+        positions,
+        key.purpose,
+        key.purpose == null
+            ? null
+            : entry.positions.entrySet().stream()
+                .filter(Map.Entry::getValue)
+                .mapToLong(Map.Entry::getKey)
+                .toArray());
   }
 }

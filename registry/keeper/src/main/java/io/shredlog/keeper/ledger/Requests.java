@@ -1,7 +1,6 @@
 package io.shredlog.keeper.ledger;
 
 import io.shredlog.keeper.ledger.Command.Context;
-import io.shredlog.keeper.ledger.Command.Spelling;
 import io.shredlog.keeper.ledger.Holds.Asker;
 import io.shredlog.keeper.ledger.Holds.HeldId;
 import io.shredlog.keeper.ledger.Holds.Hold;
@@ -11,14 +10,12 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -115,7 +112,8 @@ public final class Requests {
     List<List<KeyId>> people =
         IntStream.range(0, request.people().count()).mapToObj(request.people()::of).toList();
     int lifted = holds.lift(people, wanted, freed);
-    long last = runKept(madeWhole(freed, people), request.context(), atMillis);
+    long last =
+        new FreedRequests(erasures, request.context(), atMillis).run(madeWhole(freed, people));
     Outcome outcome = outcome(request.people(), lifted, last);
     byte[] standings = Objects.requireNonNull(outcome.people());
     for (int p = 0; p < standings.length; p++) {
@@ -139,7 +137,7 @@ public final class Requests {
               .flatMap(entry -> Stream.ofNullable(entry.kept()))
               .toList();
       for (Asker asker : new LinkedHashSet<>(askers)) {
-        var whole = new Waiting(KeyIds.of(person), asker, null, null);
+        var whole = new Waiting(person, asker);
         result.add(new HeldId(person.getLast(), List.of(), null, List.of(whole)));
       }
       for (HeldId entry : own) {
@@ -159,98 +157,12 @@ public final class Requests {
       lifted += holds.lift(id, wanted, freed);
       heldCount += holds.get(id) == null ? 0 : 1;
     }
-    return new Outcome(lifted, heldCount, runKept(freed, request.context(), atMillis));
+    return new Outcome(
+        lifted, heldCount, new FreedRequests(erasures, request.context(), atMillis).run(freed));
   }
 
   private static Predicate<Hold> wanted(@Nullable String ref, long version) {
     return hold -> hold.version() <= version && (ref == null || ref.equals(hold.ref()));
-  }
-
-  /** Runs the requests that waited for these ids, and gives the last position among them. */
-  private long runKept(List<HeldId> freed, Context context, long atMillis) {
-    var ids = new LinkedHashMap<Asker, List<KeyId>>();
-    var people = new LinkedHashMap<Asker, List<Waiting>>();
-    for (HeldId entry : freed) {
-      if (entry.kept() != null) {
-        ids.computeIfAbsent(entry.kept(), _ -> new ArrayList<>()).add(entry.id());
-      }
-      for (Waiting request : entry.requests()) {
-        if (holds.covers(request.ids().toList())) {
-          holds.keep(request);
-        } else {
-          people.computeIfAbsent(request.asker(), _ -> new ArrayList<>()).add(request);
-        }
-      }
-    }
-    long last = 0;
-    for (var due : ids.entrySet()) {
-      last =
-          Math.max(
-              last,
-              write(
-                  List.of(due.getValue()),
-                  due.getKey(),
-                  context,
-                  atMillis,
-                  context.sentAtMillis(atMillis)));
-    }
-    for (var due : people.entrySet()) {
-      List<List<KeyId>> whole = due.getValue().stream().map(w -> w.ids().toList()).toList();
-      List<Spelling> spellings =
-          due.getValue().stream().flatMap(w -> Stream.ofNullable(w.spelling())).toList();
-      // One date does for them all, and is nobody's too soon.
-      long askedAtMillis =
-          due.getValue().stream()
-              .mapToLong(
-                  w ->
-                      Objects.requireNonNullElse(w.askedAtMillis(), context.sentAtMillis(atMillis)))
-              .max()
-              .orElseThrow();
-      last =
-          Math.max(
-              last, enter(whole, due.getKey(), context.with(spellings), atMillis, askedAtMillis));
-    }
-    return last;
-  }
-
-  /**
-   * Gives people their erasure entries. Whoever has them all already is noted under the reference.
-   */
-  private long enter(
-      List<List<KeyId>> people, Asker asker, Context context, long atMillis, long askedAtMillis) {
-    String ref = asker.ref();
-    if (ref != null && asker.purpose() == null) {
-      noteRepeated(
-          people.stream().flatMapToLong(person -> repeated(person, ref)).toArray(),
-          asker,
-          atMillis);
-    }
-    return write(people, asker, context, atMillis, askedAtMillis);
-  }
-
-  private long write(
-      List<List<KeyId>> people, Asker asker, Context context, long atMillis, long askedAtMillis) {
-    var writer = new RunWriter(erasures, asker);
-    people.forEach(person -> writer.stagePurposes(person, _ -> false));
-    people.forEach(writer::stageOwn);
-    return writer.finish(context, atMillis, askedAtMillis);
-  }
-
-  void noteRepeated(long[] positions, Asker asker, long atMillis) {
-    if (asker.ref() != null && positions.length > 0) {
-      erasures
-          .repeats()
-          .add(new Repeats.Repeat(asker.ref(), asker.principal(), atMillis, positions));
-    }
-  }
-
-  /** The person's positions, if they are erased and nothing says so under this reference yet. */
-  LongStream repeated(List<KeyId> person, String ref) {
-    long last = positionOf(person.getLast());
-    if (last == 0 || ref.equals(erasures.runAt(last).ref()) || erasures.repeats().has(ref, last)) {
-      return LongStream.empty();
-    }
-    return person.stream().mapToLong(this::positionOf).filter(position -> position > 0);
   }
 
   private Outcome outcome(PersonIds people, int changed, long position) {
@@ -298,6 +210,7 @@ public final class Requests {
 
     UnaryOperator<KeyId> wanted = asker.wanted();
     int entriesAnId = asker.purpose() == null ? 1 + erasures.purposes().all().size() : 1;
+    var repeats = new RepeatWriter(erasures, asker, request.context());
     long living = 0;
     long bytes = 0;
     for (int p = 0; p < request.people().count(); p++) {
@@ -307,14 +220,11 @@ public final class Requests {
             exactly
                 ? person.stream().map(wanted).filter(id -> positionOf(id) == 0).count()
                 : person.size();
-        if (request.ref() != null
-            && (!exactly || repeated(person, request.ref()).findAny().isPresent())) {
+        if (request.ref() != null && (!exactly || repeats.isUnnoted(person))) {
           bytes += Repeats.heapBytesOf(bytes == 0 ? request.ref() : null, person.size());
         }
       } else if (!holds.keeps(person, asker)) {
-        bytes +=
-            Holds.heapBytesOf(
-                new Waiting(KeyIds.of(person), asker, request.spellings().get(p), null));
+        bytes += Holds.heapBytesOf(Waiting.of(request, p, erasures.purposes()));
       }
     }
     return growthOfRun(living * entriesAnId, request.context(), bytes);

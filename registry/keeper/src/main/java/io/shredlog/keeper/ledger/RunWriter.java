@@ -24,6 +24,7 @@ final class RunWriter {
   private final Erasures erasures;
   private final ErasureTable entries;
   private final Keeps keeps;
+  private final Purposes purposes;
   private final Asker asker;
   private final Terms terms;
   private final @Nullable Purpose only;
@@ -31,11 +32,13 @@ final class RunWriter {
   // By the end of a keep's span, how many of its ids are staged.
   private final Map<Long, Integer> takenFromKeeps = new TreeMap<>();
   private final LongStream.Builder shared = LongStream.builder();
+  private final LongStream.Builder keptEarlier = LongStream.builder();
   private long ownAfter = -1;
-  private long firstKeptEarlier = Long.MAX_VALUE;
+
   private long last;
 
-  RunWriter(Erasures erasures, Asker asker) {
+  RunWriter(Erasures erasures, Asker asker, Purposes purposes) {
+    this.purposes = purposes;
     this.erasures = erasures;
     this.asker = asker;
     entries = erasures.erasureEntries();
@@ -50,8 +53,12 @@ final class RunWriter {
     Purpose purpose = only;
     return purpose != null
         && terms.kind() == Terms.Kind.PURPOSE
-        && (erasures.purposes().settingOf(purpose).isKept()
-            || person.stream().anyMatch(id -> erasures.keepOf(id, purpose) != null));
+        && (purposes.settingOf(purpose).isKept()
+            || person.stream().anyMatch(id -> erasures.keepOf(id, purpose) != null)
+            || erasures
+                .holds()
+                .erasuresOf(person)
+                .anyMatch(held -> purposes.asOf(held).settingOf(purpose).isKept()));
   }
 
   /** The person has nothing for the purposes that are {@code unused}, so those aren't kept. */
@@ -62,8 +69,8 @@ final class RunWriter {
       }
       return;
     }
-    for (Purpose purpose : erasures.purposes().all()) {
-      boolean keep = erasures.purposes().settingOf(purpose).isKept() && !unused.test(purpose);
+    for (Purpose purpose : purposes.all()) {
+      boolean keep = purposes.settingOf(purpose).isKept() && !unused.test(purpose);
       for (KeyId own : person) {
         KeyId id = purpose.idOf(own);
         long position = entries.positionOf(own);
@@ -71,7 +78,7 @@ final class RunWriter {
           long ofPurpose = entries.positionOf(id);
           if (keeps.at(position, purpose.name()) != null
               && (ofPurpose == 0 || ofPurpose > erasures.erasedThrough())) {
-            firstKeptEarlier = Math.min(firstKeptEarlier, position);
+            keptEarlier.add(position);
             if (person.stream().anyMatch(other -> entries.positionOf(other) == 0)) {
               shared.add(position);
             }
@@ -107,20 +114,32 @@ final class RunWriter {
   }
 
   /**
-   * Shows it all, and gives the last position among the people.
+   * Shows it all, and gives the position to wait for.
    *
    * @param askedAtMillis from when the kept purposes' time runs
    */
   long finish(Context context, long atMillis, long askedAtMillis) {
+    boolean isRepeat = last <= entries.end();
     keptIds.forEach((purpose, ids) -> addKeep(new Purpose(purpose), ids, askedAtMillis));
     erasures.endRun(asker, context, atMillis);
     takenFromKeeps.forEach(
         (through, count) ->
             keeps.countErased(through, Objects.requireNonNull(only).name(), count, entries.end()));
-    if (firstKeptEarlier < last) {
-      keeps.add(new Keeps.Reach(last, firstKeptEarlier, shared.build().toArray()));
+    long[] earlier = keptEarlier.build().sorted().distinct().toArray();
+    if (earlier.length == 0) {
+      return last;
+    } else if (!context.goesByPerson()) {
+      if (earlier[0] < last) {
+        keeps.add(new Keeps.Reach(last, earlier[0], shared.build().toArray(), null));
+      }
+      return last;
     }
-    return last;
+    long awaited = isRepeat ? new Sequels(erasures).standIn(last, earlier) : last;
+    long[] unheeded = new Sequels(erasures).unheededBy(awaited, earlier);
+    if (unheeded.length > 0) {
+      keeps.add(new Keeps.Reach(awaited, awaited, shared.build().toArray(), unheeded));
+    }
+    return awaited;
   }
 
   private void addKeep(Purpose purpose, Set<KeyId> ids, long askedAtMillis) {
@@ -129,7 +148,7 @@ final class RunWriter {
       ids.remove(entries.at(position));
     }
     if (!ids.isEmpty()) {
-      Purposes.Setting setting = erasures.purposes().settingOf(purpose);
+      Purposes.Setting setting = purposes.settingOf(purpose);
       long until =
           Objects.requireNonNullElse(
               terms.keepUntilMillis(), setting.keepFor().after(askedAtMillis));

@@ -8,6 +8,7 @@ import io.shredlog.keeper.keyring.PageId;
 import io.shredlog.keeper.ledger.Custody.Keeper;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.Lifetime;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -19,6 +20,8 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LedgerStateTest {
   private final LedgerState state = new LedgerState();
@@ -116,7 +119,7 @@ class LedgerStateTest {
     assertThat(state.erasures().stories(2, 10))
         .extracting(story -> story.run().people())
         .containsExactly(count - 3);
-    assertThat(state.erasures().repeated("T-2").ids().size()).isEqualTo(2);
+    assertThat(state.erasures().repeated("T-2").getFirst().ids().size()).isEqualTo(2);
     LedgerState replayed = LedgerState.read(new ByteArrayInputStream(before), new LedgerState());
     replayed.apply(list);
     assertThat(bytesOf(replayed.freeze())).isEqualTo(bytesOf(state.freeze()));
@@ -199,6 +202,37 @@ class LedgerStateTest {
 
     assertThat(read.end()).isEqualTo(3);
     assertThat(bytesOf(read.freeze())).isEqualTo(bytesOf(state.freeze()));
+  }
+
+  /** The log of release 0.4.0 must give the positions and dates that it gave then. */
+  @ParameterizedTest
+  @CsvSource({"true, 5, 2", "false, 4, 0"})
+  void heldTermsAndRepeatsOfAPurposeGoByTheirCommandsRulesThroughASnapshot(
+      boolean perPerson, int version, int keeps) throws IOException {
+    ask(new Command.SetPurpose("tax", Lifetime.parse("1d").orElseThrow(), null, "admin"));
+    var both = new PersonIds(new KeyIds(new long[] {1, 0, 2, 0}), new int[] {0, 1, 2});
+    ask(new Command.HoldPeople(both, "case", "counsel"));
+    Terms tax = Terms.of(Terms.Kind.OVERRIDE, "tax");
+    for (long n = 1; n <= 2; n++) {
+      var context = new Command.Context(null, false, null, n, perPerson ? true : null);
+      ask(new Command.ErasePeople(person(n, 0), null, "officer", context, Map.of()));
+      ask(new Command.ErasePeople(person(3, 0), "T-" + n, "officer", context, Map.of(), tax, null));
+    }
+    ask(new Command.SetPurpose("tax", Lifetime.NOTHING, null, "admin"));
+    byte[] snapshot = bytesOf(state.freeze());
+    assertThat(ByteBuffer.wrap(snapshot).getInt(8)).isEqualTo(version);
+    LedgerState read = LedgerState.read(new ByteArrayInputStream(snapshot), new LedgerState());
+
+    var release =
+        new Command.ReleasePeople(
+            both, null, 9, new Command.Context(null, false, null, 9L, perPerson ? true : null));
+    ask(release);
+    read.apply(new Command.Asked("owner", 0, release));
+    assertThat(bytesOf(read.freeze())).isEqualTo(bytesOf(state.freeze()));
+    assertThat(read.erasures().keeps().all()).hasSize(keeps);
+    assertThat(read.erasures().repeated("T-2"))
+        .hasSize(perPerson ? 1 : 0)
+        .allMatch(one -> one.story().run().people() == 1);
   }
 
   private static PersonIds person(long... halves) {

@@ -1,0 +1,114 @@
+package io.shredlog.migration;
+
+import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
+import static io.shredlog.migration.Quayside.STREAM;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.erasureapi.PurposeHandler;
+import io.shredlog.migration.api.ExportRoutes;
+import io.shredlog.migration.api.QuarantineRoutes;
+import io.shredlog.records.Event;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Assigned events of someone who lives, and has withdrawn a purpose. */
+class AssignedPurposesTest {
+  private static final String PLAIN =
+      """
+      unattributed: quarantine
+      entities:
+        order:
+          clear: [key, $.id]
+          people:
+            - {id: $.id, owns: [$.name]}
+            - {id: $.courier.id, kind: courier, owns: [$.courier]}
+      """;
+  private static final String WITH_ADS =
+      PLAIN + "      - {id: $.id, purpose: ads, owns: [$.likes]}\n";
+  private static final String NAME = "{\"name\":\"Ada\"}";
+  private static final String LIKES = "{\"name\":\"Ada\",\"likes\":\"chess\"}";
+  private static final String TORN = "{\"id\":9,\"name\":\"Cy\",\"courier\":{\"name\":\"Be";
+
+  private final Quayside quayside = new Quayside(1, 1);
+
+  private void begin(String policy, String... values) {
+    quayside.call(PurposeHandler.SET, new PurposeHandler.Row("ads", null, null));
+    quayside.append(
+        0, IntStream.range(0, values.length).mapToObj(n -> Event.of(n, null, values[n])).toList());
+    migrate(policy);
+    withdraw("7");
+  }
+
+  @Test
+  void anAssignmentIsRefusedOnlyIfTheEventHasValuesOfThatPurpose() {
+    begin(WITH_ADS, NAME, LIKES);
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(0, "7"));
+    assertThat(exported("7")).containsExactly(NAME);
+    assertThat(quayside.refusal(QuarantineRoutes.ASSIGN, assignment(1, "7")))
+        .contains("erased in part");
+
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(1, "8"));
+    assertThat(exported("8")).containsExactly(LIKES);
+    withdraw("8");
+    assertThat(exported("8")).doesNotContain(LIKES);
+  }
+
+  @Test
+  void aMigrationThatAddsThePurposeKeepsAnEventThatHasNoneOfIt() {
+    begin(PLAIN, NAME);
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(0, "7"));
+    migrate(WITH_ADS);
+    assertThat(exported("7")).containsExactly(NAME);
+  }
+
+  @Test
+  void andIsRefusedWhileItWouldDestroyOne() {
+    begin(PLAIN, LIKES);
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(0, "7"));
+    assertThatThrownBy(() -> quayside.readers(WITH_ADS)).hasMessageContaining("offset 0");
+    assertThat(exported("7")).containsExactly(LIKES);
+
+    quayside.erase(KEY_DESTROYED, "7");
+    migrate(WITH_ADS);
+  }
+
+  @Test
+  void anExportCountsAQuarantinedEventThatNamesItsPerson() {
+    begin(PLAIN, TORN);
+    assertThat(export("9").unattributed()).isOne();
+  }
+
+  @Test
+  void anExportNamesTheOtherFormsOfItsId() {
+    begin(PLAIN, "{\"id\":\"0x00001267\",\"name\":\"Ben\"}");
+    assertThat(quayside.call(ExportRoutes.EXPORT, new ExportRoutes.Search("4711", null)).toString())
+        .contains("0x00001267");
+  }
+
+  private void migrate(String policy) {
+    quayside.readers(policy).writers().backfill().cutover().retire();
+  }
+
+  private void withdraw(String id) {
+    quayside.call(
+        ErasureRoutes.ERASE,
+        new ErasureRoutes.Erase(List.of(id), null, KEY_DESTROYED, true, null, "ads", null, null));
+  }
+
+  private static QuarantineRoutes.Assignment assignment(long offset, String id) {
+    return new QuarantineRoutes.Assignment(STREAM, 0, offset, List.of(id));
+  }
+
+  private ExportRoutes.Found export(String id) {
+    return quayside.call(
+        ExportRoutes.EXPORT,
+        new ExportRoutes.Search(id, new ExportRoutes.Place(STREAM, 0, 0, null)));
+  }
+
+  private List<String> exported(String id) {
+    return export(id).events().stream().map(ExportRoutes.Exported::value).toList();
+  }
+}

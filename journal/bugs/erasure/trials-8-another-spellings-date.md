@@ -1,0 +1,15 @@
+# trials-8: kept values went on another spelling's earlier date
+
+**Found by** the tester who tried the leads on erasure (a model).
+
+**How it showed.** Under `ids: ignore-case`, `ada` was erased with a short keep. `erase Ada --keep-until 2099-06-30` was accepted and signed, and the invoices went on the first date.
+
+**Cause.** The shared id stayed in the first keep, and a second was made for an exact id that had no key.
+
+**Fix.** Ids that have their tombstones no longer count when deciding what is unused, so the second spelling shows the first date. A `--keep-until` that the shared key would not reach is refused.
+
+**Test.** `KeptDatesTest.aLaterSpellingIsGivenNoDateThatItsValuesWillNotReach`.
+
+**Cost.** With a kept purpose, an erasure looks its ids up in the ledger once more.
+
+**What stays.** If the second spelling has, or may have, a key of its own, it has two dates. The later is shown, since only then is all of it gone.

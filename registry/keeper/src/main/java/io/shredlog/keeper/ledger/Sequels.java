@@ -1,0 +1,165 @@
+package io.shredlog.keeper.ledger;
+
+import io.shredlog.keeper.ledger.Erasures.Sequel;
+import io.shredlog.keeper.ledger.Keeps.Keep;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Reads what has outlived people's erasure entries. Every answer, about one person, a request or a
+ * wait, comes from {@link #at}, or from a keep's own count where it is about all of that keep's
+ * people.
+ */
+public record Sequels(Erasures erasures) {
+  /**
+   * A keep, as it stands for some of its people.
+   *
+   * @param last the last position among their ids for its purpose, or {@link #NOT_YET}
+   * @param byDate whether its date ended it for any of them
+   */
+  record Share(Keep keep, long last, boolean byDate) {
+    static final long NOT_YET = Long.MAX_VALUE;
+
+    static Share allOf(Keep keep) {
+      return new Share(keep, keep.left() > 0 ? NOT_YET : keep.last(), keep.ended() > keep.after());
+    }
+
+    Share and(Share other) {
+      return new Share(keep, Math.max(last, other.last), byDate || other.byDate);
+    }
+  }
+
+  /** What was kept of the own id at a position, whether or not it has gone since. */
+  Stream<Share> at(long position) {
+    ErasureTable entries = erasures.erasureEntries();
+    return erasures.keeps().at(position).stream()
+        .mapMulti(
+            (keep, shares) -> {
+              long last =
+                  entries.positionOf(
+                      erasures.purposes().named(keep.what().purpose()).idOf(entries.at(position)));
+              if (last == 0) {
+                shares.accept(new Share(keep, Share.NOT_YET, false));
+              } else if (PurposeStates.outlives(last, position)) {
+                shares.accept(
+                    new Share(
+                        keep,
+                        last,
+                        erasures.runAt(last).termsInForce().kind() == Terms.Kind.END_OF_KEEP));
+              }
+            });
+  }
+
+  /** Those that are not erased yet. */
+  Stream<Keeps.Kept> stillKeptAt(long position) {
+    return at(position).filter(this::isLeft).map(share -> share.keep.what());
+  }
+
+  private boolean isLeft(Share share) {
+    return share.last > erasures.erasedThrough();
+  }
+
+  /** Those of the people of the run that ends at a position. */
+  List<Sequel> ofRun(long through) {
+    return sequels(
+        Stream.concat(
+            erasures.keeps().at(through).stream().map(Share::allOf),
+            sharesOf(erasures.keeps().reachOf(through).shared())));
+  }
+
+  List<Sequel> of(long[] positions) {
+    return sequels(sharesOf(positions));
+  }
+
+  private Stream<Share> sharesOf(long[] positions) {
+    return LongStream.of(positions).boxed().flatMap(this::at);
+  }
+
+  private List<Sequel> sequels(Stream<Share> shares) {
+    return shares
+        .collect(Collectors.toMap(Share::keep, share -> share, Share::and, LinkedHashMap::new))
+        .values()
+        .stream()
+        .map(this::sequelOf)
+        .toList();
+  }
+
+  private Sequel sequelOf(Share share) {
+    Erasures.Run run = erasures.runAt(share.keep.through());
+    return new Sequel(
+        share.keep.what(),
+        erasures.erasedMark(share.keep.through(), share.last),
+        share.byDate && run.context().notice() == null ? run.after() : null);
+  }
+
+  /** Whether anything is kept of the people of a request that was told to wait for a position. */
+  public boolean anyAwaitedAt(long position) {
+    Keeps.Reach reach = erasures.keeps().reachOf(position);
+    boolean inSpans =
+        (reach.first() < position || endsSpan(position))
+            ? erasures
+                .keeps()
+                .within(reach.first(), position)
+                .map(Share::allOf)
+                .anyMatch(this::isLeft)
+            : LongStream.rangeClosed(firstHeededBy(position), position).anyMatch(this::keepsAny);
+    return inSpans || reach.allNamed().anyMatch(this::keepsAny);
+  }
+
+  private boolean keepsAny(long position) {
+    return stillKeptAt(position).findAny().isPresent();
+  }
+
+  private boolean endsSpan(long position) {
+    return erasures.keeps().at(position).stream().anyMatch(keep -> keep.through() == position);
+  }
+
+  /** A run's last position stands for all its people, and any other for one person. */
+  private long firstHeededBy(long position) {
+    long after =
+        erasures.keeps().at(position).stream()
+            .mapToLong(Keep::after)
+            .findAny()
+            .orElse(position - 1);
+    if (endsSpan(position)) {
+      return after + 1;
+    }
+    long first = position;
+    while (first - 1 > after && erasures.erasureEntries().at(first - 1).caseBlind()) {
+      first--;
+    }
+    return first;
+  }
+
+  /** Those of some positions that a wait for another doesn't yet go by. */
+  long[] unheededBy(long awaited, long[] positions) {
+    long first = firstHeededBy(awaited);
+    long[] named = erasures.keeps().reachOf(awaited).allNamed().sorted().toArray();
+    return LongStream.of(positions)
+        .filter(
+            one ->
+                (one < first || one > awaited)
+                    && Arrays.binarySearch(named, one) < 0
+                    && keepsAny(one))
+        .toArray();
+  }
+
+  /**
+   * The position for a request that wrote no entry. Once its last is erased, someone may have been
+   * told so. That of whoever is kept longest can stand for them all, and changes nobody's wait.
+   */
+  long standIn(long last, long[] kept) {
+    if (last > erasures.erasedThrough() || unheededBy(last, kept).length == 0) {
+      return last;
+    }
+    return LongStream.of(kept).reduce((a, b) -> keptUntil(a) > keptUntil(b) ? a : b).orElseThrow();
+  }
+
+  private long keptUntil(long position) {
+    return stillKeptAt(position).mapToLong(Keeps.Kept::untilMillis).max().orElse(Long.MIN_VALUE);
+  }
+}
