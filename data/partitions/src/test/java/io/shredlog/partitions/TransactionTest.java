@@ -11,6 +11,7 @@ import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.recovery.PartitionRecovery;
@@ -435,6 +436,10 @@ class TransactionTest {
 
   private PartitionRecovery.Survey[] loseAndRecover(List<Integer> nodes, GroupId... groups) {
     lose(nodes, groups);
+    return recoverAll();
+  }
+
+  private PartitionRecovery.Survey[] recoverAll() {
     return log.world.await(
         log.cluster
             .context(1)
@@ -477,5 +482,50 @@ class TransactionTest {
     assertReads("ben");
     assertThat(producer.end(true)).isEqualTo(Verdict.UNKNOWN_ID);
     assertThat(producer.init(TIMEOUT, null)).isEqualTo(Verdict.OK);
+  }
+
+  @Test
+  void anEpochThatOnlyLostCoordinatorsKnewIsNotGrantedAgain() {
+    log.world.runFor(ofSeconds(1));
+    log.cluster.machine(3).cutPower();
+    var replaced = SimProducer.started(log, "job", TIMEOUT);
+    loseAndRecover(List.of(1, 2), TransactionShards.of("job"));
+
+    SimProducer.started(log, "job", TIMEOUT).write(0, order("debit"));
+    assertThat(replaced.end(true)).isEqualTo(Verdict.FENCED);
+    assertReads();
+  }
+
+  @Test
+  void oneWhoseEndARecoveryLostTakesNoBatchOfTheNext() {
+    producer.init(ofMinutes(60), null);
+    producer.write(0, order("ada"));
+    log.world.runFor(ofSeconds(1));
+    log.cluster.machine(3).cutPower();
+    producer.end(true);
+    producer.add(0);
+    loseAndRecover(List.of(1, 2), group());
+
+    producer.send(0, order("aborted"), 100);
+    log.world.runFor(ofSeconds(15));
+    assertReads("ada");
+  }
+
+  @Test
+  void aShardOfGroupsThatStartsEmptyAbortsAndNamesThoseThatAreOpenThere() {
+    BareGroupShards.hostIn(log);
+    producer.init(ofMinutes(60), null);
+    producer.write(0, order("ada"));
+    var shard = Placement.find(node().metadata().image(), GroupKind.GROUP_SHARD.group(0));
+    log.world.await(
+        log.partitions(producer.coordinator())
+            .transactions()
+            .add("job", producer.epoch, List.of(shard), new Caller(Caller.nextConnection(), true)));
+    lose(LogWorld.NODES, shard.group());
+    BareGroupShards.hostIn(log);
+
+    assertThat(Stream.of(recoverAll()).flatMap(one -> one.doubts().stream()))
+        .anyMatch(doubt -> doubt.contains("'job'"));
+    assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
   }
 }

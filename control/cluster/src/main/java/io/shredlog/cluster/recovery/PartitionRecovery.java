@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -113,13 +114,6 @@ public final class PartitionRecovery {
           Nothing.class,
           Survey[].class);
 
-  /** Gives sentences that name the transactions which a group's recovery may have torn. */
-  public static final Method<Placement, String[]> TORN =
-      Method.of("recovery.torn", Method.Lane.LIVE, Placement.class, String[].class);
-
-  private static final String UNNAMED_TEARS =
-      "Transactions may have lost their part here, and their coordinators did not answer in time to name them. See `shredlog transaction list --all`.";
-
   /** With what each then lacks. */
   private static final Map<GroupKind, String> MAY_START_EMPTY =
       Map.of(
@@ -197,10 +191,16 @@ public final class PartitionRecovery {
   }
 
   private CompletableFuture<Survey[]> recoverAll(Rows rows) {
-    List<List<Placement>> batches =
+    // The coordinators of transactions go first, to be asked about the others.
+    Map<Boolean, List<Placement>> byCoordinating =
         rows.all(Placement.TABLE).stream()
             .filter(placement -> placement.kind().role() == Role.LOG)
-            .gather(Gatherers.windowFixed(GROUPS_AT_ONCE))
+            .collect(
+                Collectors.partitioningBy(
+                    placement -> placement.kind() == GroupKind.TRANSACTION_SHARD));
+    List<List<Placement>> batches =
+        Stream.of(byCoordinating.get(true), byCoordinating.get(false))
+            .flatMap(some -> some.stream().gather(Gatherers.windowFixed(GROUPS_AT_ONCE)))
             .toList();
     var lost = new ArrayList<Survey>();
     return Repeat.forEach(
@@ -294,13 +294,21 @@ public final class PartitionRecovery {
     }
     Optional<String> loss = lossOfEmptyShard(survey);
     if (loss.isPresent()) {
-      var empty =
-          new Survey(survey.group(), views, "nothing, with none of its " + loss.get(), List.of());
-      return context
-          .env()
-          .rpc()
-          .call(views.getFirst().id(), GO_EMPTY, survey.group(), TIMEOUT)
-          .thenApply(_ -> empty);
+      NodeId first = views.getFirst().id();
+      return Tears.around(
+              context,
+              survey.group(),
+              first,
+              () ->
+                  context
+                      .env()
+                      .rpc()
+                      .call(first, GO_EMPTY, survey.group(), TIMEOUT)
+                      .thenApply(_ -> List.of()))
+          .thenApply(
+              doubts ->
+                  new Survey(
+                      survey.group(), views, "nothing, with none of its " + loss.get(), doubts));
     }
     if (survey.best() == null) {
       throw Refusal.conflict(
@@ -308,35 +316,17 @@ public final class PartitionRecovery {
               .formatted(survey.group()));
     }
     NodeId best = ranked(views).getFirst().id();
-    return context
-        .env()
-        .rpc()
-        .call(best, GO_ALONE, survey.group(), TIMEOUT)
-        .thenCompose(
-            done ->
-                withTears(new Survey(survey.group(), views, survey.best(), done.doubts()), best));
-  }
-
-  private CompletableFuture<Survey> withTears(Survey recovered, NodeId asked) {
-    Rows rows = context.metadata().image();
-    Placement placement = Placement.find(rows, recovered.group());
-    if (placement == null
-        || placement.kind().role() != Role.LOG
-        || Placement.find(rows, GroupKind.TRANSACTION_SHARD.group(0)) == null) {
-      return CompletableFuture.completedFuture(recovered);
-    }
-    return context
-        .env()
-        .rpc()
-        .call(asked, TORN, placement, TIMEOUT)
-        .exceptionally(_ -> new String[] {UNNAMED_TEARS})
-        .thenApply(
-            tears ->
-                new Survey(
-                    recovered.group(),
-                    recovered.replicas(),
-                    recovered.best(),
-                    Stream.concat(recovered.doubts().stream(), Stream.of(tears)).toList()));
+    return Tears.around(
+            context,
+            survey.group(),
+            best,
+            () ->
+                context
+                    .env()
+                    .rpc()
+                    .call(best, GO_ALONE, survey.group(), TIMEOUT)
+                    .thenApply(Recovered::doubts))
+        .thenApply(doubts -> new Survey(survey.group(), views, survey.best(), doubts));
   }
 
   /** Only if every replica says that it is empty, since one that is down may have everything. */

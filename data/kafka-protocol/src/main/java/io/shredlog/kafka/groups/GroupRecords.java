@@ -13,6 +13,7 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
@@ -38,9 +39,23 @@ final class GroupRecords {
   /** An offset that an open transaction has written. */
   record Pending(ProducerEpoch producer, Row row) {}
 
-  /** What transactions do, in this order, after the rows that are stored with it. */
-  record Steps(List<Opening> opened, List<Pending> pending, List<Ending> ended) {
+  /**
+   * What transactions do, in this order, after the rows that are stored with it.
+   *
+   * @param recoveries in a snapshot, how often the shard had been recovered at each opening.
+   *     Release 0.4.0 stores none.
+   */
+  record Steps(
+      List<Opening> opened, List<Pending> pending, List<Ending> ended, List<Long> recoveries) {
     static final Steps NONE = new Steps(List.of(), List.of(), List.of());
+
+    Steps {
+      recoveries = Objects.requireNonNullElse(recoveries, List.of());
+    }
+
+    Steps(List<Opening> opened, List<Pending> pending, List<Ending> ended) {
+      this(opened, pending, ended, List.of());
+    }
   }
 
   record Contents(List<Row> rows, Steps steps) {}

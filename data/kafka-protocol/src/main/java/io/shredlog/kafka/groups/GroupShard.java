@@ -6,6 +6,7 @@ import io.shredlog.kafka.groups.GroupRecords.Row;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.StateMachine;
+import io.shredlog.raft.core.Terms;
 import io.shredlog.transactions.Turns;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -59,7 +60,11 @@ final class GroupShard implements StateMachine<Nothing> {
   public Nothing apply(Entry command) {
     try {
       long grown =
-          putAll(rows, pending, GroupRecords.read(new ByteArrayInputStream(command.payload())));
+          putAll(
+              rows,
+              pending,
+              GroupRecords.read(new ByteArrayInputStream(command.payload())),
+              Terms.recoveries(command.term()));
       heapBytes = heapBytes() + grown;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -78,7 +83,7 @@ final class GroupShard implements StateMachine<Nothing> {
   public Runnable restore(long index, InputStream in) throws IOException {
     var restored = new LinkedHashMap<ByteBuffer, Row>();
     var open = new PendingRows();
-    long bytes = putAll(restored, open, GroupRecords.read(in));
+    long bytes = putAll(restored, open, GroupRecords.read(in), 0);
     return () -> {
       rows = restored;
       pending = open;
@@ -139,9 +144,12 @@ final class GroupShard implements StateMachine<Nothing> {
 
   /** Gives how much more memory the rows now take. */
   private static long putAll(
-      SequencedMap<ByteBuffer, Row> into, PendingRows pending, GroupRecords.Contents changes) {
+      SequencedMap<ByteBuffer, Row> into,
+      PendingRows pending,
+      GroupRecords.Contents changes,
+      long recoveries) {
     changes.rows().forEach(pending::supersededBy);
-    return putAll(into, changes.rows()) + putAll(into, pending.take(changes.steps()));
+    return putAll(into, changes.rows()) + putAll(into, pending.take(changes.steps(), recoveries));
   }
 
   private static long putAll(SequencedMap<ByteBuffer, Row> into, List<Row> changes) {

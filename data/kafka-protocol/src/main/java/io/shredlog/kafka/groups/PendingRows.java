@@ -22,7 +22,9 @@ import org.jspecify.annotations.Nullable;
  * write wins, whenever it is committed. It belongs to the shard's loop, unless it says otherwise.
  */
 final class PendingRows {
-  private final Map<Long, Opening> open = new ConcurrentHashMap<>();
+  private record Open(Opening opening, long recoveries) {}
+
+  private final Map<Long, Open> open = new ConcurrentHashMap<>();
   private final Map<Long, Set<ByteBuffer>> keysByProducer = new ConcurrentHashMap<>();
 
   /** Each key's writes since its last committed one, in order, and one at most for a producer. */
@@ -30,12 +32,20 @@ final class PendingRows {
 
   /** Any thread may ask. */
   @Nullable Opening openingOf(long producerId) {
-    return open.get(producerId);
+    Open one = open.get(producerId);
+    return one == null ? null : one.opening;
+  }
+
+  /** Whether a recovery may have lost the end of a producer's open transaction. */
+  boolean predatesRecovery(long producerId, long recoveries) {
+    Open one = open.get(producerId);
+    return one != null && one.recoveries != recoveries;
   }
 
   /** Any thread may ask. */
   List<Participant.Held> held() {
     return open.values().stream()
+        .map(Open::opening)
         .map(
             opening ->
                 new Participant.Held(opening, keysByProducer.containsKey(opening.producer().id())))
@@ -45,14 +55,22 @@ final class PendingRows {
   /** The steps that lead to this state. */
   Steps saved() {
     return new Steps(
-        List.copyOf(open.values()),
+        open.values().stream().map(Open::opening).toList(),
         byKey.values().stream().flatMap(List::stream).toList(),
-        List.of());
+        List.of(),
+        open.values().stream().map(Open::recoveries).toList());
   }
 
-  /** Takes the steps, and gives the rows that they commit. */
-  List<Row> take(Steps steps) {
-    steps.opened().forEach(opening -> open.putIfAbsent(opening.producer().id(), opening));
+  /**
+   * Takes the steps, after so many recoveries unless they say, and gives the rows that they commit.
+   */
+  List<Row> take(Steps steps, long recoveries) {
+    for (int n = 0; n < steps.opened().size(); n++) {
+      Opening opening = steps.opened().get(n);
+      open.putIfAbsent(
+          opening.producer().id(),
+          new Open(opening, steps.recoveries().isEmpty() ? recoveries : steps.recoveries().get(n)));
+    }
     steps.pending().forEach(this::add);
     return steps.ended().stream().flatMap(ending -> end(ending).stream()).toList();
   }
@@ -74,7 +92,7 @@ final class PendingRows {
 
   private List<Row> end(Ending ending) {
     long producerId = ending.producer().id();
-    Opening opening = open.get(producerId);
+    Opening opening = openingOf(producerId);
     if (opening == null || !ending.ends(opening)) {
       return List.of();
     }

@@ -81,6 +81,7 @@ final class ShardParticipant implements Participant {
           if (opening == null
               || !opening.id().equals(transactionalId)
               || !opening.producer().equals(producer)
+              || shard.pending().predatesRecovery(producer.id(), tenure.recoveries())
               || (decided != null && decided.ends(opening))) {
             throw (tenure.current() ? Errors.INVALID_PRODUCER_EPOCH : Errors.NOT_COORDINATOR)
                 .exception();

@@ -6,6 +6,7 @@ import io.shredlog.kafka.groups.GroupRecords.Pending;
 import io.shredlog.kafka.groups.GroupRecords.Row;
 import io.shredlog.kafka.groups.GroupRecords.Steps;
 import io.shredlog.raft.Replica;
+import io.shredlog.raft.core.Terms;
 import io.shredlog.transactions.Ending;
 import io.shredlog.transactions.Opening;
 import io.shredlog.transactions.ProducerEpoch;
@@ -77,6 +78,10 @@ final class ShardTerm {
   /** The open transactions' offsets, to replay after the rows. */
   List<Pending> pending() {
     return startingPending;
+  }
+
+  long recoveries() {
+    return Terms.recoveries(term);
   }
 
   boolean hasEnded() {

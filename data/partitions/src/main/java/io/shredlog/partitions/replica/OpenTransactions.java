@@ -2,6 +2,7 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.PartitionState;
+import io.shredlog.raft.core.Terms;
 import io.shredlog.transactions.Ending;
 import io.shredlog.transactions.Opening;
 import java.util.List;
@@ -21,8 +22,10 @@ final class OpenTransactions {
    *
    * @param openedAt where the log then ended
    * @param firstOffset that of its first event, if it has any
+   * @param recoveries how often the partition had been recovered. Another recovery may have lost
+   *     its end, so that the producer's batches belong to a later one.
    */
-  record Open(Opening opening, long openedAt, @Nullable Long firstOffset) {}
+  record Open(Opening opening, long openedAt, @Nullable Long firstOffset, long recoveries) {}
 
   private final Map<Long, Open> byProducer = new ConcurrentHashMap<>();
 
@@ -46,17 +49,20 @@ final class OpenTransactions {
       return applied;
     }
     byProducer.put(
-        open.opening.producer().id(), new Open(open.opening, open.openedAt, events.baseOffset()));
+        open.opening.producer().id(),
+        new Open(open.opening, open.openedAt, events.baseOffset(), open.recoveries));
     return applied.state().firstOpenOffset() == null
         ? applied.hiding(applied.state().openFrom(events.baseOffset()), applied.aborted())
         : applied;
   }
 
   /** Completes the state after any other command. */
-  Applied after(StateChange change, Applied applied) {
+  Applied after(StateChange change, long term, Applied applied) {
     PartitionState state = applied.state();
     if (change instanceof StateChange.Open(Opening opening)) {
-      byProducer.putIfAbsent(opening.producer().id(), new Open(opening, state.appendedEnd(), null));
+      byProducer.putIfAbsent(
+          opening.producer().id(),
+          new Open(opening, state.appendedEnd(), null, Terms.recoveries(term)));
     } else if (change instanceof StateChange.End(Ending ending)) {
       return end(ending, applied);
     }

@@ -141,7 +141,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     } else if (control instanceof StateChange.Forget forget) {
       producers.forget(forget);
     }
-    applied = transactions.after(control, before.after(command.index(), control));
+    applied = transactions.after(control, command.term(), before.after(command.index(), control));
     if (!(control instanceof StateChange.End) && !applied.state().equals(before.state())) {
       assignments.prune(applied.state());
       owner.changed(applied.state());

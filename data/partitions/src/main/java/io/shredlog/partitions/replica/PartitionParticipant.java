@@ -5,6 +5,7 @@ import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.ProducerView;
 import io.shredlog.raft.GroupId;
+import io.shredlog.raft.core.Terms;
 import io.shredlog.transactions.Ending;
 import io.shredlog.transactions.Opening;
 import io.shredlog.transactions.Participant;
@@ -160,7 +161,8 @@ public final class PartitionParticipant implements Participant {
     if (transactionalId == null) {
       return OUTSIDE;
     }
-    if (open == null) {
+    if (open == null
+        || open.recoveries() != Terms.recoveries(partition.replica().status().term())) {
       return fromJava ? NOT_OPEN : NEVER_OPENED;
     }
     if (!open.opening().id().equals(transactionalId)

@@ -115,8 +115,12 @@ final class Coordinator {
                     .thenApply(Granted::refused)
                 : grant(IdState.of(claim.id(), holderFor(claim, newProducer(claim.marks()))));
           }
-          return grant(
-              state.heldBy(holderFor(claim, after(state.holder().producer(), claim.marks()))));
+          // The replicas that a recovery lost may have granted any later epoch.
+          ProducerEpoch next =
+              isSound(state.holder())
+                  ? after(state.holder().producer(), claim.marks())
+                  : newProducer(claim.marks());
+          return grant(state.heldBy(holderFor(claim, next)));
         });
   }
 

@@ -7,6 +7,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.cluster.recovery.Tears;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
@@ -15,10 +16,12 @@ import io.shredlog.transactions.NamedPartition;
 import io.shredlog.transactions.TransactionNumber;
 import io.shredlog.transactions.TransactionShards;
 import io.shredlog.transactions.coordinator.TransactionRoutes.Listed;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -55,6 +58,9 @@ final class TransactionAdmin {
   private static final int PAGE = 5000;
   private static final int MOST_NAMED = 100;
 
+  /** Longer than an abort waits for a participant that has no leader. */
+  private static final Duration ABORT_TRY = Duration.ofSeconds(4);
+
   private final NodeContext node;
   private final IntFunction<Coordinator> coordinators;
 
@@ -73,7 +79,7 @@ final class TransactionAdmin {
                 coordinators
                     .apply(TransactionShards.numberOf(abort.id()))
                     .abort(abort.id(), abort.number()));
-    node.env().rpc().serve(PartitionRecovery.TORN, (_, recovered) -> tornBy(recovered));
+    node.env().rpc().serve(Tears.TORN, (_, recovered) -> tornBy(recovered));
     node.admin().serve(TransactionRoutes.LIST, (_, which) -> list(which.all()));
     node.admin().serve(TransactionRoutes.ABORT, (_, named) -> abort(named.id()));
   }
@@ -156,23 +162,35 @@ final class TransactionAdmin {
     return open == null
         ? completedFuture(false)
         : node.leaders()
-            .call(TransactionShards.of(state.id()), ABORT, new Abort(state.id(), open.number()));
+            .call(
+                TransactionShards.of(state.id()),
+                ABORT,
+                new Abort(state.id(), open.number()),
+                ABORT_TRY,
+                ABORT_TRY.multipliedBy(3));
   }
 
-  /** Each shard goes ahead by itself, since another may be waiting for its own recovery. */
-  private CompletableFuture<?> abortOpenOn(Placement recovered) {
-    var filter = new Filter(null, true, IdState.streamOf(recovered));
-    Function<List<IdState>, CompletableFuture<List<Boolean>>> abort =
+  /**
+   * Aborts a shard's transactions that are open in a group, and gives its ids that have written
+   * there. A shard that has lost its majority gives nothing: its own recovery will fence them all.
+   */
+  private CompletableFuture<Optional<List<IdState>>> abortOpenOn(Placement lost, int shard) {
+    var filter = new Filter(null, false, IdState.streamOf(lost));
+    Function<List<IdState>, CompletableFuture<Optional<List<IdState>>>> abort =
         ids ->
             Futures.all(
-                ids.stream()
-                    .filter(state -> state.isOpenOn(recovered.group()))
-                    .map(this::abortOpen)
-                    .toList());
-    return Futures.all(
-        IntStream.range(0, TransactionShards.COUNT)
-            .mapToObj(shard -> findIn(shard, filter, new ArrayList<>()).thenCompose(abort))
-            .toList());
+                    ids.stream()
+                        .filter(state -> state.isOpenOn(lost.group()))
+                        .map(this::abortOpen)
+                        .toList())
+                .thenApply(_ -> Optional.of(ids));
+    return new PartitionRecovery(node)
+        .survey(GroupKind.TRANSACTION_SHARD.group(shard))
+        .thenCompose(
+            survey ->
+                PartitionRecovery.lostMajority(survey)
+                    ? completedFuture(Optional.empty())
+                    : findIn(shard, filter, new ArrayList<>()).thenCompose(abort));
   }
 
   private CompletableFuture<Listed> abort(String id) {
@@ -231,13 +249,22 @@ final class TransactionAdmin {
                               "The alarm `transaction-lost` will name any open transaction that it has forgotten."))
                       .toArray(String[]::new));
     }
-    return abortOpenOn(recovered)
-        .thenCompose(_ -> find(new Filter(null, false, IdState.streamOf(recovered))))
+    return Futures.all(
+            IntStream.range(0, TransactionShards.COUNT)
+                .mapToObj(shard -> abortOpenOn(recovered, shard))
+                .toList())
         .thenApply(
-            ids ->
-                naming(
-                        "Transactions of these ids may have lost their part here, and kept the rest, unless they were still open and so are aborted",
-                        ids)
+            shards ->
+                Stream.concat(
+                        naming(
+                            "Transactions of these ids may have lost their part here, and kept the rest, unless they were still open and so are aborted",
+                            shards.stream()
+                                .flatMap(Optional::stream)
+                                .flatMap(List::stream)
+                                .toList()),
+                        Stream.of(
+                                "Some coordinators of transactions have lost their majority too, and can't name their ids. Run `shredlog partition recover-all`, which names and fences them.")
+                            .filter(_ -> shards.contains(Optional.<List<IdState>>empty())))
                     .toArray(String[]::new));
   }
 
