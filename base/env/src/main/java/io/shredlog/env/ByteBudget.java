@@ -4,6 +4,9 @@ import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 
 /**
@@ -55,6 +58,18 @@ public final class ByteBudget {
     return admitted
         .thenComposeAsync(_ -> task.get(), admitted.isDone() ? atOnce : workers)
         .whenComplete((_, _) -> release(bytes));
+  }
+
+  /** For a task that learns its size as it goes. It may change its room, until it has ended. */
+  public <T> CompletableFuture<T> runResizing(
+      long bytes, Function<LongConsumer, CompletableFuture<T>> task) {
+    var admitted = new CompletableFuture<Void>();
+    enqueue(common, bytes, admitted);
+    var held = new AtomicLong(bytes);
+    LongConsumer resize = now -> release(held.getAndSet(now) - now);
+    return admitted
+        .thenComposeAsync(_ -> task.apply(resize), workers)
+        .whenComplete((_, _) -> resize.accept(0));
   }
 
   private synchronized void enqueue(Share share, long bytes, CompletableFuture<Void> admitted) {

@@ -1,5 +1,6 @@
 package io.shredlog.segmentlog;
 
+import io.shredlog.env.ByteAllowance;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -23,6 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Journal {
   private static final Duration CHECKPOINT_PERIOD = Duration.ofSeconds(5);
   private static final long CHECKPOINT_BYTES = 64 << 20;
+  private static final long UNWRITTEN_PATCH_BYTES = 32 << 20;
 
   private record Request(SegmentLog log, Patch patch, CompletableFuture<Void> durable) {}
 
@@ -31,6 +33,7 @@ public final class Journal {
   private final Deletions deletions;
   private final PatchChoice choice = new PatchChoice();
   private final Pages pages = new Pages();
+  private final ByteAllowance patchRoom = new ByteAllowance(UNWRITTEN_PATCH_BYTES);
   private final Object checkpointing = new Object();
   private final Object writing = new Object();
   private final AtomicBoolean checkpointQueued = new AtomicBoolean();
@@ -76,6 +79,11 @@ public final class Journal {
   /** The memory for bytes that the logs have yet to write to their own files. */
   Pages pages() {
     return pages;
+  }
+
+  /** The memory for patches that are being gathered, or are queued here. */
+  ByteAllowance patchRoom() {
+    return patchRoom;
   }
 
   /** See {@link PatchChoice#prefersJournal}. */

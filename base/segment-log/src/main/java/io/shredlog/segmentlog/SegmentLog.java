@@ -1,5 +1,6 @@
 package io.shredlog.segmentlog;
 
+import io.shredlog.env.ByteAllowance;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -57,7 +58,8 @@ public final class SegmentLog implements LogStore {
   /** The last segment, unless the next append must start a new one. */
   private @Nullable Segment growing;
 
-  private Unsynced sinceAsked = new Unsynced();
+  private final ByteAllowance patchRoom;
+  private Unsynced sinceAsked;
   private long revision;
 
   /** What the journal has taken since the last sync of the files began. */
@@ -68,6 +70,8 @@ public final class SegmentLog implements LogStore {
 
   private SegmentLog(Env env, String path, Layout layout, @Nullable Journal journal) {
     this.journal = journal;
+    patchRoom = journal == null ? new ByteAllowance(0) : journal.patchRoom();
+    sinceAsked = new Unsynced(patchRoom);
     this.env = env;
     this.layout = layout;
     this.folderPath = path;
@@ -291,9 +295,14 @@ public final class SegmentLog implements LogStore {
 
   @Override
   public CompletableFuture<Void> sync(Workers disk) {
-    Optional<Patch> patch = takePatch();
+    Unsynced asked;
+    Optional<Patch> patch;
+    synchronized (this) {
+      asked = sinceAsked;
+      patch = takePatch();
+    }
     return journal != null && patch.isPresent()
-        ? journal.write(this, patch.get(), disk)
+        ? journal.write(this, patch.get(), disk).whenComplete((_, _) -> asked.giveRoomBack())
         : disk.run(this::sync);
   }
 
@@ -312,7 +321,7 @@ public final class SegmentLog implements LogStore {
     journaledBytes += sinceAsked.bytes();
     Optional<Patch> patch =
         segments.isEmpty() ? Optional.empty() : sinceAsked.toPatch(segments.getLast(), revision);
-    sinceAsked = new Unsynced();
+    sinceAsked = new Unsynced(patchRoom);
     patched |= patch.isPresent();
     return patch;
   }
@@ -672,6 +681,7 @@ public final class SegmentLog implements LogStore {
           if (!closed) {
             sync(); // A checkpoint can't sync a closed log, and would still drop its patches.
             closed = true;
+            sinceAsked.requireOwnSync();
             shape = shape.with(shape.segments());
             shape.segments().forEach(Segment::close);
             folder.close();

@@ -1,5 +1,6 @@
 package io.shredlog.segmentlog;
 
+import io.shredlog.env.ByteAllowance;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -9,10 +10,17 @@ import java.util.Optional;
 final class Unsynced {
   private static final int MAX_PATCH_BYTES = 4 << 20;
 
+  private final ByteAllowance room;
   private final List<ByteBuffer> parts = new ArrayList<>();
   private long position;
   private long bytes;
+  private long takenBytes;
   private boolean needsOwnSync;
+
+  /** The room is shared by all logs of a disk, whose syncs may all stall at once. */
+  Unsynced(ByteAllowance room) {
+    this.room = room;
+  }
 
   /** Adds frames that follow the others in the same file. */
   void add(long at, List<ByteBuffer> frames) {
@@ -22,9 +30,11 @@ final class Unsynced {
     for (ByteBuffer part : frames) {
       bytes += part.remaining();
     }
-    needsOwnSync |= bytes > MAX_PATCH_BYTES;
-    if (!needsOwnSync) {
+    if (!needsOwnSync && bytes <= MAX_PATCH_BYTES && room.take(bytes - takenBytes)) {
+      takenBytes = bytes;
       parts.addAll(frames);
+    } else {
+      requireOwnSync();
     }
   }
 
@@ -34,6 +44,14 @@ final class Unsynced {
 
   void requireOwnSync() {
     needsOwnSync = true;
+    parts.clear();
+    giveRoomBack();
+  }
+
+  /** Call it once the patch is written. */
+  void giveRoomBack() {
+    room.giveBack(takenBytes);
+    takenBytes = 0;
   }
 
   /** The patch for the file that was written, or nothing if the log must sync its own files. */

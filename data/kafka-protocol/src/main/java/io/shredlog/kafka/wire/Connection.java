@@ -236,7 +236,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
                 && last.reply != null
                 && turns.size() < Limits.PIPELINED_REQUESTS
                 && turnBytes < Limits.PIPELINED_BYTES;
-    FrameReader.Frame frame = mayRead ? frames.next(conversation) : null;
+    FrameReader.Frame frame = mayRead ? frames.next(conversation, last != null) : null;
     if (frame == null) {
       return false;
     }

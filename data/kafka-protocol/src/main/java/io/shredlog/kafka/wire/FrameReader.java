@@ -43,8 +43,8 @@ final class FrameReader {
     return start.position() > 0 && (claim == null || claim.granted().isDone());
   }
 
-  /** The next whole frame, if there is one. */
-  @Nullable Frame next(RequestDispatcher conversation) {
+  /** The next whole frame, if there is one. It {@code follows} if others are unanswered. */
+  @Nullable Frame next(RequestDispatcher conversation, boolean follows) {
     if (!fill(start)) {
       return null;
     }
@@ -55,7 +55,13 @@ final class FrameReader {
       if (size < Short.BYTES || size > (conversation.loggedIn() ? limit : Limits.SMALL_BYTES)) {
         throw new BadRequestException("a request's size is out of range");
       }
-      claim = memory.claim(conversation.owner(), size);
+      claim =
+          follows && size <= Limits.SMALL_BYTES
+              ? memory.claimFollowing(size)
+              : memory.claim(conversation.owner(), size);
+      if (claim == null) {
+        return null;
+      }
       if (!claim.granted().isDone()) {
         claim.granted().thenRun(onMemory);
       }

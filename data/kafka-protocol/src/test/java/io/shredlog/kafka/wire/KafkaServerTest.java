@@ -117,6 +117,29 @@ class KafkaServerTest {
   }
 
   @Test
+  void smallAppendsOverlapOnlyWhileTheNodeHasRoomAndEveryConnectionGoesOn() throws Exception {
+    RawClient flooding = start(new Limits(10, 130_000, LONG, LONG, LONG));
+    for (int i = 0; i < 4; i++) {
+      flooding.send(produce(10_000), 9);
+    }
+    var held = List.of(next(), next(), next());
+    assertNothingStarts();
+
+    RawClient other = connect();
+    other.send(produce(10_000), 9);
+    other.send(produce(10_000), 9);
+    CompletableFuture<Reply> first = next();
+    assertNothingStarts();
+    first.complete(PRODUCED);
+    assertThat(next()).isNotDone();
+
+    held.forEach(reply -> reply.complete(PRODUCED));
+    assertThat(next()).isNotDone();
+    other.send(produce(10_000), 9);
+    assertThat(next()).as("one that overlaps again").isNotDone();
+  }
+
+  @Test
   void largeRequestsWaitForMemoryWhileSmallOnesGoOn() throws Exception {
     RawClient holder = start(new Limits(10, 50_000, LONG, LONG, LONG));
     holder.send(produce(30_000), 9);

@@ -37,12 +37,15 @@ public final class AppendPath {
   /** Large requests queue here first, by connection, so that small ones never wait behind them. */
   private final ByteBudget memoryOfLarge;
 
+  final EntryRoom entries;
+
   public AppendPath(NodeContext node, Keys keys, Replicas replicas) {
     env = node.env();
     this.keys = keys;
     outagePacing = new OutagePacing(env.threads().sharedLoop(), keys);
     memory = new ByteBudget(env.threads().live(), node.memoryBytes() / 32);
     memoryOfLarge = new ByteBudget(env.threads().live(), node.memoryBytes() / 40);
+    entries = new EntryRoom(node.memoryBytes() / 16, LEAST_ROOM_BYTES);
     taken = new TakenBatches(env.clock());
     var quarantines = new Quarantines(node, keys);
     this.replicas = replicas;
@@ -64,13 +67,15 @@ public final class AppendPath {
   }
 
   /** Prepares batches on the live workers. Anything but a refusal stops the node. */
-  CompletableFuture<Void> prepare(ByteBudget.Share share, List<Submission> batches) {
+  CompletableFuture<Void> prepare(
+      ByteBudget.Share share, EntryRoom.Claim claim, List<Submission> batches) {
     long sentBytes = 0;
     for (Submission batch : batches) {
       sentBytes += batch.bytes.remaining();
     }
     return prepare(
             share,
+            claim,
             batches,
             Math.clamp(GROWTH * sentBytes, LEAST_ROOM_BYTES, Preparer.MAX_DECODED_BYTES))
         .exceptionally(
@@ -88,25 +93,52 @@ public final class AppendPath {
    * room asks for more.
    */
   private CompletableFuture<Void> prepare(
-      ByteBudget.Share share, List<Submission> batches, long wantedBytes) {
+      ByteBudget.Share share, EntryRoom.Claim claim, List<Submission> batches, long wantedBytes) {
     int room = (int) wantedBytes;
-    Supplier<CompletableFuture<Preparer.Fit>> work = () -> prepareWithin(room, batches);
-    CompletableFuture<Preparer.Fit> tried =
+    Supplier<CompletableFuture<Attempt>> work = () -> prepareWithin(room, claim, batches);
+    CompletableFuture<Attempt> tried =
         room == LEAST_ROOM_BYTES
             ? memory.run(room, env.threads().nearby(), work)
             : memoryOfLarge.run(
                 share, room, env.threads().live(), () -> memory.run(room, Runnable::run, work));
     return tried.thenCompose(
-        fit -> fit == Preparer.Fit.FITS ? Futures.done() : prepare(share, batches, moreThan(room)));
+        attempt ->
+            switch (attempt) {
+              case PREPARED -> Futures.done();
+              case OUTGREW_ITS_ROOM -> prepare(share, claim, batches, moreThan(room));
+              case NO_ROOM_FOR_ENTRIES ->
+                  claim
+                      .awaitRoom()
+                      .thenComposeAsync(
+                          _ -> prepare(share, claim, batches, room), env.threads().live());
+            });
   }
 
-  private CompletableFuture<Preparer.Fit> prepareWithin(int room, List<Submission> batches) {
+  private enum Attempt {
+    PREPARED,
+    OUTGREW_ITS_ROOM,
+    NO_ROOM_FOR_ENTRIES
+  }
+
+  private CompletableFuture<Attempt> prepareWithin(
+      int room, EntryRoom.Claim claim, List<Submission> batches) {
+    if (!claim.hasRoom()) {
+      return CompletableFuture.completedFuture(Attempt.NO_ROOM_FOR_ENTRIES);
+    }
     List<Submission> fresh = new ArrayList<>(batches);
     fresh.removeIf(taken::spares);
     Preparer preparer = preparers.take();
     return preparer
         .prepare(fresh, room)
-        .whenComplete((_, _) -> preparers.giveBack(preparer, preparer.heldBytes()));
+        .whenComplete((_, _) -> preparers.giveBack(preparer, preparer.heldBytes()))
+        .thenApply(
+            fit -> {
+              if (fit == Preparer.Fit.NEEDS_MORE_ROOM) {
+                return Attempt.OUTGREW_ITS_ROOM;
+              }
+              claim.add(batches.stream().mapToLong(Submission::entryBytes).sum());
+              return Attempt.PREPARED;
+            });
   }
 
   private static long moreThan(int room) {

@@ -41,6 +41,9 @@ final class OrderedAppender implements Appender {
   /** Completes once every earlier request is in its logs, or refused. */
   private CompletableFuture<Void> turn = Futures.done();
 
+  /** Completes once every earlier request is answered. */
+  private CompletableFuture<Void> answered = Futures.done();
+
   OrderedAppender(AppendPath path) {
     this.path = path;
     connection = path.renumberings.nextConnection();
@@ -107,19 +110,24 @@ final class OrderedAppender implements Appender {
     List<Submission> wanted = batches.stream().filter(batch -> batch.refusal == null).toList();
     // Leases tell a leader that no successor seals by now, and that the sender may still write.
     CompletableFuture<Boolean> awake = path.replicas.permit.confirm();
+    EntryRoom.Claim claim = path.entries.claim(answered);
     turn =
-        CompletableFuture.allOf(turn, path.prepare(share, wanted), awake)
+        CompletableFuture.allOf(turn, path.prepare(share, claim, wanted), awake)
             .thenCompose(
                 _ -> {
                   if (!awake.resultNow()) {
                     wanted.forEach(batch -> batch.postpone(Result.NOT_LEADER));
                   }
-                  return admit(batches);
+                  return admit(batches, claim);
                 });
-    return turn.thenCompose(_ -> Futures.all(batches.stream().map(batch -> batch.result).toList()));
+    CompletableFuture<List<Result>> results =
+        turn.thenCompose(_ -> Futures.all(batches.stream().map(batch -> batch.result).toList()))
+            .whenComplete((_, _) -> claim.close());
+    answered = CompletableFuture.allOf(answered, results).exceptionally(_ -> null);
+    return results;
   }
 
-  private CompletableFuture<Void> admit(List<Submission> batches) {
+  private CompletableFuture<Void> admit(List<Submission> batches, EntryRoom.Claim claim) {
     List<CompletableFuture<Offer.Reply>> offers = new ArrayList<>(batches.size());
     for (Submission batch : batches) {
       LocalPartition partition = batch.partition;
@@ -152,7 +160,7 @@ final class OrderedAppender implements Appender {
                       batch.leftBehind |= partly && batch.offer().origin() instanceof Sequence);
               return again.isEmpty()
                   ? Futures.done()
-                  : path.prepare(share, again).thenCompose(_ -> admit(again));
+                  : path.prepare(share, claim, again).thenCompose(_ -> admit(again, claim));
             });
   }
 

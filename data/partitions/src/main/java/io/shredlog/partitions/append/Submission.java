@@ -86,6 +86,10 @@ final class Submission {
     return offer;
   }
 
+  long entryBytes() {
+    return offer.content() instanceof Offer.Ready ready ? ready.entry().sizeBytes() : 0;
+  }
+
   boolean isLoad() {
     return offer.origin() instanceof Origin.Stretch;
   }

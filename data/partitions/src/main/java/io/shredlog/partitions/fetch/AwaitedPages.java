@@ -1,22 +1,24 @@
 package io.shredlog.partitions.fetch;
 
 import io.shredlog.env.Loop;
-import io.shredlog.partitions.LargeEvents;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The pages that one round of a fetch waits for. Nothing tells a page's size until it is made, and
- * a fetch holds those that have come. So the wait ends early once they are large, and the pages
- * still to come then keep nothing of the fetch alive. It belongs to the loop.
+ * a fetch holds those that have come. So the wait ends early once they would fill its answer, and
+ * the pages still to come then keep nothing of the fetch alive. It belongs to the loop.
  */
 final class AwaitedPages {
   private final Loop loop;
   private @Nullable Runnable then;
   private int left;
+  private long roomBytes;
 
-  AwaitedPages(Loop loop, List<CompletableFuture<OpenedPage>> pages, Runnable then) {
+  AwaitedPages(
+      Loop loop, List<CompletableFuture<OpenedPage>> pages, long roomBytes, Runnable then) {
+    this.roomBytes = roomBytes;
     this.loop = loop;
     this.then = then;
     left = pages.size();
@@ -25,8 +27,8 @@ final class AwaitedPages {
 
   private void arrived(@Nullable OpenedPage page) {
     Runnable waiting = then;
-    boolean large = page != null && page.bytes() > LargeEvents.ORDINARY_BYTES;
-    if ((--left == 0 || large) && waiting != null) {
+    roomBytes -= page == null ? 0 : page.bytes();
+    if ((--left == 0 || roomBytes < 0) && waiting != null) {
       abandon();
       loop.execute(waiting);
     }

@@ -7,6 +7,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
 import io.shredlog.partitions.Fetch;
+import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.partitions.replica.Priority;
@@ -30,6 +31,9 @@ public final class FetchPath {
   private static final long SLOW_APPEND_NANOS = 100_000_000;
   private static final long LOOK_NANOS = 1_000_000;
   private static final int MOST_VIEWS = 4096;
+
+  /** For late pages that wait for keys, and so take no worker. */
+  private static final long LATE_WAITING_BYTES = LargeEvents.ORDINARY_BYTES - 1;
 
   final NodeContext node;
   final Replicas replicas;
@@ -72,7 +76,8 @@ public final class FetchPath {
     Env env = node.env();
     long memory = node.memoryBytes();
     // Late readers may have half of the workers.
-    long lateMaking = Math.ceilDiv(env.threads().cores(), 2L) * PartitionPages.USUAL_PAGE_BYTES;
+    long lateMaking =
+        Math.ceilDiv(env.threads().cores(), 2L) * LargeEvents.ORDINARY_BYTES + LATE_WAITING_BYTES;
     pages.put(Distance.TAIL, new PageBudget(env, Priority.LIVE, memory / 12));
     pages.put(Distance.LATE, new PageBudget(env, Priority.LIVE, memory / 32, lateMaking));
     pages.put(Distance.HISTORY, new PageBudget(env, Priority.BULK, memory / 32));

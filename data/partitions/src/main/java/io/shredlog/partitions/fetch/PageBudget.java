@@ -4,14 +4,16 @@ import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Env;
 import io.shredlog.keyshards.ErasureGuard;
+import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.replica.Priority;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 
 /**
  * Bounds all partitions' pages at one {@link Distance}: those being made, and those that are
@@ -46,9 +48,12 @@ final class PageBudget {
     making = new ByteBudget(priority.workers(env.threads()), makingBytes);
   }
 
-  CompletableFuture<OpenedPage> make(
-      long expectedBytes, Supplier<CompletableFuture<OpenedPage>> read) {
-    return making.run(expectedBytes, read);
+  /**
+   * Nothing tells a page's size before it is decoded, so it counts as a large one until the read
+   * gives its size.
+   */
+  CompletableFuture<OpenedPage> make(Function<LongConsumer, CompletableFuture<OpenedPage>> read) {
+    return making.runResizing(LargeEvents.ORDINARY_BYTES, read);
   }
 
   /**

@@ -261,11 +261,10 @@ final class PartitionPages {
     View read = view.only(key.series().only());
     int most = budget.priority == Priority.LIVE ? storedBytes : LEAST_STORED_BYTES;
     return budget.make(
-        expectedBytes(end - key.offset()),
-        () ->
+        decoded ->
             partition
                 .reads()
-                .read(read, key.offset(), end, most, budget.priority)
+                .read(read, key.offset(), end, most, budget.priority, decoded)
                 .thenApply(opened -> new OpenedPage(opened, view.generation(), demands)));
   }
 

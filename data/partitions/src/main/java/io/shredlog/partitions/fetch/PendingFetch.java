@@ -289,7 +289,7 @@ final class PendingFetch {
     }
     loading = true;
     loadRounds += heaviest;
-    awaited = new AwaitedPages(path.loop, loads, this::loaded);
+    awaited = new AwaitedPages(path.loop, loads, maxBytes, this::loaded);
     return true;
   }
 

@@ -170,6 +170,10 @@ public final class EventsEntry {
     return new StoredBatch(payload.slice(HEADER_BYTES, payload.limit() - HEADER_BYTES), form);
   }
 
+  public int sizeBytes() {
+    return payload.capacity();
+  }
+
   long baseOffset() {
     return payload.getLong(BASE_OFFSET_AT);
   }

@@ -93,6 +93,7 @@ final class PageMaker {
   private boolean servingTable;
   private long endOffset;
   private long heldBytes;
+  private long decodedBytes;
 
   PageMaker(Keys keys, RandomGenerator entropy) {
     this.entropy = entropy;
@@ -102,6 +103,11 @@ final class PageMaker {
   /** The most that a page has taken. Its plan grew with it, whoever owns the page. */
   long heldBytes() {
     return heldBytes;
+  }
+
+  /** The size of the events that the last page began with. */
+  long decodedBytes() {
+    return decodedBytes;
   }
 
   CompletableFuture<ViewPage> make(Order order, StoredPage stored) {
@@ -214,6 +220,7 @@ final class PageMaker {
     }
     form = source.hasMore() ? source.decode(events, bytes) : Form.PRODUCED;
     endOffset = source.position();
+    decodedBytes = events.heldBytes();
     if (form == Form.SEALED && !types.isEmpty()) {
       keepOnly(types);
     }

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a replica's committed events, from its log or its history, as stored or in a view. */
@@ -128,9 +129,18 @@ public final class PartitionReader implements PartitionEvents {
     return page(view, offset, endOffset, maxBytes, Priority.BULK, PageMaker::make);
   }
 
-  /** As {@link Partition#read(View, long, long, int)}, for a consumer, at either priority. */
+  /**
+   * As {@link Partition#read(View, long, long, int)}, for a consumer, at either priority.
+   *
+   * @param decoded is told the size of a page that has been decoded, and may now wait for keys
+   */
   public CompletableFuture<ViewPage> read(
-      View view, long offset, long endOffset, int maxBytes, Priority priority) {
+      View view,
+      long offset,
+      long endOffset,
+      int maxBytes,
+      Priority priority,
+      LongConsumer decoded) {
     return page(
         view,
         offset,
@@ -139,7 +149,9 @@ public final class PartitionReader implements PartitionEvents {
         priority,
         (maker, order, stored) -> {
           boolean table = partition.isCompacted();
-          return maker.serve(order, stored, table ? null : justSealed(order, stored), table);
+          var page = maker.serve(order, stored, table ? null : justSealed(order, stored), table);
+          decoded.accept(maker.decodedBytes());
+          return page;
         });
   }
 

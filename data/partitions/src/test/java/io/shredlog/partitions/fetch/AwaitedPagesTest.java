@@ -27,9 +27,18 @@ class AwaitedPagesTest {
   }
 
   @Test
+  void aFetchGoesOnOnceOrdinaryPagesWouldFillItsAnswer() {
+    var loop = world.machine(new NodeId(1)).boot().threads().sharedLoop();
+    var _ = new AwaitedPages(loop, pages, 3_000_000, rounds::incrementAndGet);
+
+    assertThat(roundsAfter(0, 2_000_000)).isZero();
+    assertThat(roundsAfter(1, 2_000_000)).isOne();
+  }
+
+  @Test
   void aFetchGoesOnAtTheFirstLargePageAndOnlyOnce() {
     var loop = world.machine(new NodeId(1)).boot().threads().sharedLoop();
-    var _ = new AwaitedPages(loop, pages, rounds::incrementAndGet);
+    var _ = new AwaitedPages(loop, pages, 2 << 20, rounds::incrementAndGet);
 
     assertThat(roundsAfter(0, 100_000)).isZero();
     assertThat(roundsAfter(1, 15 << 20)).isOne();

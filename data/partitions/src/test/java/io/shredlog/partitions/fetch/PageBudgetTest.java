@@ -7,11 +7,36 @@ import io.shredlog.envsim.SimWorld;
 import io.shredlog.partitions.ViewPage;
 import io.shredlog.partitions.replica.Priority;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import org.junit.jupiter.api.Test;
 
 class PageBudgetTest {
+  @Test
+  void aPageCountsAsLargeUntilItIsDecoded() {
+    var world = new SimWorld(1);
+    var budget = new PageBudget(world.machine(new NodeId(1)).boot(), Priority.LIVE, 20 << 20);
+    List<LongConsumer> begun = new ArrayList<>();
+    for (int page = 0; page < 10; page++) {
+      var _ =
+          budget.make(
+              decoded -> {
+                begun.add(decoded);
+                return new CompletableFuture<>();
+              });
+    }
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(begun).hasSize(2);
+
+    begun.get(0).accept(2_000_000);
+    begun.get(1).accept(1000);
+    world.runFor(Duration.ofSeconds(1));
+    assertThat(begun).hasSize(3);
+  }
+
   @Test
   void aFullBudgetGivesUpCopiesBeforePagesAndThenTheOldestPages() {
     var env = new SimWorld(1).machine(new NodeId(1)).boot();
