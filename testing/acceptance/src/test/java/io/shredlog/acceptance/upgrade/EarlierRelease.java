@@ -2,7 +2,6 @@ package io.shredlog.acceptance.upgrade;
 
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.shredlog.env.Release;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -14,11 +13,6 @@ public record EarlierRelease(Path folder) {
     var release = new EarlierRelease(root.resolve("testing/acceptance/.releases/" + version));
     assumeTrue(Files.exists(release.launcher()), "Run testing/acceptance/install-releases.");
     return release;
-  }
-
-  /** The one that this build runs beside. */
-  static EarlierRelease previous() {
-    return require(Release.PREVIOUS.version());
   }
 
   public Path launcher() {

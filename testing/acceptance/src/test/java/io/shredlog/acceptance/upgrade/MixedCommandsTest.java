@@ -13,7 +13,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once one log node is upgraded, the new command works whichever node answers it. */
 class MixedCommandsTest {
@@ -55,9 +56,10 @@ class MixedCommandsTest {
           "backup list",
           "backup verify HERE/backup");
 
-  @Test
-  void everyDailyCommandWorksThroughAnOldNodeAndThroughANewOne() throws IOException {
-    try (var cluster = LocalCluster.start(EarlierRelease.previous().launcher(), List.of())) {
+  @ParameterizedTest
+  @ValueSource(strings = {"0.3.0", "0.4.0"})
+  void everyDailyCommandWorksThroughAnOldNodeAndThroughANewOne(String old) throws IOException {
+    try (var cluster = LocalCluster.start(EarlierRelease.require(old).launcher(), List.of())) {
       Fixture.write(cluster, PLAIN);
       Fixture.write(cluster, HALFWAY);
       cluster.shredlog().run("backup", "create", cluster.scratch().resolve("backup"));

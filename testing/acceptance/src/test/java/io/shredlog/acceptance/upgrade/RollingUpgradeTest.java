@@ -30,28 +30,31 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
-/** Upgrades the previous release one node at a time, under load and in mid-backfill. */
+/** Upgrades each release that can be, one node at a time, under load and in mid-backfill. */
 class RollingUpgradeTest {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String TAIL = "archive";
   private static final int STEP = 20;
 
-  private final EarlierRelease release = EarlierRelease.previous();
   private final Set<Integer> erased = new HashSet<>();
   private LocalCluster cluster;
   private Shredlog shredlog;
   private boolean anyLogNodeIsUpgraded;
-  private final String formerVersion = Release.PREVIOUS.version();
+  private String formerVersion;
+  private EarlierRelease release;
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "keeper-1 keeper-2 keeper-3 keeper-4 node-1 node-2 node-3",
-        "node-3 node-2 keeper-4 node-1 keeper-3 keeper-2 keeper-1"
-      })
-  void nothingIsLostAndTheBackfillFinishes(String order) throws Exception {
+  @CsvSource({
+    "0.3.0, keeper-1 keeper-2 keeper-3 keeper-4 node-1 node-2 node-3",
+    "0.3.0, node-3 node-2 keeper-4 node-1 keeper-3 keeper-2 keeper-1",
+    "0.4.0, keeper-1 keeper-2 keeper-3 keeper-4 node-1 node-2 node-3",
+    "0.4.0, node-3 node-2 keeper-4 node-1 keeper-3 keeper-2 keeper-1"
+  })
+  void nothingIsLostAndTheBackfillFinishes(String from, String order) throws Exception {
+    formerVersion = from;
+    release = EarlierRelease.require(from);
     try (var started = LocalCluster.start(release.launcher(), List.of())) {
       cluster = started;
       shredlog = new Shredlog(Clusters.LAUNCHER, cluster.profile().file());

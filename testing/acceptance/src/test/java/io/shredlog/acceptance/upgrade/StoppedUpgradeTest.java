@@ -60,7 +60,7 @@ class StoppedUpgradeTest {
     try (var cluster = LocalCluster.start(EarlierRelease.require("0.2.0").launcher(), List.of())) {
       STREAMS.forEach(stream -> Fixture.write(cluster, stream));
       stop(cluster, "node-2");
-      new Shredlog(EarlierRelease.previous().launcher(), cluster.profile().file())
+      new Shredlog(EarlierRelease.require("0.3.0").launcher(), cluster.profile().file())
           .run("local", "start", cluster.folder());
 
       awaitLine(upgradeAlone(cluster, "node-1"), "node-2 runs release 0.3.0, and is turned away.");
@@ -71,7 +71,7 @@ class StoppedUpgradeTest {
 
   @Test
   void aRestoreNamesTheKeepersThatAreTooOldToBorrow() throws IOException {
-    try (var cluster = LocalCluster.start(EarlierRelease.previous().launcher(), List.of())) {
+    try (var cluster = LocalCluster.start(EarlierRelease.require("0.3.0").launcher(), List.of())) {
       Fixture.write(cluster, HALFWAY);
       Path backup = cluster.scratch().resolve("backup");
       cluster.shredlog().run("backup", "create", backup);
