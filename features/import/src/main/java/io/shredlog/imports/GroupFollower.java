@@ -241,8 +241,11 @@ final class GroupFollower implements ImportTask {
 
   private void write(Map<String, Following> byStream) {
     Function<Committed, Following> owner = at -> Objects.requireNonNull(byStream.get(at.stream()));
+    // A group may have moved here, and been deleted, while the source was being asked.
     List<Committed> offsets =
-        byStream.values().stream().flatMap(of -> of.offsets.stream()).toList();
+        byStream.values().stream()
+            .flatMap(of -> of.offsets.stream().filter(at -> !of.moved.has(at.group())))
+            .toList();
     for (Committed missed :
         source.await(book.follow(offsets, at -> owner.apply(at).due.contains(at.group())))) {
       owner.apply(missed).doubts.put(missed.group(), UNSTORED);
@@ -280,8 +283,8 @@ final class GroupFollower implements ImportTask {
       keeping = MovedGroups.keeping(node.metadata(), row);
       copied = groupsOf(here.copies(), _ -> true);
       // If these fail, the next pass names the same groups.
-      moved.note(here.moved());
-      keeping.note(here.assigned());
+      var _ = moved.note(here.moved());
+      var _ = keeping.note(here.assigned());
     }
 
     void want(String group) {

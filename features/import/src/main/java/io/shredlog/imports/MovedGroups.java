@@ -1,8 +1,10 @@
 package io.shredlog.imports;
 
+import java.util.concurrent.CompletableFuture;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Table;
+import io.shredlog.env.Futures;
 import java.util.Collection;
 import java.util.List;
 
@@ -35,12 +37,9 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
     return metadata.image().get(table, row.keyOf(group)) != null;
   }
 
-  /** Returns at once. If it fails, the next call tries again. */
-  void note(Collection<String> groups) {
+  CompletableFuture<Void> note(Collection<String> groups) {
     List<String> news = groups.stream().filter(group -> !has(group)).toList();
-    if (!news.isEmpty()) {
-      var _ = metadata.update(tx -> noteIn(tx, news));
-    }
+    return news.isEmpty() ? Futures.done() : metadata.update(tx -> noteIn(tx, news)).thenRun(() -> {});
   }
 
   void noteIn(MetadataEdit tx, Collection<String> groups) {

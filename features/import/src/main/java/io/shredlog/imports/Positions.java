@@ -14,6 +14,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.imports.GroupFollower.Pass;
 import io.shredlog.kafka.groups.CommittedOffsets;
+import io.shredlog.kafka.groups.CommittedOffsets.Standing;
 import io.shredlog.kafka.groups.GroupGate;
 import java.time.Duration;
 import java.util.Collection;
@@ -40,6 +41,10 @@ final class Positions implements GroupGate.Voucher {
   /** Applications move just before promotion, so their groups are often busy here then. */
   private static final Duration STORING_WAIT = Duration.ofSeconds(10);
 
+  /** Settling takes two passes, or one more that begins within {@link #STORING_WAIT}. */
+  private static final Duration SETTLE_WAIT = PASS_WAIT.multipliedBy(2);
+
+  private static final Duration BETWEEN_TRIES = Duration.ofMillis(50);
   private static final Duration ALARM_LIFE = Duration.ofSeconds(20);
   private static final int GROUPS_NAMED = 10;
   private static final Method<Shard, Pass> SETTLE =
@@ -80,6 +85,27 @@ final class Positions implements GroupGate.Voucher {
                 .map(row -> pass(row.stream(), List.of()))
                 .toList())
         .exceptionally(_ -> List.of());
+  }
+
+  @Override
+  public CompletableFuture<?> noteMoves(String group) {
+    var rows = node.metadata().image().all(Import.TABLE);
+    if (rows.isEmpty()) {
+      return Futures.done();
+    }
+    return book.standingsHere()
+        .thenCompose(
+            here ->
+                Futures.all(
+                    rows.stream()
+                        .filter(
+                            row ->
+                                here.getOrDefault(row.stream(), Standing.none())
+                                    .moved()
+                                    .contains(group))
+                        .map(
+                            row -> MovedGroups.committed(node.metadata(), row).note(List.of(group)))
+                        .toList()));
   }
 
   @Override
@@ -165,8 +191,8 @@ final class Positions implements GroupGate.Voucher {
                                 GroupKind.GROUP_SHARD.group(n),
                                 method,
                                 new Shard(row.stream(), n, ends),
-                                PASS_WAIT,
-                                PASS_WAIT))
+                                SETTLE_WAIT,
+                                SETTLE_WAIT))
                 .toList())
         .thenApply(passes -> settled(row, passes));
   }
@@ -204,24 +230,32 @@ final class Positions implements GroupGate.Voucher {
     }
     List<Long> ends = Objects.requireNonNullElse(shard.ends(), row.startOffsets());
     long deadlineNanos = System.nanoTime() + STORING_WAIT.toNanos();
-    return pass(shard.stream(), List.of())
-        .thenCompose(
-            first ->
-                first.doubts().isEmpty()
-                    ? completedFuture(first)
-                    : passAgain(shard.stream(), first, deadlineNanos))
+    return passUntilSettled(row, Set.of(), deadlineNanos)
         .thenApply(pass -> pass.withUnfinished(row.startOffsets(), ends))
         .whenComplete((_, _) -> book.requireLeading(shard.number()));
   }
 
-  /** Names the doubtful groups, so that those with members here are written too. */
-  private CompletableFuture<Pass> passAgain(String stream, Pass last, long deadlineNanos) {
-    return pass(stream, last.doubts().keySet())
+  /**
+   * Names the doubtful groups in a further pass, so that those with members here are written too. A
+   * failure may be an earlier pass's, or come from a source that was slow for a moment.
+   */
+  private CompletableFuture<Pass> passUntilSettled(
+      Import row, Set<String> named, long deadlineNanos) {
+    return pass(row.stream(), named)
         .thenCompose(
-            next ->
-                next.leftSomeUnstored() && System.nanoTime() - deadlineNanos < 0
-                    ? passAgain(stream, next, deadlineNanos)
-                    : completedFuture(next));
+            pass -> {
+              Set<String> doubtful = pass.doubts().keySet();
+              if (named.isEmpty() && !doubtful.isEmpty()) {
+                return passUntilSettled(row, doubtful, deadlineNanos);
+              }
+              boolean mayMend =
+                  pass.leftSomeUnstored()
+                      || (pass.failure() != null && !row.groups().allAccepted());
+              return mayMend && System.nanoTime() - deadlineNanos < 0
+                  ? loop.sleep(BETWEEN_TRIES)
+                      .thenCompose(_ -> passUntilSettled(row, doubtful, deadlineNanos))
+                  : completedFuture(pass);
+            });
   }
 
   private CompletableFuture<Pass> pass(String stream, Collection<String> groups) {

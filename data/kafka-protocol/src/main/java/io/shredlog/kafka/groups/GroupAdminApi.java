@@ -110,9 +110,9 @@ public final class GroupAdminApi {
             request,
             request.body().data().groupsNames(),
             group ->
-                new GroupAudit(node)
-                    .deleteGroups(
-                        request, group, () -> kafka.deleteGroups(request, group, NO_CACHING)),
+                gate.voucher()
+                    .noteMoves(group.getFirst())
+                    .thenCompose(_ -> deleteAudited(request, group)),
             (group, error) ->
                 new DeletableGroupResult().setGroupId(group).setErrorCode(error.code()))
         .thenApply(
@@ -125,6 +125,12 @@ public final class GroupAdminApi {
               results.forEach(result -> response.results().add(result.duplicate()));
               return response;
             });
+  }
+
+  private CompletableFuture<? extends Collection<DeletableGroupResult>> deleteAudited(
+      Request<DeleteGroupsRequest> request, List<String> groups) {
+    return new GroupAudit(node)
+        .deleteGroups(request, groups, () -> kafka.deleteGroups(request, groups, NO_CACHING));
   }
 
   /** Calls the coordinator with each group in a list of its own, so that each passes the gate. */

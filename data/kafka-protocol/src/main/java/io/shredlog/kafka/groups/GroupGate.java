@@ -31,6 +31,12 @@ public record GroupGate(
 
     /** Does what it can for every group and stream before a client lists them, and never fails. */
     CompletableFuture<?> refreshAll(String clientId);
+
+    /**
+     * Records where the group has committed here, before those offsets are deleted. Otherwise its
+     * old ones would come back from the source.
+     */
+    CompletableFuture<?> noteMoves(String group);
   }
 
   /** Makes the call if the sender may use the group and this node answers for it. */

@@ -475,7 +475,11 @@ public final class OffsetsApi {
         request,
         data.groupId(),
         () ->
-            audit.deleteOffsets(
-                request, data, () -> kafka.deleteOffsets(request, data, NO_CACHING)));
+            gate.voucher()
+                .noteMoves(data.groupId())
+                .thenCompose(
+                    _ ->
+                        audit.deleteOffsets(
+                            request, data, () -> kafka.deleteOffsets(request, data, NO_CACHING))));
   }
 }

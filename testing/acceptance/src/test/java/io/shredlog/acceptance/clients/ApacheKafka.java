@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AccessControlEntry;
 import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.acl.AclPermissionType;
 import org.apache.kafka.common.resource.PatternType;
@@ -176,8 +178,20 @@ final class ApacheKafka implements AutoCloseable {
         List.of(
             new AccessControlEntry("User:*", "*", AclOperation.ALL, AclPermissionType.ALLOW),
             new AccessControlEntry("User:importer", "*", operation, AclPermissionType.DENY))) {
-      admin.createAcls(List.of(new AclBinding(resource, entry))).all().get();
+      var acl = new AclBinding(resource, entry);
+      admin.createAcls(List.of(acl)).all().get();
+      Program.await(() -> acls(admin).contains(acl), () -> "the broker to apply " + acl);
     }
+  }
+
+  /** Those that a broker has applied, which it does some time after the controller answers. */
+  static Collection<AclBinding> acls(Admin admin) {
+    return admin
+        .describeAcls(AclBindingFilter.ANY)
+        .values()
+        .toCompletionStage()
+        .toCompletableFuture()
+        .join();
   }
 
   Duration cpuTime() {

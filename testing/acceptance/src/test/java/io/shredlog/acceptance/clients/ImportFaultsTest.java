@@ -44,6 +44,7 @@ class ImportFaultsTest extends Importing {
   @AfterEach
   void allowEverything() throws Exception {
     source.deleteAcls(List.of(AclBindingFilter.ANY)).all().get();
+    Program.await(() -> ApacheKafka.acls(source).isEmpty(), () -> "the ACLs to go");
   }
 
   @Test
@@ -63,16 +64,19 @@ class ImportFaultsTest extends Importing {
     }
 
     Server.killTogether(cluster.nodes());
-    kafka.restore(image);
-    write(kafka.account("w"), "regrown", 0, 100);
-    write(kafka.account("w"), "intact", 0, 100);
-    // A gap where our last event was, as compaction leaves, so that only the epochs can tell.
-    try (var producer = kafka.account("w").producer("transactional.id=gap")) {
-      producer.initTransactions();
-      transact(producer, "compacted", 60, false);
-      transact(producer, "compacted", 10, true);
+    try {
+      kafka.restore(image);
+      write(kafka.account("w"), "regrown", 0, 100);
+      write(kafka.account("w"), "intact", 0, 100);
+      // A gap where our last event was, as compaction leaves, so that only the epochs can tell.
+      try (var producer = kafka.account("w").producer("transactional.id=gap")) {
+        producer.initTransactions();
+        transact(producer, "compacted", 60, false);
+        transact(producer, "compacted", 10, true);
+      }
+    } finally {
+      cluster.restart();
     }
-    cluster.restart();
 
     for (String topic : losing) {
       assertThat(shredlog.attempt("stream", "promote", topic, "--yes").exitCode()).isNotZero();
@@ -154,11 +158,14 @@ class ImportFaultsTest extends Importing {
       assertThat(committedHere(group, partition)).isEqualTo(100);
     }
     Server.killTogether(cluster.nodes());
-    for (String group : groups) {
-      commitAtSource(group, partition, 900);
+    try {
+      for (String group : groups) {
+        commitAtSource(group, partition, 900);
+      }
+      kafka.stop();
+    } finally {
+      cluster.restart();
     }
-    kafka.stop();
-    cluster.restart();
 
     List<Program> readers =
         others.stream().map(c -> c.consume(Account.on(cluster, c.id()), "cut-off")).toList();
@@ -445,6 +452,7 @@ class ImportFaultsTest extends Importing {
     Map<String, String> starts = Map.of("tail", "-o4", "void", "-o0");
     for (String topic : starts.keySet()) {
       importTopic(topic);
+      awaitCaughtUp(topic);
       shredlog.run("stream", "promote", topic, "--yes");
       for (String level : List.of("read_committed", "read_uncommitted")) {
         try (Program kcat =
@@ -509,6 +517,7 @@ class ImportFaultsTest extends Importing {
     TopicPartition partition = create("forked", 1);
     write(kafka.account("w"), "forked", 0, 100);
     importTopic("forked");
+    awaitCaughtUp("forked");
     shredlog.run("stream", "promote", "forked", "--yes");
     write(Account.on(cluster, "w"), "forked", 0, 50);
 
@@ -523,6 +532,7 @@ class ImportFaultsTest extends Importing {
     create("revived", 1);
     write(kafka.account("w"), "revived", 0, 100);
     importTopic("revived");
+    awaitCaughtUp("revived");
     shredlog.run("stream", "promote", "revived", "--yes");
 
     source.deleteTopics(List.of("revived")).all().get();
@@ -595,7 +605,6 @@ class ImportFaultsTest extends Importing {
     try (var consumer = here.consumer()) {
       consumer.commitSync(Map.of(partition, new OffsetAndMetadata(100)));
     }
-    Time.sleep(A_WHILE);
 
     try (var admin = here.admin();
         var consumer = here.consumer()) {
