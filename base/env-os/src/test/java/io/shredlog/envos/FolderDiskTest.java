@@ -104,7 +104,8 @@ class FolderDiskTest {
   void aFailedSyncLeavesNothingOfItsFileInTheCache() throws IOException {
     // The usual temporary folder may be in memory, where nothing can be evicted.
     Path root = Files.createTempDirectory(Path.of("target"), "sync");
-    assumeFalse(Files.getFileStore(root).type().equals("tmpfs"));
+    assumeFalse(
+        Files.getFileStore(root).type().equals("tmpfs"), "The temporary folder is in memory.");
     Disk disk = new FolderDisk(root, AssertionError::new);
     Files.createSymbolicLink(root.resolve("file"), Path.of("/dev/null"));
     try (DiskFile unsyncable = disk.open("file")) {

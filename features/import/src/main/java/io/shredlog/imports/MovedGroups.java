@@ -1,12 +1,12 @@
 package io.shredlog.imports;
 
-import java.util.concurrent.CompletableFuture;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Futures;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The groups that have moved to an imported stream here, by one of two signs. */
 record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
@@ -39,7 +39,9 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
 
   CompletableFuture<Void> note(Collection<String> groups) {
     List<String> news = groups.stream().filter(group -> !has(group)).toList();
-    return news.isEmpty() ? Futures.done() : metadata.update(tx -> noteIn(tx, news)).thenRun(() -> {});
+    return news.isEmpty()
+        ? Futures.done()
+        : metadata.update(tx -> noteIn(tx, news)).thenRun(() -> {});
   }
 
   void noteIn(MetadataEdit tx, Collection<String> groups) {

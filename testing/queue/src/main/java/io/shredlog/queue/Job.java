@@ -1,5 +1,7 @@
 package io.shredlog.queue;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -30,6 +32,10 @@ record Job(Path folder, ProcessBuilder command, int slots, long expectedSeconds,
 
   Path log() {
     return folder.resolve("log");
+  }
+
+  List<String> readLog() throws IOException {
+    return new String(Files.readAllBytes(log()), UTF_8).lines().toList();
   }
 
   Outcome run() throws IOException, InterruptedException {

@@ -1,9 +1,6 @@
 package io.shredlog.queue;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,6 +33,9 @@ public final class TestCommand implements Callable<Integer> {
 
   @Option(names = "--slots", paramLabel = "N")
   int slots = Queue.slotsOfThisMachine();
+
+  @Option(names = "--no-skips")
+  boolean noSkips;
 
   @Option(names = "--record-times")
   boolean recordTimes;
@@ -77,11 +77,16 @@ public final class TestCommand implements Callable<Integer> {
         outcomes.stream().flatMap(outcome -> outcome.results().stream()).toList();
     List<Job> failed =
         outcomes.stream().filter(outcome -> !outcome.passed()).map(Job.Outcome::job).toList();
+    var skips = new ArrayList<String>();
+    for (Job job : jobs) {
+      skips.addAll(Verdicts.unexpectedSkipsIn(job.readLog()));
+    }
     printEnd(results, failed);
+    skips.forEach(System.out::println);
     if (recordTimes && failed.isEmpty()) {
       Times.write(times, results);
     }
-    return failed.isEmpty() ? 0 : 1;
+    return failed.isEmpty() && (skips.isEmpty() || !noSkips) ? 0 : 1;
   }
 
   private boolean isChosen(TestClass test) {
@@ -105,7 +110,7 @@ public final class TestCommand implements Callable<Integer> {
 
   private static void printEnd(List<Result> results, List<Job> failed) throws IOException {
     for (Job job : failed) {
-      List<String> log = new String(Files.readAllBytes(job.log()), UTF_8).lines().toList();
+      List<String> log = job.readLog();
       System.out.println("\n==== " + job.log());
       log.subList(Math.max(0, log.size() - LOG_LINES), log.size()).forEach(System.out::println);
     }
@@ -114,6 +119,9 @@ public final class TestCommand implements Callable<Integer> {
         results.stream().mapToLong(Result::passed).sum(),
         results.stream().mapToLong(Result::skipped).sum(),
         results.stream().mapToLong(Result::failed).sum());
-    failed.forEach(job -> System.out.println("FAILED " + job.name()));
+    for (Job job : failed) {
+      System.out.println("FAILED " + job.name());
+      Verdicts.failuresIn(job.readLog()).forEach(System.out::println);
+    }
   }
 }

@@ -58,7 +58,7 @@ public final class Worker {
                             Math.max(0, methods.indexOf(method)) % share.of() == share.index())
                     .orElse(true));
     var listener = new SummaryGeneratingListener();
-    launcher.execute(request().selectors(whole).filters(mine).build(), listener);
+    launcher.execute(request().selectors(whole).filters(mine).build(), listener, new Verdicts(out));
     TestExecutionSummary summary = listener.getSummary();
     summary.printFailuresTo(out, STACK_LINES);
     return new Result(

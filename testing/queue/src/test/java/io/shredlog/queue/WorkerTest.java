@@ -9,6 +9,7 @@ import java.io.StringWriter;
 import java.util.ArrayList;
 import java.util.List;
 import net.jqwik.api.Example;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
@@ -63,6 +64,34 @@ class WorkerTest {
     void plain() {
       RAN.add("plain");
     }
+  }
+
+  static class Skipping {
+    @Test
+    void lacksATool() {
+      Assumptions.abort("Install it.");
+    }
+
+    @Test
+    void showsAKnownBug() {
+      Assumptions.abort("core-1 is still open: it showed");
+    }
+  }
+
+  @Test
+  void theLogNamesEachFailedMethodAndEachUnexpectedSkip() {
+    run(Mixed.class, 0, 1);
+    run(Skipping.class, 0, 1);
+
+    List<String> lines = log.toString().lines().toList();
+    assertThat(Verdicts.failuresIn(lines))
+        .singleElement()
+        .asString()
+        .contains("Mixed#failing", "as planned");
+    assertThat(Verdicts.unexpectedSkipsIn(lines))
+        .singleElement()
+        .asString()
+        .contains("#lacksATool", "Install it.");
   }
 
   private Result run(Class<?> tests, int index, int of) {
