@@ -93,6 +93,8 @@ public record MovingValues(SortedSet<KeyMove> open, SortedSet<KeyMove> closed) {
     } else if (rows.get(PlaintextCopy.TABLE, PlaintextCopy.AMENDED + "-" + stream.id()) != null) {
       return "Run `shredlog migrate run %s --again` with its present policy"
           .formatted(stream.name());
+    } else if (PlaintextCopy.isOutstanding(rows, PlaintextCopy.UNSEARCHED + "-" + stream.id())) {
+      return "Wait for the search of it that `shredlog copy list` shows";
     } else if (outstanding(rows, PlaintextCopy.prefixOf(stream.id()))
         .anyMatch(copy -> copy.kind().equals(PlaintextCopy.DISK))) {
       return "Start or recover the nodes whose disks `shredlog copy list` shows for it";

@@ -1,5 +1,14 @@
 package io.shredlog.backup;
 
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.stream.IntStream;
+import io.shredlog.migration.model.MisplacedValues;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Random;
+import io.shredlog.env.Refusal;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.provider.ValueSource;
 import static io.shredlog.keeper.ErasureState.ERASED_IN_PART;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -112,6 +121,79 @@ class MovingValuesTest {
     assertThat(shown.people().getFirst().kept())
         .extracting(kept -> kept.purpose())
         .containsExactly("tax");
+  }
+
+  @Test
+  void keptValuesAreNotMovedToAKeptPurposeThatTheirPersonHasNoKeyFor() {
+    Site site = sealedUnder(HEAD + role("warranty", "$.city"));
+    site.erase("ada", ERASED_IN_PART);
+    assertThatThrownBy(() -> site.migrate(TAX, Step.READERS, Step.READERS)).hasMessageContaining("would destroy");
+    assertThat(site.cities()).containsExactly(true, true);
+
+    eraseOnly(site, "ada", "warranty");
+    site.migrate(TAX, Step.READERS, Step.RETIRE);
+    assertThat(site.cities()).containsExactly(false, true);
+  }
+
+  @Test
+  void noPurposeIsWithdrawnBeforeAStreamThatIgnoresCaseHasBeenSearched() {
+    Site site = sealedUnder("ids: ignore-case\n" + HEAD + role("ads", "$.city"));
+    site.world.network().intercept((_, _, method, _) -> method.equals("migration.misplaced") ? null : Duration.ZERO);
+    site.world.await(site.node().metadata().update(tx -> tx.delete(MisplacedValues.TABLE, "third-search-ordered")));
+    site.eventually("the search is ordered", () -> !site.kindsOfCopy().isEmpty());
+    assertThatThrownBy(() -> eraseOnly(site, "ada", "ads")).hasMessageContaining("search");
+
+    site.world.network().heal();
+    site.eventually("it has ended", () -> site.kindsOfCopy().isEmpty());
+    eraseOnly(site, "ada", "ads");
+  }
+
+  /** A city may go only with the key that some policy has given it since that key was asked for. */
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4})
+  void whateverThePoliciesARestoreHasEveryValueThatNobodyErased(long seed) {
+    var random = new Random(seed);
+    List<String> policies = List.of(HEAD, Site.STRICTER, TAX, HEAD + role("ads", "$.city"));
+    String[] people = IntStream.range(0, 8).mapToObj(n -> "p" + n).toArray(String[]::new);
+    Site site = withPurposes(null).visit(people);
+    var erased = new HashSet<String>();
+    var gone = new HashSet<String>();
+    int policy = random.nextInt(policies.size());
+    for (int change = 0; change < 4; change++) {
+      policy = (policy + 1 + random.nextInt(policies.size() - 1)) % policies.size();
+      String key = List.of("", "", "tax", "ads").get(policy);
+      for (Step step : EnumSet.range(Step.READERS, Step.RETIRE)) {
+        site.migrate(policies.get(policy), step, step);
+        if (random.nextInt(3) == 0) {
+          erased.addAll(tryToErase(site, people[random.nextInt(people.length)], List.of("", "tax", "ads").get(random.nextInt(3))));
+        }
+        Stream.of(people).filter(id -> erased.contains(id + key)).forEach(gone::add);
+      }
+      if (change == 0 || random.nextBoolean()) {
+        site.backUp(store);
+      }
+    }
+
+    List<Boolean> due = Stream.of(people).map(id -> !gone.contains(id)).toList();
+    assertThat(site.cities()).isEqualTo(due);
+    site.loseLogNodes();
+    assertThat(site.attached().restoreAndTakeOver(store).cities()).zipSatisfy(due, (has, must) -> assertThat(has || !must).isTrue());
+  }
+
+  /** The keys that have gone, each as its person and purpose. */
+  private static List<String> tryToErase(Site site, String id, String purpose) {
+    try {
+      if (!purpose.isEmpty()) {
+        eraseOnly(site, id, purpose);
+        return List.of(id + purpose);
+      }
+      site.erase(id, KEY_DESTROYED);
+    } catch (Refusal refusal) {
+      assertThat(refusal).hasMessageContaining("nobody was erased");
+      return List.of();
+    }
+    var shown = site.call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(List.of(id))).people().getFirst();
+    return shown.kept() == null ? List.of(id, id + "ads", id + "tax") : List.of(id, id + "ads");
   }
 
   @Test

@@ -106,7 +106,7 @@ final class EstateAdmin {
                         .map(StreamInfo::name)
                         .map(
                             name ->
-                                requireAssignedSurvive(rows, name, request)
+                                requireNoLoss(rows, name, request)
                                     .thenCompose(_ -> StreamSize.of(node, name))
                                     .thenAccept(size -> sizes.put(name, size)))
                         .toList()))
@@ -116,16 +116,10 @@ final class EstateAdmin {
         .thenCompose(_ -> status(new EstateRoutes.Shown(request.match(), true)));
   }
 
-  private CompletableFuture<?> requireAssignedSurvive(
-      Rows rows, String name, EstateRoutes.Run request) {
-    StreamInfo stream = StreamInfo.require(rows, name);
-    Policy policy =
-        SavedAssignment.partitionsOf(rows, stream).isEmpty()
-            ? null
-            : policyFor(rows, stream, request.policies().get(name));
-    return policy == null
-        ? Futures.done()
-        : QuarantineReview.requireAssignedSurvive(node, rows, stream, policy);
+  private CompletableFuture<?> requireNoLoss(Rows rows, String name, EstateRoutes.Run request) {
+    var check = new LossCheck(node, rows, StreamInfo.require(rows, name));
+    Policy policy = check.isNeeded() ? policyFor(rows, check.stream(), request.policies().get(name)) : null;
+    return policy == null ? Futures.done() : check.require(policy);
   }
 
   private CompletableFuture<EstateRoutes.Trial> tryOut(String by, EstateRoutes.Run request) {

@@ -86,7 +86,7 @@ public final class MigrationAdmin {
               String began = ordered == null ? null : ordered.beganWith();
               Policy policy =
                   Policy.given(request.policy(), stream.policy(), began).requireSettled();
-              return QuarantineReview.requireAssignedSurvive(node, rows, stream, policy)
+              return new LossCheck(node, rows, stream).require(policy)
                   .thenCompose(
                       _ ->
                           take(

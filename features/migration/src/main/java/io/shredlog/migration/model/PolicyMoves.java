@@ -69,11 +69,22 @@ public final class PolicyMoves {
     }
   }
 
+  /** Where case is ignored, release 0.4.0 put some undeclared values under a purpose's key. */
+  public static void noteMisread(MetadataEdit tx, StreamInfo stream) {
+    Policy policy = Policy.parse(Objects.requireNonNull(stream.policy()));
+    if (policy.ignoresCase()) {
+      noteUnknown(tx, stream);
+      MovingValues.closeIfEnded(tx, stream);
+      MovingValues.add(tx, stream, policy.purposeNames().stream().map(from -> new KeyMove(from, KeyMove.OWN)).toList());
+    }
+  }
+
   private static List<KeyMove> since(List<AttachedPolicy> earlier, Policy next) {
     return earlier.stream().flatMap(policy -> since(policy.text(), next).stream()).toList();
   }
 
-  private static List<KeyMove> since(String earlier, Policy next) {
+  /** The moves from one policy, given as its text, to another. */
+public static List<KeyMove> since(String earlier, Policy next) {
     var moves = new ArrayList<KeyMove>();
     next.purposesGainedSince(Policy.parse(earlier))
         .forEach((to, sources) -> sources.forEach(from -> moves.add(new KeyMove(from, to))));

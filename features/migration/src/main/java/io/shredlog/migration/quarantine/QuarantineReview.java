@@ -126,7 +126,7 @@ public final class QuarantineReview {
   public static CompletableFuture<?> requireAssignedSurvive(
       NodeContext node, Rows rows, StreamInfo stream, Policy next) {
     List<Integer> assigned = SavedAssignment.partitionsOf(rows, stream);
-    if (assigned.isEmpty() || stream.migrating() || next.purposes().isEmpty()) {
+    if (assigned.isEmpty()) {
       return Futures.done();
     }
     Releases.require(rows, Release.V0_5, "Giving purposes to assigned events");

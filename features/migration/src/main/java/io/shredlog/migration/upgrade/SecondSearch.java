@@ -1,5 +1,6 @@
 package io.shredlog.migration.upgrade;
 
+import io.shredlog.migration.model.PolicyMoves;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
@@ -55,7 +56,10 @@ public final class SecondSearch {
           TO_0_4.isDue(tx)
               && (hasUnsearchedDisk(tx, stream)
                   || MisplacedValues.mayBeMisreadBeforeV04(stream, anyAmbiguousIndex));
-      if (fromV03 || (TO_0_5.isDue(tx) && MisplacedValues.mayBeMisreadBeforeV05(stream))) {
+      if (TO_0_5.isDue(tx)) {
+PolicyMoves.noteMisread(tx, stream);
+}
+if (fromV03 || (TO_0_5.isDue(tx) && MisplacedValues.mayBeMisreadBeforeV05(stream))) {
         MisplacedValues.inheritAgain(tx, stream);
       }
     }

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.leader;
 
+import java.util.stream.LongStream;
 import io.shredlog.cluster.Confirmations;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -290,6 +291,17 @@ final class LedgerRpcHandler {
           long now = Math.min(dates.reachedMillis(), term.env().clock().epochMillis());
           return new LedgerQueries.Due(
               keeps.anyDue(now, dates.moves()), keeps.awaited(now, dates.moves()));
+        });
+  }
+
+  CompletableFuture<LedgerQueries.Stranded> stranded(LedgerQueries.MoveAfter after) {
+    return confirmed(
+        () -> {
+          var sequels = new Sequels(state.erasures());
+          long through = Math.min(state.end(), after.position() + IDS_A_SLICE);
+          return new LedgerQueries.Stranded(
+              LongStream.rangeClosed(after.position() + 1, through).anyMatch(at -> sequels.isStranded(at, after.move())),
+              through < state.end() ? through : null);
         });
   }
 

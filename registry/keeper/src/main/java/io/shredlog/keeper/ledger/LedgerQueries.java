@@ -67,7 +67,20 @@ public final class LedgerQueries {
   public static final Method<Dates, Due> KEEPS_DUE_AMID =
       Method.of("ledger.keeps-due-amid", LIVE, Dates.class, Due.class);
 
+  /** Looks through some positions for someone whom a move would strand. It needs release 0.5.0. */
+  public static final Method<MoveAfter, Stranded> STRANDED =
+      Method.of("ledger.stranded", LIVE, MoveAfter.class, Stranded.class);
+
   private LedgerQueries() {}
+
+  public record MoveAfter(KeyMove move, long position) {}
+
+  /**
+   * Whether one of a move's purposes is kept of anyone, and the one that it leads to never was.
+   *
+   * @param next the position after which to look further, if any
+   */
+  public record Stranded(boolean any, @Nullable Long next) {}
 
   public record Dates(long reachedMillis, List<KeyMove> moves) {}
 

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.ledger;
 
+import io.shredlog.cluster.KeyMove;
 import io.shredlog.keeper.ledger.Erasures.Sequel;
 import io.shredlog.keeper.ledger.Keeps.Keep;
 import java.util.Arrays;
@@ -108,6 +109,12 @@ public record Sequels(Erasures erasures) {
                 .anyMatch(this::isLeft)
             : LongStream.rangeClosed(firstHeededBy(position), position).anyMatch(this::keepsAny);
     return inSpans || reach.allNamed().anyMatch(this::keepsAny);
+  }
+
+  /** Whether the id at a position still has the key that a move leaves, and never kept the other. */
+  public boolean isStranded(long position, KeyMove move) {
+    return at(position).anyMatch(share -> share.last == Share.NOT_YET && share.keep.what().purpose().equals(move.from()))
+        && at(position).noneMatch(share -> share.keep.what().purpose().equals(move.to()));
   }
 
   private boolean keepsAny(long position) {

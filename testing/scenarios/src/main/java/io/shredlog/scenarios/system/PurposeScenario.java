@@ -200,7 +200,7 @@ public final class PurposeScenario {
     clients.mayGo.add(secretOf(person, part));
     if (part == Part.OWN) {
       clients.mayGo.add(secretOf(person, Part.MARKETING));
-      if (historyLacksPurposes) {
+      if (historyLacksPurposes && !masks) {
         clients.mayGo.add(secretOf(person, Part.TAX));
       }
     }
@@ -239,7 +239,7 @@ public final class PurposeScenario {
                 status -> {
                   steps.removeIf(status::hasFinished);
                   masks = !steps.contains(Step.READERS);
-                  historyLacksPurposes &= !steps.isEmpty();
+                  
                 });
   }
 
