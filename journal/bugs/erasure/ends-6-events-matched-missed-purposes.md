@@ -11,3 +11,5 @@
 **Test.** `ListsOfPeopleTest.aReceiptCountsTheKeysThatOtherRequestsTook`.
 
 **Cost.** With purposes, a receipt takes more calls to the ledger.
+
+**The same elsewhere.** Where case is ignored, a second spelling's receipt said `no`, since the first spelling's run had their key. A run now notes such ids, unless 0.4.0 wrote it. `FormsTest.theReceiptOfASecondSpellingCountsTheKeyThatTheFirstTook` shows it.

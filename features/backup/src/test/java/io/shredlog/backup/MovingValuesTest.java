@@ -1,14 +1,5 @@
 package io.shredlog.backup;
 
-import java.util.EnumSet;
-import java.util.HashSet;
-import java.util.stream.IntStream;
-import io.shredlog.migration.model.MisplacedValues;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import io.shredlog.env.Refusal;
-import java.util.stream.Stream;
-import org.junit.jupiter.params.provider.ValueSource;
 import static io.shredlog.keeper.ErasureState.ERASED_IN_PART;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,14 +7,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
+import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
+import io.shredlog.migration.model.MisplacedValues;
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** No key is destroyed while something stored has values under it that are to stay. */
 class MovingValuesTest {
@@ -127,7 +127,8 @@ class MovingValuesTest {
   void keptValuesAreNotMovedToAKeptPurposeThatTheirPersonHasNoKeyFor() {
     Site site = sealedUnder(HEAD + role("warranty", "$.city"));
     site.erase("ada", ERASED_IN_PART);
-    assertThatThrownBy(() -> site.migrate(TAX, Step.READERS, Step.READERS)).hasMessageContaining("would destroy");
+    assertThatThrownBy(() -> site.migrate(TAX, Step.READERS, Step.READERS))
+        .hasMessageContaining("would destroy");
     assertThat(site.cities()).containsExactly(true, true);
 
     eraseOnly(site, "ada", "warranty");
@@ -138,8 +139,14 @@ class MovingValuesTest {
   @Test
   void noPurposeIsWithdrawnBeforeAStreamThatIgnoresCaseHasBeenSearched() {
     Site site = sealedUnder("ids: ignore-case\n" + HEAD + role("ads", "$.city"));
-    site.world.network().intercept((_, _, method, _) -> method.equals("migration.misplaced") ? null : Duration.ZERO);
-    site.world.await(site.node().metadata().update(tx -> tx.delete(MisplacedValues.TABLE, "third-search-ordered")));
+    site.world
+        .network()
+        .intercept(
+            (_, _, method, _) -> method.equals("migration.misplaced") ? null : Duration.ZERO);
+    site.world.await(
+        site.node()
+            .metadata()
+            .update(tx -> tx.delete(MisplacedValues.TABLE, "third-search-ordered")));
     site.eventually("the search is ordered", () -> !site.kindsOfCopy().isEmpty());
     assertThatThrownBy(() -> eraseOnly(site, "ada", "ads")).hasMessageContaining("search");
 
@@ -165,7 +172,11 @@ class MovingValuesTest {
       for (Step step : EnumSet.range(Step.READERS, Step.RETIRE)) {
         site.migrate(policies.get(policy), step, step);
         if (random.nextInt(3) == 0) {
-          erased.addAll(tryToErase(site, people[random.nextInt(people.length)], List.of("", "tax", "ads").get(random.nextInt(3))));
+          erased.addAll(
+              tryToErase(
+                  site,
+                  people[random.nextInt(people.length)],
+                  List.of("", "tax", "ads").get(random.nextInt(3))));
         }
         Stream.of(people).filter(id -> erased.contains(id + key)).forEach(gone::add);
       }
@@ -177,7 +188,8 @@ class MovingValuesTest {
     List<Boolean> due = Stream.of(people).map(id -> !gone.contains(id)).toList();
     assertThat(site.cities()).isEqualTo(due);
     site.loseLogNodes();
-    assertThat(site.attached().restoreAndTakeOver(store).cities()).zipSatisfy(due, (has, must) -> assertThat(has || !must).isTrue());
+    assertThat(site.attached().restoreAndTakeOver(store).cities())
+        .zipSatisfy(due, (has, must) -> assertThat(has || !must).isTrue());
   }
 
   /** The keys that have gone, each as its person and purpose. */
@@ -192,7 +204,8 @@ class MovingValuesTest {
       assertThat(refusal).hasMessageContaining("nobody was erased");
       return List.of();
     }
-    var shown = site.call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(List.of(id))).people().getFirst();
+    var shown =
+        site.call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(List.of(id))).people().getFirst();
     return shown.kept() == null ? List.of(id, id + "ads", id + "tax") : List.of(id, id + "ads");
   }
 

@@ -30,10 +30,13 @@ import io.shredlog.sealing.PersonId;
 import io.shredlog.sealing.Purpose;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
@@ -50,7 +53,7 @@ final class Publisher {
   private static final int EVENTS_PER_BATCH = 2000;
 
   /** Some runs by their last positions, and their people's ids. */
-  private record Page(TreeMap<Long, Story> runs, Map<KeyId, String> ids) {
+  private record Page(TreeMap<Long, Story> runs, Map<KeyId, String> ids, PersonHasher hasher) {
     Story storyAt(long position) {
       return Objects.requireNonNull(runs.ceilingEntry(position)).getValue();
     }
@@ -60,6 +63,17 @@ final class Publisher {
       var key = new KeyId(entries.hi(index), entries.lo(index));
       String purpose = storyAt(entries.position(index)).run().termsInForce().purpose();
       return purpose == null ? key : new Purpose(purpose).ownersOf(key).getFirst();
+    }
+
+    /** That id and, until its text expires, those that it shares with other spellings. */
+    Set<KeyId> personOf(ErasureEntries entries, int index) {
+      KeyId owner = ownerOf(entries, index);
+      var all = new LinkedHashSet<>(List.of(owner));
+      String text = ids.get(owner);
+      if (text != null) {
+        People.addKeyIds(hasher, new PersonId(text), all);
+      }
+      return all;
     }
 
     KeyIds ownersOf(ErasureEntries entries) {
@@ -106,7 +120,7 @@ final class Publisher {
     }
     return Futures.all(lists)
         .thenCombineAsync(
-            people.hasher(), (ids, hasher) -> new Page(runs, index(ids, hasher)), workers);
+            people.hasher(), (ids, hasher) -> new Page(runs, index(ids, hasher), hasher), workers);
   }
 
   /** The ids of runs that share a notice. */
@@ -184,10 +198,18 @@ final class Publisher {
             .map(sequel -> sequel.kept().purpose())
             .distinct()
             .toList();
+    if (purposes.isEmpty()) {
+      return CompletableFuture.completedFuture(_ -> List.of());
+    }
+    var all = new ArrayList<KeyId>();
+    int[] starts = new int[entries.size() + 1];
+    for (int i = 0; i < entries.size(); i++) {
+      all.addAll(page.personOf(entries, i));
+      starts[i + 1] = all.size();
+    }
+    KeyIds ids = KeyIds.of(all);
     return Futures.all(
-            purposes.stream()
-                .map(name -> positionsOf(new Purpose(name).idsOf(page.ownersOf(entries))))
-                .toList())
+            purposes.stream().map(name -> positionsOf(new Purpose(name).idsOf(ids))).toList())
         .thenApply(
             positions ->
                 i ->
@@ -195,9 +217,12 @@ final class Publisher {
                         .map(Sequel::kept)
                         .filter(
                             kept ->
-                                PurposeStates.outlives(
-                                    positions.get(purposes.indexOf(kept.purpose()))[i],
-                                    entries.position(i)))
+                                Arrays.stream(
+                                        positions.get(purposes.indexOf(kept.purpose())),
+                                        starts[i],
+                                        starts[i + 1])
+                                    .anyMatch(
+                                        at -> PurposeStates.outlives(at, entries.position(i))))
                         .toList());
   }
 

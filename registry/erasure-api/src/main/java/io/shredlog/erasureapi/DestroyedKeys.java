@@ -6,6 +6,7 @@ import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeyInspector;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures.Run;
+import io.shredlog.keeper.ledger.Erasures.Story;
 import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.Purpose;
 import java.util.Arrays;
@@ -20,11 +21,18 @@ import java.util.stream.IntStream;
 record DestroyedKeys(
     LedgerClient ledger, People people, KeyInspector keys, List<Purpose> purposes) {
   /** For the people whose entries a run has. */
-  CompletableFuture<Long> count(Run run) {
+  CompletableFuture<Long> count(Story story) {
+    Run run = story.run();
+    KeyIds shared = story.shared();
     return (purposesOf(run).isEmpty()
             ? CompletableFuture.completedFuture(run.after())
             : lastOfPurposes(run, run.after(), run.through() - run.people()))
-        .thenCompose(after -> countAfter(run, after));
+        .thenCompose(after -> countAfter(run, after))
+        .thenCompose(
+            own ->
+                shared == null
+                    ? CompletableFuture.completedFuture(own)
+                    : count(run, shared).thenApply(more -> own + more));
   }
 
   /** For some own ids or, if the run is for one purpose, some ids for that. */

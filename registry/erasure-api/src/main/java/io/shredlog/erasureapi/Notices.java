@@ -154,8 +154,11 @@ public final class Notices {
               // A keeper of an earlier release would drop the time, and its state would differ.
               Image image = node.metadata().image();
               Long agreed = Releases.allows(image, Release.V0_4) ? now : null;
+              // Keepers that were taken over may be older than the cluster, and would refuse it.
               boolean perPerson =
-                  Releases.allows(image, Release.V0_5) && image.sizeOf(PurposeNames.TABLE) > 0;
+                  Releases.allows(image, Release.V0_5)
+                      && (node.settings().borrowedKeepers().isEmpty()
+                          || image.sizeOf(PurposeNames.TABLE) > 0);
               return CompletableFuture.completedFuture(
                   new Context(notice, unsealedHistory(), null, agreed, perPerson ? true : null));
             },

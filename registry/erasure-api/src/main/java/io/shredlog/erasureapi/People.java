@@ -346,7 +346,7 @@ public final class People {
   }
 
   /** Adds every key id that a stream may have for one form, and says how many are further ones. */
-  static int addKeyIds(PersonHasher hasher, PersonId form, Collection<KeyId> keys) {
+  public static int addKeyIds(PersonHasher hasher, PersonId form, Collection<KeyId> keys) {
     List<KeyId> further = hasher.furtherIds(form);
     keys.addAll(further);
     if (form.hasCase()) {

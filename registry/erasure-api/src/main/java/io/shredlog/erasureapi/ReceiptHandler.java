@@ -215,7 +215,7 @@ public final class ReceiptHandler {
   private CompletableFuture<Receipt> receipt(Issuer issuer, Subject subject) {
     Story story = subject.story;
     return (subject.ids == null
-            ? issuer.keys.count(story.run())
+            ? issuer.keys.count(story)
             : issuer.keys.count(story.run(), subject.ids))
         .thenApplyAsync(
             count -> Receipt.sign(statement(issuer, story, count), issuer.seed),

@@ -44,6 +44,20 @@ class FormsTest {
     registry.until("both are erased", () -> registry.living().isEmpty());
   }
 
+  @Test
+  void theReceiptOfASecondSpellingCountsTheKeyThatTheFirstTook() {
+    registry.enrol(ANY_CASE + "Ada");
+    registry.erase(ERASED, "ada");
+    registry.erase(ERASED, "Ada");
+
+    assertThat(
+            registry
+                .call(ReceiptHandler.RECEIPTS, new ReceiptHandler.Wanted(null, null, null))
+                .receipts())
+        .map(receipt -> receipt.statement().eventsMatched())
+        .containsExactly("yes", "yes");
+  }
+
   private void hold(String id) {
     registry.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of(id), "case"));
   }

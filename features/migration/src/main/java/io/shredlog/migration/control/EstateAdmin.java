@@ -20,10 +20,8 @@ import io.shredlog.migration.api.EstateRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
-import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.migration.model.ScheduledRun;
 import io.shredlog.migration.model.Stage;
-import io.shredlog.migration.quarantine.QuarantineReview;
 import io.shredlog.partitions.watch.StreamSize;
 import io.shredlog.sealing.Policy;
 import java.util.List;
@@ -118,7 +116,8 @@ final class EstateAdmin {
 
   private CompletableFuture<?> requireNoLoss(Rows rows, String name, EstateRoutes.Run request) {
     var check = new LossCheck(node, rows, StreamInfo.require(rows, name));
-    Policy policy = check.isNeeded() ? policyFor(rows, check.stream(), request.policies().get(name)) : null;
+    Policy policy =
+        check.isNeeded() ? policyFor(rows, check.stream(), request.policies().get(name)) : null;
     return policy == null ? Futures.done() : check.require(policy);
   }
 

@@ -1,38 +1,42 @@
 package io.shredlog.migration.control;
 
-import java.util.concurrent.CompletableFuture;
-import io.shredlog.env.Futures;
 import io.shredlog.cluster.KeyMove;
-import io.shredlog.keeper.client.LedgerClient;
-import io.shredlog.keeper.ledger.LedgerQueries;
-import java.util.List;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.env.Nothing;
-import java.util.Objects;
-import io.shredlog.sealing.Policy;
-import io.shredlog.migration.model.PolicyMoves;
 import io.shredlog.cluster.PurposeNames;
-import io.shredlog.keeper.ledger.Purposes;
-import io.shredlog.migration.quarantine.QuarantineReview;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Repeat;
-import io.shredlog.cluster.Rows;
+import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.keeper.ledger.Purposes;
+import io.shredlog.migration.model.PolicyMoves;
+import io.shredlog.migration.quarantine.QuarantineReview;
+import io.shredlog.sealing.Policy;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import io.shredlog.cluster.StreamInfo;
+
 /** Refuses a migration that would put values which are to stay under a key that has gone. */
 record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
   /** Whether any policy could do that to the stream. */
   boolean isNeeded() {
-    return stream.policy() != null && !stream.migrating() && !rows.all(PurposeNames.TABLE).isEmpty();
+    return stream.policy() != null
+        && !stream.migrating()
+        && !rows.all(PurposeNames.TABLE).isEmpty();
   }
 
   CompletableFuture<?> require(Policy next) {
     if (!isNeeded() || next.purposes().isEmpty()) {
       return Futures.done();
     }
-    return QuarantineReview.requireAssignedSurvive(node, rows, stream, next).thenCompose(_ -> requireKeptSurvive(next));
+    return QuarantineReview.requireAssignedSurvive(node, rows, stream, next)
+        .thenCompose(_ -> requireKeptSurvive(next));
   }
 
   /** Moving values to a purpose that is not kept says that they need not stay. */
@@ -44,12 +48,20 @@ record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
     }
     return new LedgerClient(node)
         .call(LedgerQueries.PURPOSES, Nothing.NOTHING)
-        .thenApply(all -> Stream.of(all).filter(Purposes.Setting::isKept).map(Purposes.Setting::name).toList())
+        .thenApply(
+            all ->
+                Stream.of(all)
+                    .filter(Purposes.Setting::isKept)
+                    .map(Purposes.Setting::name)
+                    .toList())
         .thenCompose(
             kept ->
                 Repeat.forEach(
                     node.env().threads().bulk(),
-                    moves.stream().filter(move -> !move.from().equals(KeyMove.OWN) && kept.contains(move.to())).toList(),
+                    moves.stream()
+                        .filter(
+                            move -> !move.from().equals(KeyMove.OWN) && kept.contains(move.to()))
+                        .toList(),
                     move -> requireNobodyStranded(move, 0)));
   }
 

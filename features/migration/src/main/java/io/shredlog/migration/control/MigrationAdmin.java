@@ -21,7 +21,6 @@ import io.shredlog.migration.control.CutoverTimes.Part;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.Stage;
-import io.shredlog.migration.quarantine.QuarantineReview;
 import io.shredlog.sealing.Policy;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -86,7 +85,8 @@ public final class MigrationAdmin {
               String began = ordered == null ? null : ordered.beganWith();
               Policy policy =
                   Policy.given(request.policy(), stream.policy(), began).requireSettled();
-              return new LossCheck(node, rows, stream).require(policy)
+              return new LossCheck(node, rows, stream)
+                  .require(policy)
                   .thenCompose(
                       _ ->
                           take(

@@ -75,7 +75,10 @@ public final class PolicyMoves {
     if (policy.ignoresCase()) {
       noteUnknown(tx, stream);
       MovingValues.closeIfEnded(tx, stream);
-      MovingValues.add(tx, stream, policy.purposeNames().stream().map(from -> new KeyMove(from, KeyMove.OWN)).toList());
+      MovingValues.add(
+          tx,
+          stream,
+          policy.purposeNames().stream().map(from -> new KeyMove(from, KeyMove.OWN)).toList());
     }
   }
 
@@ -84,7 +87,7 @@ public final class PolicyMoves {
   }
 
   /** The moves from one policy, given as its text, to another. */
-public static List<KeyMove> since(String earlier, Policy next) {
+  public static List<KeyMove> since(String earlier, Policy next) {
     var moves = new ArrayList<KeyMove>();
     next.purposesGainedSince(Policy.parse(earlier))
         .forEach((to, sources) -> sources.forEach(from -> moves.add(new KeyMove(from, to))));

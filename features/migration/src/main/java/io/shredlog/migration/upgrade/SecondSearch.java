@@ -1,6 +1,5 @@
 package io.shredlog.migration.upgrade;
 
-import io.shredlog.migration.model.PolicyMoves;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
@@ -9,6 +8,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Release;
 import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.migration.model.PolicyMoves;
 import io.shredlog.schemas.HeldSchemas;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -57,9 +57,9 @@ public final class SecondSearch {
               && (hasUnsearchedDisk(tx, stream)
                   || MisplacedValues.mayBeMisreadBeforeV04(stream, anyAmbiguousIndex));
       if (TO_0_5.isDue(tx)) {
-PolicyMoves.noteMisread(tx, stream);
-}
-if (fromV03 || (TO_0_5.isDue(tx) && MisplacedValues.mayBeMisreadBeforeV05(stream))) {
+        PolicyMoves.noteMisread(tx, stream);
+      }
+      if (fromV03 || (TO_0_5.isDue(tx) && MisplacedValues.mayBeMisreadBeforeV05(stream))) {
         MisplacedValues.inheritAgain(tx, stream);
       }
     }

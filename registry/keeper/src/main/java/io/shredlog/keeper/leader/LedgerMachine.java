@@ -86,7 +86,7 @@ public final class LedgerMachine implements StateMachine<CompletableFuture<Outco
     serve(LedgerQueries.PURPOSES, LedgerRpcHandler::purposes);
     serve(LedgerQueries.KEEPS_DUE, LedgerRpcHandler::keepsDue);
     serve(LedgerQueries.STRANDED, LedgerRpcHandler::stranded);
-serve(LedgerQueries.KEEPS_DUE_AMID, LedgerRpcHandler::keepsDueAmid);
+    serve(LedgerQueries.KEEPS_DUE_AMID, LedgerRpcHandler::keepsDueAmid);
     serve(LedgerQueries.STATUS, LedgerRpcHandler::status);
     setup
         .env()

@@ -1,6 +1,5 @@
 package io.shredlog.keeper.leader;
 
-import java.util.stream.LongStream;
 import io.shredlog.cluster.Confirmations;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -35,6 +34,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A leader's answers to clusters. Every method runs on the ledger's loop. */
@@ -251,7 +251,11 @@ final class LedgerRpcHandler {
             previous = story.run();
             stories.add(after.withNotices() ? story.of(run) : story.withoutNotice());
             Command.Context context = stories.getLast().run().context();
-            bytes += context.noticeBytes() + context.spellingBytes();
+            KeyIds shared = story.shared();
+            bytes +=
+                context.noticeBytes()
+                    + context.spellingBytes()
+                    + (shared == null ? 0 : (long) KeyId.SIZE * shared.size());
             if (bytes >= MOST_NOTICE_BYTES) {
               break;
             }
@@ -300,7 +304,8 @@ final class LedgerRpcHandler {
           var sequels = new Sequels(state.erasures());
           long through = Math.min(state.end(), after.position() + IDS_A_SLICE);
           return new LedgerQueries.Stranded(
-              LongStream.rangeClosed(after.position() + 1, through).anyMatch(at -> sequels.isStranded(at, after.move())),
+              LongStream.rangeClosed(after.position() + 1, through)
+                  .anyMatch(at -> sequels.isStranded(at, after.move())),
               through < state.end() ? through : null);
         });
   }

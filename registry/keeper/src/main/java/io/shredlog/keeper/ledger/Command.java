@@ -140,9 +140,8 @@ public sealed interface Command {
    * @param unsealedHistory some history was not sealed, so a person with no key may have had events
    * @param spellings of people whose request was kept, where the notice is their release's
    * @param agreedMillis when it was sent, by several nodes' clocks; absent before release 0.4.0
-   * @param perPerson whether the command follows release 0.5.0's rules for purposes: a held request
-   *     keeps its own terms and time, a repeat for a purpose is noted, and a wait goes by its own
-   *     people
+   * @param perPerson whether the command follows release 0.5.0's rules: a held request keeps its
+   *     own terms and time, a repeat for a purpose is noted, and a wait goes by its own people
    */
   record Context(
       @Nullable Notice notice,

@@ -95,16 +95,22 @@ public final class Erasures {
 
   /**
    * A run with the steps that finished it, where they have, and what it left to be erased later.
+   *
+   * @param shared its people's ids that earlier runs have, if there are any
    */
   public record Story(
-      Run run, @Nullable Mark keyDestroyed, @Nullable Mark erased, List<Sequel> sequels) {
+      Run run,
+      @Nullable Mark keyDestroyed,
+      @Nullable Mark erased,
+      List<Sequel> sequels,
+      @Nullable KeyIds shared) {
     /** A keeper of an earlier release sends none. */
     public Story {
       sequels = Objects.requireNonNullElse(sequels, List.of());
     }
 
     public Story of(Run other) {
-      return new Story(other, keyDestroyed, erased, sequels);
+      return new Story(other, keyDestroyed, erased, sequels, shared);
     }
 
     public Story withoutNotice() {
@@ -354,7 +360,10 @@ public final class Erasures {
   public List<Story> stories(long after, int limit) {
     int first = firstReaching(runs, Run::through, after + 1);
     return runs.subList(first, Math.min(runs.size(), first + limit)).stream()
-        .map(run -> storyOf(run, new Sequels(this).ofRun(run.through)))
+        .map(
+            run ->
+                storyOf(
+                    run, new Sequels(this).ofRun(run.through), keeps.reachOf(run.through).shared()))
         .toList();
   }
 
@@ -380,7 +389,7 @@ public final class Erasures {
             repeat.atMillis(),
             new Context(null, unsealed),
             purpose == null ? null : Terms.of(Terms.Kind.PURPOSE, purpose));
-    return new Repeated(storyOf(run, new Sequels(this).of(positions)), KeyIds.of(ids));
+    return new Repeated(storyOf(run, new Sequels(this).of(positions), new long[0]), KeyIds.of(ids));
   }
 
   /** The same for the newest few references that contain a text, which is in lower case. */
@@ -393,12 +402,15 @@ public final class Erasures {
     return markOf(erased, after, through);
   }
 
-  private Story storyOf(Run run, List<Sequel> sequels) {
+  private Story storyOf(Run run, List<Sequel> sequels, long[] shared) {
     return new Story(
         run,
         markOf(keyDestroyed, run.after, run.through),
         markOf(erased, run.after, run.through),
-        sequels);
+        sequels,
+        shared.length == 0
+            ? null
+            : KeyIds.of(Arrays.stream(shared).mapToObj(erasureEntries::at).toList()));
   }
 
   /**
@@ -498,7 +510,7 @@ public final class Erasures {
         List.copyOf(erased),
         holds.all(),
         version == 0 ? null : repeats.all(),
-        purposes.all().isEmpty()
+        (purposes.all().isEmpty() && keeps.reaches().isEmpty())
             ? null
             : new OfPurposes(purposes.settings(), keeps.all(), keeps.reaches()));
   }

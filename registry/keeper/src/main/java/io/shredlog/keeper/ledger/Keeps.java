@@ -41,11 +41,12 @@ public final class Keeps {
   record Keep(Kept what, long after, long through, long ended, int left, long last) {}
 
   /**
-   * A request that was told to wait for one position also named ids that earlier runs keep.
+   * A request that was told to wait for one position also named ids that earlier runs have.
    *
-   * @param first before release 0.5.0, the first of their positions; since then, the awaited one
+   * @param first before release 0.5.0, the first position of those that are kept; since then, the
+   *     awaited one
    * @param shared those of them that its own run's people share, as two spellings may
-   * @param named from release 0.5.0, all of them
+   * @param named from release 0.5.0, all that are kept
    */
   record Reach(long position, long first, long[] shared, long @Nullable [] named) {
     LongStream allNamed() {
@@ -137,7 +138,7 @@ public final class Keeps {
   }
 
   void add(Reach reach) {
-    heapBytes += Long.BYTES * reach.allNamed().count();
+    heapBytes += Long.BYTES * (reach.shared.length + reach.allNamed().count());
     reaches.merge(
         reach.position,
         reach,

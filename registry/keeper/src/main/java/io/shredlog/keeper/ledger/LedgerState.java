@@ -151,7 +151,7 @@ public final class LedgerState {
     Erasures.Stored all = erasures.freeze();
     List<Erasures.Stored> parts = inParts ? all.parts() : List.of();
     int withoutPurposes = erasures.version() > 0 ? 3 : inParts ? 2 : 1;
-    int version = all.ofPurposes() == null ? withoutPurposes : all.goesByPerson() ? 5 : 4;
+    int version = all.goesByPerson() ? 5 : all.ofPurposes() == null ? withoutPurposes : 4;
     var format = new StoredFormat<>(FORMAT.magic(), version, FORMAT.codec());
     var stored =
         new Stored(

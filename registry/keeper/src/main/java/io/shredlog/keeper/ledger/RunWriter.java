@@ -5,6 +5,7 @@ import io.shredlog.keeper.ledger.Holds.Asker;
 import io.shredlog.keeper.ledger.Keeps.Keep;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Purpose;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -79,9 +80,6 @@ final class RunWriter {
           if (keeps.at(position, purpose.name()) != null
               && (ofPurpose == 0 || ofPurpose > erasures.erasedThrough())) {
             keptEarlier.add(position);
-            if (person.stream().anyMatch(other -> entries.positionOf(other) == 0)) {
-              shared.add(position);
-            }
           }
         } else if (!keep) {
           entries.stage(id.hi(), id.lo());
@@ -109,7 +107,14 @@ final class RunWriter {
   void stageOwn(List<KeyId> person) {
     if (only == null) {
       ownAfter = ownAfter < 0 ? entries.stagedEnd() : ownAfter;
+      long before = entries.stagedEnd();
       last = Math.max(last, erasures.stage(person));
+      if (entries.stagedEnd() > before && entries.stagedEnd() - before < person.size()) {
+        person.stream()
+            .mapToLong(entries::positionOf)
+            .filter(position -> position > 0)
+            .forEach(shared);
+      }
     }
   }
 
@@ -126,18 +131,19 @@ final class RunWriter {
         (through, count) ->
             keeps.countErased(through, Objects.requireNonNull(only).name(), count, entries.end()));
     long[] earlier = keptEarlier.build().sorted().distinct().toArray();
-    if (earlier.length == 0) {
-      return last;
-    } else if (!context.goesByPerson()) {
-      if (earlier[0] < last) {
-        keeps.add(new Keeps.Reach(last, earlier[0], shared.build().toArray(), null));
+    long[] ofOthers = shared.build().distinct().toArray();
+    if (!context.goesByPerson()) {
+      if (earlier.length > 0 && earlier[0] < last) {
+        long[] kept =
+            LongStream.of(ofOthers).filter(one -> Arrays.binarySearch(earlier, one) >= 0).toArray();
+        keeps.add(new Keeps.Reach(last, earlier[0], kept, null));
       }
       return last;
     }
     long awaited = isRepeat ? new Sequels(erasures).standIn(last, earlier) : last;
     long[] unheeded = new Sequels(erasures).unheededBy(awaited, earlier);
-    if (unheeded.length > 0) {
-      keeps.add(new Keeps.Reach(awaited, awaited, shared.build().toArray(), unheeded));
+    if (unheeded.length + ofOthers.length > 0) {
+      keeps.add(new Keeps.Reach(awaited, awaited, ofOthers, unheeded));
     }
     return awaited;
   }

@@ -111,9 +111,14 @@ public record Sequels(Erasures erasures) {
     return inSpans || reach.allNamed().anyMatch(this::keepsAny);
   }
 
-  /** Whether the id at a position still has the key that a move leaves, and never kept the other. */
+  /**
+   * Whether the id at a position still has the key that a move leaves, and never kept the other.
+   */
   public boolean isStranded(long position, KeyMove move) {
-    return at(position).anyMatch(share -> share.last == Share.NOT_YET && share.keep.what().purpose().equals(move.from()))
+    return at(position)
+            .anyMatch(
+                share ->
+                    share.last == Share.NOT_YET && share.keep.what().purpose().equals(move.from()))
         && at(position).noneMatch(share -> share.keep.what().purpose().equals(move.to()));
   }
 

@@ -239,7 +239,6 @@ public final class PurposeScenario {
                 status -> {
                   steps.removeIf(status::hasFinished);
                   masks = !steps.contains(Step.READERS);
-                  
                 });
   }
 
