@@ -1,4 +1,4 @@
-# final-5: a pass of compaction that can't fit stops its nodes' appends (open)
+# final-5: a pass of compaction that can't fit stops its nodes' appends
 
 **Found by** the tester of compaction on small disks (a model), from 57% full: see [the design's page](../../compaction.md#a-disk-that-fills-during-a-pass).
 
@@ -6,12 +6,10 @@
 
 **Cause.** A pass stops only where appends stop. Its pieces are entries of the log, so it can't give them back. A backfill's check is for files that each replica writes by itself, and does not carry over.
 
-**A fix that was tried** is commit 82b74a2c, which the history keeps without its changes. Before a round, the leader claims room on each replica. Without room for four times the log, it first sifts with no writes, to weigh what stays.
-It passed 81 of 82 tests of compaction. The failure was not understood until the release's code was frozen, so the fix was left out. It has not run on real processes or under the scenarios' seeds.
+**Fix.** Before a round, the leader claims room on each replica. Without room for four times the log, it first sifts with no writes, to weigh what stays. It claims the rest again as it writes, and stops if that is refused.
 
-The failure was `aPassOutlivesDisksThatFillInTheMiddleOfIt`, with two disks left 1% free: "Group is not available". The same steps fail so on 5 of 10 other seeds without the fix.
-That 1% is 7 kB, under two pieces, so the disks seem to fill to the last byte before their space is next measured. That test needs larger disks before the fix can go in.
+The first try, commit 82b74a2c, claimed only once, and was left out of 0.4.0 because `aPassOutlivesDisksThatFillInTheMiddleOfIt` failed with it. That test failed once more this time: a piece that full followers wouldn't take left the pass waiting with no reason shown. The status now looks at the disks itself. The test is unchanged.
 
-**Test.** `CompactionTest.aPassThatCannotFitWritesNothingAndStopsNoAppend` is expected to fail. `aLogThatIsMostlySupersededNeedsRoomOnlyForWhatStays` guards against a fix that asks for too much.
+**Test.** `CompactionTest.aPassThatCannotFitWritesNothingAndStopsNoAppend`. `aLogThatIsMostlySupersededNeedsRoomOnlyForWhatStays` guards against a fix that asks for too much.
 
-**Cost** of the tried fix: a call to each replica a round, and one more reading of the log where disks are tight.
+**Cost.** A call to each replica for each piece, and one more reading of the log where disks are tight. A node that is silent, or runs 0.4.0, counts as having room.

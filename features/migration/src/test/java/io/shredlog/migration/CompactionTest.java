@@ -17,7 +17,6 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.partitions.Appender;
@@ -97,7 +96,7 @@ class CompactionTest {
     assertThat(table.compact().read()).map(Event::offset).containsExactly(3L);
   }
 
-  private static Event stampedNow(Customers table, Event event) {
+  static Event stampedNow(Customers table, Event event) {
     return new Event(
         0, table.site.anyNode().env().clock().epochMillis(), event.key(), event.value(), List.of());
   }
@@ -365,7 +364,6 @@ class CompactionTest {
   /** So many disks, the leader's first or last, have room for a third of the log. */
   @ParameterizedTest
   @CsvSource({"0,1", "1,1", "0,3"})
-  @KnownBug("final-5")
   void aPassThatCannotFitWritesNothingAndStopsNoAppend(int first, int count) {
     var table = new Customers(24, CLEAR_KEYS, OFF).churn(6000, 1_000_000);
     var disks = leaveRoomForAThirdOfTheLog(table, first, count);

@@ -52,13 +52,14 @@ public final class Pins {
   }
 
   /**
-   * For each pinned event's key, its last record below an offset. If that expired first, an older
-   * value would stand for the row.
+   * For each pinned event's key, its later tombstones and its last record below an offset. If the
+   * last expired first, an older value would stand for the row.
    */
   public CompletableFuture<Set<Long>> lastRecords(Env env, Partition partition, long to) {
     PartitionState state = partition.state();
     var rows = new KeyedEvents(env, partition, state.oldestGeneration());
     Map<List<Long>, Long> last = new HashMap<>();
+    Set<Long> kept = new HashSet<>();
     return rows.forEachWindow(
             state.startOffset(),
             () -> to,
@@ -69,12 +70,19 @@ public final class Pins {
                 long offset = rows.events.offset(event);
                 if (rows.row(event).supersedes() && last.containsKey(key)) {
                   last.put(key, offset);
+                  if (rows.row(event) == KeyedEvents.Row.TOMBSTONE) {
+                    kept.add(offset);
+                  }
                 } else if (rows.row(event).hasKey() && has(offset)) {
                   last.putIfAbsent(key, offset);
                 }
               }
               return Futures.done();
             })
-        .thenApply(_ -> new HashSet<>(last.values()));
+        .thenApply(
+            _ -> {
+              kept.addAll(last.values());
+              return kept;
+            });
   }
 }

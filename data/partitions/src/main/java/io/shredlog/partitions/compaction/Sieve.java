@@ -10,8 +10,10 @@ import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -23,7 +25,7 @@ import java.util.function.Function;
  * <p>Invariant: no piece that it writes changes the table that folding the log by key gives, so a
  * pass may stop anywhere. Pieces go in order of offset, so a tombstone goes only after every
  * earlier record of its key. Where one of those stays, the tombstone is a <em>guard</em>, and stays
- * too.
+ * too. So does one that this pass has not mapped, since no earlier pass could know every key.
  */
 public final class Sieve {
   private static final int MOST_GUARDS = 100_000;
@@ -40,6 +42,17 @@ public final class Sieve {
    */
   public record Round(long written, long through, long spentBelow) {}
 
+  /**
+   * What holds for the whole pass.
+   *
+   * @param mapFrom where its first round maps from
+   * @param covered earlier passes have covered the offsets below this
+   * @param youngFrom events with this timestamp or a later one stay, and no further one is covered
+   * @param firstSuperseder that of the attempts that were stopped
+   */
+  public record Terms(long mapFrom, long covered, long youngFrom, long firstSuperseder) {}
+
+  private final Terms terms;
   private final Partition partition;
   private final PartitionState state;
   private final Workers workers;
@@ -56,14 +69,26 @@ public final class Sieve {
   /** From here on, any record may be a guard. */
   private long doubtFrom = Long.MAX_VALUE;
 
-  private long firstSuperseder = Long.MAX_VALUE;
+  /** A migration or an assignment may yet let it supersede another. */
+  private long firstQuarantined = Long.MAX_VALUE;
+
+  /** By their last offsets, the keys whose latest value so far a hold keeps. */
+  private final Set<Long> heldRows = new HashSet<>();
+
+  private boolean keptForHold;
+  private boolean keptAsWritten;
+  private boolean metYoung;
+  private long firstSuperseder;
   private long firstTombstone;
   private long mappedTo;
   private boolean mapIsStale;
   private long pieceFrom;
   private long batchFrom;
 
-  public Sieve(Env env, Partition partition, KeyMap lastOffsets, Pins pins, int pieceBytes) {
+  public Sieve(
+      Env env, Partition partition, KeyMap lastOffsets, Pins pins, int pieceBytes, Terms terms) {
+    this.terms = terms;
+    firstSuperseder = terms.firstSuperseder;
     this.partition = partition;
     this.lastOffsets = lastOffsets;
     this.pins = pins;
@@ -93,7 +118,10 @@ public final class Sieve {
     }
     lastOffsets.prefetch(rows);
     for (int event = 0; event < events.count() && events.offset(event) < mappedTo; event++) {
-      if (rows.row(event).supersedes()
+      if (isYoung(event) && events.offset(event) >= terms.covered) {
+        metYoung = true;
+        mappedTo = events.offset(event);
+      } else if (rows.row(event).supersedes()
           && !lastOffsets.put(rows.hi(event), rows.lo(event), events.offset(event))) {
         mappedTo = events.offset(event);
       }
@@ -105,6 +133,7 @@ public final class Sieve {
   public CompletableFuture<Void> sift(Round round, Function<Piece, CompletableFuture<?>> log) {
     pieceFrom = Math.max(round.written, state.startOffset());
     firstTombstone = Long.MAX_VALUE;
+    heldRows.clear();
     return rows.forEachWindow(
             state.startOffset(),
             round::through,
@@ -146,9 +175,12 @@ public final class Sieve {
 
   private boolean stays(int event, long offset, Round round) {
     KeyedEvents.Row row = rows.row(event);
+    if (row == KeyedEvents.Row.QUARANTINED) {
+      firstQuarantined = Math.min(firstQuarantined, offset);
+    }
     long last = row.hasKey() ? lastOffsets.get(rows.hi(event), rows.lo(event)) : -1;
     if (last > offset) {
-      if (isPinned(offset, round)) {
+      if (isHeldVersion(row, offset, last) || isPinned(event, offset) || isWritten(offset, round)) {
         guardWith(last);
         return true;
       }
@@ -157,33 +189,59 @@ public final class Sieve {
     }
     return switch (row) {
       case VALUE, QUARANTINED, NO_KEY -> true;
-      case ERASED -> isPinned(offset, round);
+      case ERASED -> isPinned(event, offset) || isWritten(offset, round);
       case LOST -> {
         doubtFrom = Math.min(doubtFrom, offset);
         yield true;
       }
-      case TOMBSTONE -> tombstoneStays(offset, round);
+      case TOMBSTONE -> tombstoneStays(event, offset, round);
     };
   }
 
-  private boolean tombstoneStays(long offset, Round round) {
-    if (offset >= doubtFrom || guards.contains(offset) || isHeld(offset)) {
+  private boolean tombstoneStays(int event, long offset, Round round) {
+    if (offset >= doubtFrom || guards.contains(offset) || isPinned(event, offset)) {
       return true;
     }
-    boolean stays = offset >= Math.min(round.spentBelow, firstSuperseder) || offset < round.written;
+    boolean stays =
+        offset >= Math.min(round.spentBelow, firstSuperseder)
+            || offset < Math.max(round.written, terms.mapFrom);
     firstTombstone = stays ? Math.min(firstTombstone, offset) : firstTombstone;
     return stays;
   }
 
-  private boolean isPinned(long offset, Round round) {
-    return offset < round.written || isHeld(offset);
+  /** With a clear key a tombstone names nobody, so it is held with the value that it deleted. */
+  private boolean isHeldVersion(KeyedEvents.Row row, long offset, long last) {
+    boolean full = heldRows.size() >= MOST_GUARDS;
+    if (row == KeyedEvents.Row.TOMBSTONE) {
+      return full || heldRows.contains(last);
+    }
+    boolean held = isHeld(offset);
+    if (held && !full) {
+      heldRows.add(last);
+    } else if (!full && !heldRows.isEmpty()) {
+      heldRows.remove(last);
+    }
+    return held;
   }
 
   /** An assigned event has a copy elsewhere, which only retention drops. */
+  private boolean isPinned(int event, long offset) {
+    return isHeld(offset) || isYoung(event) || !partition.assignedTo(offset).isEmpty();
+  }
+
   private boolean isHeld(long offset) {
-    return offset < state.expiredOffset()
-        || pins.has(offset)
-        || !partition.assignedTo(offset).isEmpty();
+    boolean held = offset < state.expiredOffset() || pins.has(offset);
+    keptForHold |= held;
+    return held;
+  }
+
+  private boolean isWritten(long offset, Round round) {
+    keptAsWritten |= offset < round.written;
+    return offset < round.written;
+  }
+
+  private boolean isYoung(int event) {
+    return terms.youngFrom < Long.MAX_VALUE && rows.events.timestamp(event) >= terms.youngFrom;
   }
 
   private void guardWith(long offset) {
@@ -210,7 +268,8 @@ public final class Sieve {
 
   /** The first record that may supersede one which this pass has left. */
   public long firstGuard() {
-    return guards.isEmpty() ? doubtFrom : Math.min(doubtFrom, guards.first());
+    return Math.min(
+        Math.min(doubtFrom, firstQuarantined), guards.isEmpty() ? Long.MAX_VALUE : guards.first());
   }
 
   /**
@@ -224,5 +283,20 @@ public final class Sieve {
   /** The first tombstone that the last round left for its time alone. */
   public long firstTombstone() {
     return firstTombstone;
+  }
+
+  /** Whether the map stopped at an event that is too young. */
+  public boolean metYoung() {
+    return metYoung;
+  }
+
+  /** Whether a legal hold has kept a record that could otherwise go. */
+  public boolean keptForHold() {
+    return keptForHold;
+  }
+
+  /** Whether one has stayed only because a round that was stopped had written it. */
+  public boolean keptAsWritten() {
+    return keptAsWritten;
   }
 }

@@ -12,11 +12,6 @@ final class CompactionSchedule {
   private final long fileBytes;
   private final LongSupplier ledMillis;
 
-  /** Since when this leader has seen events past {@link #dirtyFrom}, which no pass has covered. */
-  private long dirtySinceMillis;
-
-  private long dirtyFrom = -1;
-
   CompactionSchedule(long fileBytes, LongSupplier ledMillis) {
     this.ledMillis = ledMillis;
     this.fileBytes = fileBytes;
@@ -26,6 +21,7 @@ final class CompactionSchedule {
    * The goal of the pass that is due, if one is.
    *
    * @param limit the first offset that is too young
+   * @param ageMillis see {@link DirtAge}
    */
   OptionalLong due(
       Cleanup cleanup,
@@ -33,12 +29,12 @@ final class CompactionSchedule {
       List<Span> files,
       long historyBytes,
       long limit,
-      long nowMillis) {
+      long ageMillis) {
     PartitionState state = applied.state();
     CompactionState compaction = applied.compaction();
-    long clean = Math.max(compaction.through(), state.expiredOffset());
+    long clean = DirtAge.firstDirty(applied);
     long boundary = state.boundary(state.generation());
-    long age = limit > clean ? ageOfFirst(clean, files, nowMillis) : -1;
+    long age = limit > clean ? ageMillis : -1;
     if (age >= cleanup.mostLagMillis()) {
       return OptionalLong.of(limit);
     }
@@ -65,24 +61,7 @@ final class CompactionSchedule {
     boolean dirty =
         goal > clean && enough && dirtyBytes >= cleanup.dirtyRatio() * (dirtyBytes + cleanBytes);
     boolean spent =
-        compaction.firstTombstone()
-            < compaction.coveredBy(ledMillis.getAsLong() - cleanup.tombstoneMillis());
+        compaction.hasTombstoneCoveredBy(ledMillis.getAsLong() - cleanup.tombstoneMillis());
     return dirty || spent ? OptionalLong.of(goal) : OptionalLong.empty();
-  }
-
-  /** How old the event at an offset is at least, by its file's timestamps or its time here. */
-  private long ageOfFirst(long offset, List<Span> files, long nowMillis) {
-    if (dirtyFrom != offset) {
-      dirtyFrom = offset;
-      dirtySinceMillis = ledMillis.getAsLong();
-    }
-    long stamped =
-        files.stream()
-            .filter(file -> file.endOffset() > offset)
-            .findFirst()
-            .map(Span::maxTime)
-            .filter(time -> time >= 0)
-            .orElse(nowMillis);
-    return Math.max(nowMillis - stamped, ledMillis.getAsLong() - dirtySinceMillis);
   }
 }

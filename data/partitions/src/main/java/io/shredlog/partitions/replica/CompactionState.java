@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * @param pass the one that has begun, which any leader goes on with
  * @param passes how many have ended
  * @param rewrites how many entries have changed what is left
+ * @param keptFor if the last round kept records only for the legal holds, a hash of those holds,
+ *     and otherwise 0. It decides only when a pass is due.
+ * @param dirt the age of uncovered events that their timestamps don't tell
  */
 record CompactionState(
     long ledMillis,
@@ -25,14 +28,22 @@ record CompactionState(
     long firstTombstone,
     @Nullable Pass pass,
     long passes,
-    long rewrites) {
+    long rewrites,
+    int keptFor,
+    @Nullable Dirt dirt) {
   static final CompactionState NONE =
-      new CompactionState(0, List.of(), 0, Long.MAX_VALUE, null, 0, 0);
+      new CompactionState(0, List.of(), 0, Long.MAX_VALUE, null, 0, 0, 0, null);
+
+  /** Stands for no holds: the last round kept what an interrupted one had written. */
+  static final int KEPT_FOR_NOTHING = -1;
 
   private static final int MOST_TIMES = 64;
 
   /** By that time, a pass had covered the offsets below that one. */
   record Covered(long through, long atMillis) {}
+
+  /** By that time, there were events from that offset on. */
+  record Dirt(long from, long sinceMillis) {}
 
   /** A pass up to a goal, whose present round has written what is left below {@code reached}. */
   record Pass(long goal, long reached) {}
@@ -51,6 +62,11 @@ record CompactionState(
         .orElse(0);
   }
 
+  /** Whether a tombstone that only its time keeps had been covered by a time. */
+  boolean hasTombstoneCoveredBy(long millis) {
+    return firstTombstone < coveredBy(millis);
+  }
+
   CompactionState after(StateChange.Compact begun) {
     return pass != null && pass.goal >= begun.goal()
         ? this
@@ -64,7 +80,10 @@ record CompactionState(
   }
 
   CompactionState after(StateChange.Compacted round) {
-    Pass next = pass == null || pass.goal <= round.through() ? null : new Pass(pass.goal, 0);
+    Pass next =
+        pass == null || round.last() || pass.goal <= round.through()
+            ? null
+            : new Pass(pass.goal, 0);
     return new CompactionState(
         round.atMillis(),
         coveredAfter(round),
@@ -72,12 +91,22 @@ record CompactionState(
         round.firstTombstone(),
         next,
         next == null ? passes + 1 : passes,
-        rewrites);
+        rewrites,
+        round.keptFor(),
+        dirt);
   }
 
   CompactionState after(StateChange.Led led) {
     return new CompactionState(
-        led.millis(), covered, mapFrom, firstTombstone, pass, passes, rewrites);
+        led.millis(),
+        covered,
+        mapFrom,
+        firstTombstone,
+        pass,
+        passes,
+        rewrites,
+        keptFor,
+        led.dirt());
   }
 
   private List<Covered> coveredAfter(StateChange.Compacted round) {
@@ -98,7 +127,7 @@ record CompactionState(
 
   private CompactionState with(@Nullable Pass next, long rewritten) {
     return new CompactionState(
-        ledMillis, covered, mapFrom, firstTombstone, next, passes, rewritten);
+        ledMillis, covered, mapFrom, firstTombstone, next, passes, rewritten, keptFor, dirt);
   }
 
   /**

@@ -2,34 +2,21 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Cleanup;
-import io.shredlog.cluster.HoldStamp;
-import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
-import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.keeper.LegalHolds;
-import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.compaction.CompactionPause;
 import io.shredlog.partitions.compaction.CompactionRoutes;
-import io.shredlog.partitions.compaction.KeyMap;
-import io.shredlog.partitions.compaction.Pins;
 import io.shredlog.partitions.compaction.Sieve;
-import io.shredlog.partitions.holds.HeldEvents;
-import io.shredlog.sealing.KeyId;
 import java.time.Duration;
-import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,11 +25,17 @@ import org.jspecify.annotations.Nullable;
  * go whole. Call it on the replica's loop.
  */
 final class Compactor {
-  private static final int PIECE_BYTES = 512 << 10;
-  private static final int SAVES_PER_TOMBSTONE = 32;
+  private static final int SAVES_PER_PERIOD = 32;
   private static final long OVERDUE_MILLIS = Duration.ofMinutes(1).toMillis();
+
+  /**
+   * Events may stay uncovered long past a shorter time for files, with their age saved all along.
+   */
+  private static final long SHORTEST_FILE_MILLIS = Duration.ofHours(1).toMillis();
+
   private static final long RETRY_MILLIS = Duration.ofSeconds(3).toMillis();
-  private static final String IN_BACKUP = "A backup is copying events.";
+  private static final long LOOK_AT_HOLDS_MILLIS = Duration.ofSeconds(5).toMillis();
+  private static final String NO_MEMORY = "Other passes have all of the memory for keys.";
 
   private final Replicas host;
   private final NodeContext node;
@@ -52,6 +45,8 @@ final class Compactor {
   private final Loop loop;
   private final Workers bulk;
   private final CompactionSchedule schedule;
+  private final DirtAge dirtAge;
+  private final CompactionPass.Office office;
 
   private final long electedAtNanos;
   private final long ledBeforeMillis;
@@ -59,6 +54,16 @@ final class Compactor {
   private @Nullable String failure;
   private long failingSinceMillis;
   private long retryAtMillis;
+  private long lookAtHoldsAtMillis;
+
+  /**
+   * The first record for which another may have gone since the last pass ended. Tombstones from
+   * there on begin their time again.
+   */
+  private long firstSuperseder;
+
+  /** A forced pass takes no earlier pass's word for what supersedes what. */
+  private boolean mapsAll;
 
   Compactor(
       Replicas host, LocalPartition partition, PartitionMachine machine, Sequencer sequencer) {
@@ -70,8 +75,14 @@ final class Compactor {
     loop = partition.replica().loop();
     bulk = node.env().threads().bulk();
     schedule = new CompactionSchedule(host.layout.segmentBytes(), this::ledMillis);
+    CompactionState inherited = machine.applied().compaction();
+    dirtAge = new DirtAge(partition, inherited.dirt());
+    office =
+        new CompactionPass.Office(
+            host, partition, machine, sequencer, new CopyRoom(host, partition), this::ledMillis);
+    firstSuperseder = inherited.pass() == null ? Long.MAX_VALUE : inherited.mapFrom();
     electedAtNanos = node.env().clock().nanos();
-    ledBeforeMillis = machine.applied().compaction().ledMillis();
+    ledBeforeMillis = inherited.ledMillis();
   }
 
   /**
@@ -85,9 +96,15 @@ final class Compactor {
 
   private Optional<CompletableFuture<?>> saveTimeIfDue(Cleanup cleanup) {
     CompactionState state = machine.applied().compaction();
-    return state.firstTombstone() < Long.MAX_VALUE
-            && ledMillis() - state.ledMillis() > cleanup.tombstoneMillis() / SAVES_PER_TOMBSTONE
-        ? Optional.of(sequencer.propose(new StateChange.Led(ledMillis())))
+    long period =
+        Math.min(
+            state.firstTombstone() < Long.MAX_VALUE ? cleanup.tombstoneMillis() : Long.MAX_VALUE,
+            dirtAge.isMisdated()
+                ? Math.min(
+                    cleanup.mostLagMillis(), Math.max(cleanup.fileMillis(), SHORTEST_FILE_MILLIS))
+                : Long.MAX_VALUE);
+    return ledMillis() - state.ledMillis() > period / SAVES_PER_PERIOD
+        ? Optional.of(sequencer.propose(new StateChange.Led(ledMillis(), dirtAge.dirt())))
         : Optional.empty();
   }
 
@@ -95,13 +112,13 @@ final class Compactor {
   Optional<CompletableFuture<?>> tick(StreamInfo stream, long nowMillis) {
     if (!stream.compacted()
         || (failure != null && ledMillis() < retryAtMillis)
-        || standsStill(node.metadata().image(), stream, nowMillis)) {
+        || CompactionPass.standsStill(node, stream, nowMillis)) {
       return Optional.empty();
     }
     Cleanup cleanup = Cleanup.of(stream.topicSettings());
     boolean begun = machine.applied().compaction().pass() != null;
     if (!begun && due(cleanup, partition.state().stableEnd(), nowMillis).isEmpty()) {
-      return saveTimeIfDue(cleanup);
+      return lookAtHoldsIfDue(stream).or(() -> saveTimeIfDue(cleanup));
     }
     CompletableFuture<?> beginning =
         begun
@@ -110,14 +127,32 @@ final class Compactor {
                 .thenComposeAsync(limit -> begin(due(cleanup, limit, nowMillis)), loop);
     return Optional.of(
         beginning
-            .thenComposeAsync(_ -> pass(stream, cleanup), loop)
+            .thenComposeAsync(_ -> pass(stream, cleanup, nowMillis), loop)
             .whenCompleteAsync((_, error) -> report(stream, error), loop));
   }
 
-  private boolean standsStill(Image image, StreamInfo stream, long nowMillis) {
-    return !Releases.allows(image, Release.V0_4)
-        || node.streams().isMirror(image, stream.name())
-        || CompactionPause.stands(image, nowMillis);
+  /** Begins a pass once the holds are no longer those for which the last one kept records. */
+  private Optional<CompletableFuture<?>> lookAtHoldsIfDue(StreamInfo stream) {
+    CompactionState state = machine.applied().compaction();
+    if (state.keptFor() == 0 || ledMillis() < lookAtHoldsAtMillis) {
+      return Optional.empty();
+    }
+    lookAtHoldsAtMillis = ledMillis() + LOOK_AT_HOLDS_MILLIS;
+    return Optional.of(
+        CompactionPass.heldIn(node, stream, host.holds::recent)
+            .thenComposeAsync(
+                held ->
+                    begin(
+                        haveChanged(stream, held)
+                            ? OptionalLong.of(state.through())
+                            : OptionalLong.empty()),
+                loop));
+  }
+
+  private boolean haveChanged(StreamInfo stream, LegalHolds.Held held) {
+    int keptFor = machine.applied().compaction().keptFor();
+    boolean nameless = CompactionPass.keepsNameless(node.metadata().image(), stream, held.people());
+    return keptFor != 0 && keptFor != CompactionPass.hashOf(held.people(), nameless);
   }
 
   private OptionalLong due(Cleanup cleanup, long limit, long nowMillis) {
@@ -127,7 +162,7 @@ final class Compactor {
         partition.log().spans(),
         partition.history().bytes(),
         limit,
-        nowMillis);
+        dirtAge.millis(machine.applied(), ledMillis(), nowMillis));
   }
 
   private CompletableFuture<Long> firstTooYoung(Cleanup cleanup, long nowMillis) {
@@ -170,7 +205,12 @@ final class Compactor {
                 node.time()
                     .awaitReached()
                     .thenComposeAsync(now -> firstTooYoung(cleanup, now), loop))
-        .thenComposeAsync(limit -> begin(OptionalLong.of(limit)), loop);
+        .thenComposeAsync(
+            limit -> {
+              mapsAll = true;
+              return begin(OptionalLong.of(limit));
+            },
+            loop);
   }
 
   CompactionRoutes.Progress progress() {
@@ -178,8 +218,10 @@ final class Compactor {
     CompactionState.Pass pass = state.pass();
     String waitsFor =
         CompactionPause.stands(node.metadata().image(), node.time().bestGuess())
-            ? IN_BACKUP
-            : partition.state().migrating() ? "The stream is being migrated." : failure;
+            ? CompactionPass.IN_BACKUP
+            : partition.state().migrating()
+                ? "The stream is being migrated."
+                : office.room().isUsedUp() ? CopyRoom.USED_UP : failure;
     return pass == null
         ? new CompactionRoutes.Progress(
             partition.id().index(), state.through(), state.passes(), null, 0, null)
@@ -192,151 +234,72 @@ final class Compactor {
             waitsFor);
   }
 
-  private CompletableFuture<Void> pass(StreamInfo stream, Cleanup cleanup) {
+  private CompletableFuture<Void> pass(StreamInfo stream, Cleanup cleanup, long nowMillis) {
     CompactionState state = machine.applied().compaction();
     if (state.pass() == null) {
       return Futures.done();
     }
+    long mapFrom = mapFrom(state, cleanup);
     long mapBytes =
         host.passMemory.mapBytes(
-            state.pass().goal() - Math.max(state.mapFrom(), partition.state().startOffset()));
+            state.pass().goal() - Math.max(mapFrom, partition.state().startOffset()));
     if (!host.passMemory.take(mapBytes)) {
-      return Futures.done();
+      throw Refusal.unavailable(NO_MEMORY);
     }
+    long youngFrom =
+        cleanup.leastLagMillis() == 0 ? Long.MAX_VALUE : nowMillis - cleanup.leastLagMillis();
     // This node's metadata may be of any age.
     return node.metadata()
         .latest()
-        .thenCompose(_ -> heldIn(stream, host.holds::refresh))
+        .thenCompose(_ -> office.room().requireForLastCopy())
+        .thenCompose(_ -> CompactionPass.heldIn(node, stream, host.holds::refresh))
         .thenComposeAsync(
-            held -> new Pass(stream, cleanup, held.people(), state.mapFrom()).run(mapBytes), loop)
-        .whenComplete((_, _) -> host.passMemory.giveBack(mapBytes));
+            held -> {
+              if (partition.state().expiredOffset() > 0 && haveChanged(stream, held)) {
+                // Retention may just have dropped a value that was released.
+                firstSuperseder = Math.min(firstSuperseder, state.mapFrom());
+              }
+              var terms = new Sieve.Terms(mapFrom, state.through(), youngFrom, firstSuperseder);
+              return attempt(
+                  new CompactionPass(office, stream, held.people(), terms), mapFrom, mapBytes);
+            },
+            loop)
+        .whenComplete((_, _) -> host.passMemory.giveBack(mapBytes))
+        .whenComplete((_, _) -> office.room().giveBack());
   }
 
-  private CompletableFuture<LegalHolds.Held> heldIn(
-      StreamInfo stream, Supplier<CompletableFuture<LegalHolds.Held>> ask) {
-    return stream.mayHoldPersonalData()
-        ? ask.get()
-        : CompletableFuture.completedFuture(
-            new LegalHolds.Held(Map.of(), node.env().clock().nanos()));
+  /** A pass drops only the tombstones that it has mapped. */
+  private long mapFrom(CompactionState state, Cleanup cleanup) {
+    boolean spent = state.hasTombstoneCoveredBy(ledMillis() - cleanup.tombstoneMillis());
+    return mapsAll ? 0 : Math.min(state.mapFrom(), spent ? state.firstTombstone() : Long.MAX_VALUE);
+  }
+
+  private CompletableFuture<Void> attempt(CompactionPass pass, long mapFrom, long mapBytes) {
+    return pass.run(mapBytes)
+        .whenCompleteAsync(
+            (_, error) -> {
+              firstSuperseder = error == null ? Long.MAX_VALUE : pass.firstSuperseder();
+              if (mapFrom == 0 && pass.hasEndedRound()) {
+                mapsAll = false;
+              }
+            },
+            loop);
   }
 
   private void report(StreamInfo stream, @Nullable Throwable error) {
     long millis = ledMillis();
-    retryAtMillis = millis + RETRY_MILLIS;
+
     failingSinceMillis = failure == null ? millis : failingSinceMillis;
     failure =
-        error == null || standsStill(node.metadata().image(), stream, node.time().bestGuess())
+        error == null || CompactionPass.standsStill(node, stream, node.time().bestGuess())
             ? null
             : Refusal.of(error).getMessage();
+    retryAtMillis = millis + (NO_MEMORY.equals(failure) ? 0 : RETRY_MILLIS);
     if (failure != null && millis - failingSinceMillis > OVERDUE_MILLIS) {
       node.alarms()
           .raise(
               Alarm.of("compaction-overdue", "The stream is not being compacted. " + failure)
                   .onStream(stream.name()));
-    }
-  }
-
-  /** Goes on for as long as the stream's settings and the legal holds are the same. */
-  private final class Pass {
-    private final StreamInfo stream;
-    private final Cleanup cleanup;
-    private final Map<KeyId, List<String>> held;
-    private final boolean keepsNameless;
-    private final int generation = partition.state().oldestGeneration();
-    private long mappedTo;
-
-    Pass(StreamInfo stream, Cleanup cleanup, Map<KeyId, List<String>> held, long mapFrom) {
-      this.stream = stream;
-      this.cleanup = cleanup;
-      this.held = held;
-      mappedTo = mapFrom;
-      keepsNameless =
-          !held.isEmpty() && !HoldStamp.isOverridden(node.metadata().image(), stream.id());
-    }
-
-    CompletableFuture<Void> run(long mapBytes) {
-      requireWanted();
-      if (generation == 0 && keepsNameless) {
-        throw Refusal.conflict(
-            "A legal hold stands, and nobody can tell whose its events are. Give them owners with `shredlog migrate run`. If you know that none is a held person's, run `shredlog stream alter %s --override-holds`."
-                .formatted(stream.name()));
-      }
-      var pins =
-          new Pins(
-              held.isEmpty() || generation == 0
-                  ? null
-                  : from ->
-                      new HeldEvents(partition, held, from)
-                          .withNamelessFrom(keepsNameless ? 0 : Long.MAX_VALUE));
-      int pieceBytes = (int) Math.min(PIECE_BYTES, host.layout.segmentBytes() / 4);
-      return bulk.submit(
-              () -> new Sieve(node.env(), partition, new KeyMap(mapBytes), pins, pieceBytes))
-          .thenCompose(sieve -> Repeat.on(bulk, () -> round(sieve)));
-    }
-
-    /** Gives whether another is needed. */
-    private CompletableFuture<Boolean> round(Sieve sieve) {
-      CompactionState state = machine.applied().compaction();
-      CompactionState.Pass begun = state.pass();
-      if (begun == null) {
-        return Repeat.STOP;
-      }
-      long spentBelow = state.coveredBy(ledMillis() - cleanup.tombstoneMillis());
-      return sieve
-          .map(mappedTo, begun.goal())
-          .thenCompose(
-              through ->
-                  sift(sieve, new Sieve.Round(begun.reached(), through, spentBelow), begun.goal()));
-    }
-
-    private CompletableFuture<Boolean> sift(Sieve sieve, Sieve.Round round, long goal) {
-      mappedTo = round.through();
-      return sieve
-          .sift(round, piece -> propose(() -> sequencer.propose(piece)))
-          .thenApplyAsync(
-              _ ->
-                  new StateChange.Compacted(
-                      mappedTo,
-                      ledMillis(),
-                      partition.log().seekOffset(mappedTo),
-                      Math.min(mappedTo, sieve.firstGuard()),
-                      sieve.firstTombstone(),
-                      round.spentBelow(),
-                      sieve.firstSuperseder()),
-              bulk)
-          .thenCompose(ended -> propose(() -> sequencer.propose(ended)))
-          .thenApply(_ -> mappedTo < goal);
-    }
-
-    private CompletableFuture<PartitionState> propose(
-        Supplier<CompletableFuture<PartitionState>> proposal) {
-      return heldIn(stream, host.holds::recent)
-          .thenComposeAsync(
-              now -> {
-                host.holds.requireNoneBut(held, now);
-                requireWanted();
-                return proposal.get();
-              },
-              loop);
-    }
-
-    private void requireWanted() {
-      sequencer.requireOnly(generation);
-      Image image = node.metadata().image();
-      if (!stream.equals(image.get(StreamInfo.TABLE, stream.name()))
-          || Restoring.find(image) != null) {
-        throw Refusal.unavailable("The stream has changed.");
-      }
-      if (standsStill(image, stream, node.time().bestGuess())) {
-        throw Refusal.unavailable(IN_BACKUP);
-      }
-      if (!partition.serves() || partition.mayBeOutdated()) {
-        throw Refusal.unavailable("The leader is out of touch with the cluster.");
-      }
-      DiskSpace space = host.layout.space();
-      if (!space.takesAppends() || space.needsFullFollower(partition.replica().status())) {
-        throw Refusal.unavailable("A disk has no room for a second copy of what stays. Add space.");
-      }
     }
   }
 }

@@ -108,7 +108,9 @@ final class LogReader {
     while (index <= applied.index()) {
       for (Entry entry : entries(index, applied, SEEK_BYTES, largestEventBytes)) {
         index = entry.index() + 1;
-        if (EventsEntry.isAppended(entry) && EventsEntry.in(entry).maxTimestamp() >= timestamp) {
+        if (EventsEntry.isAppended(entry)
+            && EventsEntry.in(entry).maxTimestamp() >= timestamp
+            && !applied.aborted().have(EventsEntry.in(entry))) {
           return EventsEntry.in(entry).baseOffset();
         }
       }

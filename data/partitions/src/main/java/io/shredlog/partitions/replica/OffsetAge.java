@@ -12,14 +12,18 @@ final class OffsetAge {
   private long markedOffset;
   private long aged;
 
+  /** How old the events below {@link #aged} were at least, when it was set. */
+  private Duration agedBy = Duration.ZERO;
+
   /** An offset below which every event is at least that old. Ask regularly. */
   long olderThan(Duration period, long nowNanos, long endOffset) {
     if (!marked || Duration.ofNanos(nowNanos - markedAtNanos).compareTo(period) >= 0) {
       aged = markedOffset;
+      agedBy = period;
       marked = true;
       markedAtNanos = nowNanos;
       markedOffset = endOffset;
     }
-    return aged;
+    return period.compareTo(agedBy) > 0 ? 0 : aged;
   }
 }

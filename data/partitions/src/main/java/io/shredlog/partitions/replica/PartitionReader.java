@@ -359,6 +359,21 @@ public final class PartitionReader implements PartitionEvents {
                     .orElse(-1L));
   }
 
+  /**
+   * The first event from an offset on that a consumer could be sent. Its offset is -1 if there is
+   * none.
+   */
+  public CompletableFuture<FoundOffset> firstEventFrom(long offset) {
+    Applied applied = applied();
+    return new TimeSearch(
+            partition,
+            new LogReader(partition.log()),
+            env.threads().bulk(),
+            applied,
+            TimeSearch.ANY_TIME)
+        .from(Math.max(offset, applied.state().startOffset()));
+  }
+
   private boolean isHidden() {
     return host.node.streams().restoreGuard().hidesStreams();
   }

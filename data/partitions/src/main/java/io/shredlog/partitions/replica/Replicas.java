@@ -18,6 +18,7 @@ import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.PartitionHistory;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.compaction.PassMemory;
+import io.shredlog.partitions.compaction.PassRoom;
 import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
 import io.shredlog.sealing.StreamRules;
@@ -60,6 +61,7 @@ public final class Replicas {
   final Pool<PageMaker> pageMakers;
   final LargeEvents largeEvents;
   final PassMemory passMemory;
+  final PassRoom passRoom;
   volatile Runnable onEvents = () -> {};
 
   private final Map<Key, LocalPartition> open = new ConcurrentHashMap<>();
@@ -81,6 +83,7 @@ public final class Replicas {
     policyCache = new PolicyCache(node, keys);
     justSealed = new JustSealed(node.env().clock(), keys, node.memoryBytes() / 64);
     largeEvents = new LargeEvents(node.env().threads().live(), node.memoryBytes());
+    passRoom = new PassRoom(node.env());
     passMemory = new PassMemory(node.memoryBytes());
     pageMakers =
         new Pool<>(

@@ -149,8 +149,11 @@ sealed interface StateChange {
   /** Begins a pass of compaction up to an offset, or takes the present one that far. */
   record Compact(long goal) implements StateChange {}
 
-  /** Saves the time by which tombstones age, so that a new leader goes on from it. */
-  record Led(long millis) implements StateChange {}
+  /**
+   * Saves the time by which tombstones age, so that a new leader goes on from it. See {@link
+   * CompactionState}.
+   */
+  record Led(long millis, CompactionState.@Nullable Dirt dirt) implements StateChange {}
 
   /**
    * Ends a round of compaction, all of whose survivors are in the log. See {@link CompactionState}.
@@ -158,6 +161,7 @@ sealed interface StateChange {
    * @param index no entry before this one holds an offset from {@code through} on
    * @param spentBelow the tombstones below this have had their time
    * @param timedFrom those from this offset on begin their time now, if they had begun it before
+   * @param last the pass ends here, short of its goal. Releases before 0.5.0 would go on.
    */
   record Compacted(
       long through,
@@ -166,7 +170,9 @@ sealed interface StateChange {
       long mapFrom,
       long firstTombstone,
       long spentBelow,
-      long timedFrom)
+      long timedFrom,
+      int keptFor,
+      boolean last)
       implements StateChange {}
 
   /**

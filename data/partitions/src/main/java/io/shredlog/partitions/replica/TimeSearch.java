@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the first event at or after a time. Times need not rise, so it looks inside batches. */
 final class TimeSearch {
+  static final long ANY_TIME = Long.MIN_VALUE;
+
   private static final int PAGE_BYTES = 128 << 10;
 
   private final LocalPartition partition;
@@ -70,7 +72,8 @@ final class TimeSearch {
   /** What one page held, or else where to go on. */
   private record Step(@Nullable FoundOffset found, long next) {}
 
-  private CompletableFuture<FoundOffset> from(long earliest) {
+  /** With {@link #ANY_TIME}, it finds the first event that is left from that offset on. */
+  CompletableFuture<FoundOffset> from(long earliest) {
     return partition
         .largeEvents()
         .run(workers, limit -> step(earliest, limit))
@@ -94,7 +97,7 @@ final class TimeSearch {
               .findFirst()
               .orElse(state.movedOffset());
     }
-    boolean indexed = offset >= state.movedOffset();
+    boolean indexed = timestamp != ANY_TIME && offset >= state.movedOffset();
     if (indexed && offset < boundary) {
       offset = Math.clamp(partition.history().offsetNear(generation, timestamp), offset, boundary);
     }

@@ -24,6 +24,7 @@ final class UndatedEvents {
   private CompletableFuture<?> search = Futures.done();
   private int ticksRefused;
   private long checkedFrom;
+  private long lastFrom;
   // Written by the search, and read between searches.
   private volatile long reached;
   private volatile boolean undatedIsNext;
@@ -47,10 +48,12 @@ final class UndatedEvents {
    */
   long datedThrough(long from, long wanted) {
     if (search.isDone()) {
-      if (from > reached) {
+      // A longer retention makes events count again that were skipped.
+      if (from > reached || from < lastFrom) {
         reached = from;
         undatedIsNext = false;
       }
+      lastFrom = from;
       long to = Math.min(wanted, Math.max(checkedFrom, partition.loadedEnd()));
       if (reached >= to) {
         return wanted;
