@@ -1,5 +1,13 @@
-# storm-32: a takeover was refused at its end (open)
+# storm-32: a takeover was refused at its end
 
-**Found by** the simulation. At f7032a39, `testing/scenarios/run system 909002675 1` repeats it.
+**Found by** the simulation, in `testing/scenarios/run system 909002675 1` at f7032a39. See [the seeds](../../seeds-before-0.4.0.md).
 
-**Likely cause,** unconfirmed: a repeated `COMPLETE` overlaps the first, which deletes the `Restoring` row, so `Drills.mark` refuses. See [the seeds](../../seeds-before-0.4.0.md).
+**How it showed.** The last step of a takeover said that the cluster was not being restored.
+
+**Cause.** A repeated `COMPLETE` overlapped the first, which deleted the drill's mark. Only its first step asked whether the takeover was done.
+
+**Fix.** It asks after any refusal, on fresh rows.
+
+**Test.** `SuccessionTest.callsThatOverlapTheLastStepAllSucceed`.
+
+**Cost.** None.

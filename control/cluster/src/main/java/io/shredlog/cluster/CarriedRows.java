@@ -19,4 +19,7 @@ public interface CarriedRows {
    * @param startOffsets where each of the backup's partitions starts
    */
   void restoreUnsaved(MetadataEdit tx, StreamInfo stream, String source, List<Long> startOffsets);
+
+  /** Takes what needs no backup from the old cluster's last metadata, in a takeover's last edit. */
+  void inherit(MetadataEdit tx, Rows old);
 }

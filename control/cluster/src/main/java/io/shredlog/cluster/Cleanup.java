@@ -1,8 +1,10 @@
 package io.shredlog.cluster;
 
 import io.shredlog.env.Refusal;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
@@ -75,6 +77,30 @@ public record Cleanup(
       throw Refusal.invalid(LEAST_LAG + " can't be more than " + MOST_LAG + ".");
     }
     return cleanup;
+  }
+
+  /** The first settings, with each of their times raised to the others', if both compact. */
+  public static Map<String, String> keepingAsLongAs(
+      Map<String, String> settings, Map<String, String> others) {
+    var raised = new TreeMap<>(settings);
+    if (works(settings) && works(others)) {
+      for (String time : List.of(TOMBSTONE_TIME, LEAST_LAG, MOST_LAG)) {
+        if (millis(others, time) >= millis(settings, time)) {
+          raised.compute(time, (_, _) -> others.get(time));
+        }
+      }
+    }
+    return raised;
+  }
+
+  /** Release 0.3.0 stored any settings unread. */
+  private static boolean works(Map<String, String> settings) {
+    try {
+      of(settings);
+      return compacts(settings);
+    } catch (Refusal _) {
+      return false;
+    }
   }
 
   private static String valueOf(Map<String, String> settings, String name) {

@@ -4,9 +4,9 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** The controller's replicated tables, as one node sees them. Thread-safe. */
 public interface Metadata {
@@ -74,17 +74,32 @@ public interface Metadata {
   CompletableFuture<Void> lodgeWithKeepers();
 
   /**
-   * Completes once most of the keepers have this node's image on their disks. Needs release 0.4.0.
+   * Completes once most of the keepers have this node's image on their disks. Before the switch to
+   * 0.4.0 they can't be asked, and it waits for nothing.
    */
   CompletableFuture<Void> awaitSavedByKeepers();
 
   /**
-   * Copies the {@link Table#lasting} tables of the keepers' last owner, as half of them have those,
-   * and in the same edit lets the caller take what else it needs of that image.
+   * A {@link #transact} that also sees the metadata of the keepers' last owner, as half of them
+   * have it.
    *
    * @param heirs the clusters that have taken the keepers over, latest first
+   * @param tooEarly whether an heir's image is from before it had inherited, and is passed over
    */
-  CompletableFuture<Void> inherit(List<String> heirs, BiConsumer<MetadataEdit, Rows> more);
+  <T> CompletableFuture<T> inherit(
+      List<String> heirs, Predicate<Rows> tooEarly, Function<Inheritance, T> function);
+
+  /** An edit of a cluster that takes over from another. */
+  interface Inheritance {
+    MetadataEdit tx();
+
+    Image old();
+
+    /**
+     * Puts its {@link Table#lasting} tables in place of this one's. Names the rows that are lost.
+     */
+    List<String> replaceLastingTables();
+  }
 
   /** Whether keepers hold this cluster's metadata, as none do a drill's. */
   boolean isHeldByKeepers();

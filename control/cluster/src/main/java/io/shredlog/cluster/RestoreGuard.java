@@ -50,6 +50,11 @@ public interface RestoreGuard {
     return CompletableFuture.completedFuture(false);
   }
 
+  /** Whether the cluster is filled from a backup, and has not taken over. */
+  default boolean isDrill(Rows rows) {
+    return false;
+  }
+
   /** Refuses to alter or delete what a takeover would take for the backup. */
   default void requireChangeable(Rows rows) {}
 

@@ -3,18 +3,15 @@ package io.shredlog.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Role;
-import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.NodeId;
 import io.shredlog.keeper.Ledger;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -36,9 +33,8 @@ class LastingTablesTest {
   void theLastingRowsAsTheyWereConfirmedThoughEveryMachineThenLostPower() {
     Site heir = owner.attached().restore(store);
     String visits = StreamInfo.require(owner.node().metadata().image(), Site.STREAM).id();
-    edit(owner, tx -> tx.put(RULES, "a", "dropped"));
-    edit(
-        owner,
+    owner.edit(tx -> tx.put(RULES, "a", "dropped"));
+    owner.edit(
         tx -> {
           tx.delete(RULES, "a");
           tx.put(RULES, "b", "kept");
@@ -52,41 +48,42 @@ class LastingTablesTest {
 
     heir.restoreAndTakeOver(store);
 
-    assertThat(rows(heir).all(RULES)).containsExactly("kept");
-    assertThat(rows(heir).all(TAGS)).containsExactly("of a restored stream");
-    assertThat(rows(heir).all(JOBS)).isEmpty();
+    assertThat(heir.rows().all(RULES)).containsExactly("kept");
+    assertThat(heir.rows().all(TAGS)).containsExactly("of a restored stream");
+    assertThat(heir.rows().all(JOBS)).isEmpty();
   }
 
   @Test
   void aSecondTakeoverGoesByTheFirstHeirThoughTheFounderStillRuns() {
-    edit(owner, tx -> tx.put(RULES, "a", "the founder's"));
+    owner.edit(tx -> tx.put(RULES, "a", "the founder's"));
     Site first = owner.attached().restoreAndTakeOver(store);
-    edit(first, tx -> tx.put(RULES, "b", "the heir's"));
-    edit(owner, tx -> tx.put(RULES, "c", "after the fence"));
+    first.edit(tx -> tx.put(RULES, "b", "the heir's"));
+    owner.edit(tx -> tx.put(RULES, "c", "after the fence"));
     first.loseLogNodes();
 
     Site second = first.attached().restoreAndTakeOver(store);
 
-    assertThat(rows(second).all(RULES)).containsExactly("the founder's", "the heir's");
+    assertThat(second.rows().all(RULES)).containsExactly("the founder's", "the heir's");
   }
 
   @Test
   void aKeeperThatMissedTheChangeIsOutvoted() {
     owner.cluster.machine(keepers().getFirst()).kill();
-    edit(owner, tx -> tx.put(RULES, "a", "kept"));
+    owner.edit(tx -> tx.put(RULES, "a", "kept"));
     owner.loseLogNodes();
     owner.cluster.start(keepers().getFirst());
 
-    assertThat(rows(owner.attached().restoreAndTakeOver(store)).all(RULES)).containsExactly("kept");
+    assertThat(owner.attached().restoreAndTakeOver(store).rows().all(RULES))
+        .containsExactly("kept");
   }
 
   @Test
   void withoutTheKeepersAChangeIsNotConfirmedNorIsItsRepeat() {
     keepers().forEach(keeper -> owner.cluster.machine(keeper).kill());
-    edit(owner, tx -> tx.put(JOBS, "a", "needs none"));
+    owner.edit(tx -> tx.put(JOBS, "a", "needs none"));
 
     for (int tries = 0; tries < 2; tries++) {
-      assertThatThrownBy(() -> edit(owner, tx -> tx.put(RULES, "a", "unsure")))
+      assertThatThrownBy(() -> owner.edit(tx -> tx.put(RULES, "a", "unsure")))
           .hasMessageContaining("a takeover could lose it");
     }
   }
@@ -94,7 +91,7 @@ class LastingTablesTest {
   @Test
   void theNotesOfRecipientsThatAnEarlierReleaseKeptStillLoadAndThenGo() {
     Site heir = owner.attached().restore(store);
-    String visits = StreamInfo.require(rows(owner), Site.STREAM).id();
+    String visits = StreamInfo.require(owner.rows(), Site.STREAM).id();
     var copy = PlaintextCopy.of("kept-1", Recipients.KEPT, "records", Site.STREAM);
     Ledger ledger = Ledger.connect(owner.node());
     owner.sleep(Duration.ofSeconds(3));
@@ -105,21 +102,13 @@ class LastingTablesTest {
 
     heir.restoreAndTakeOver(store).sleep(Duration.ofSeconds(3));
 
-    assertThat(Recipients.of(rows(heir))).containsExactly("crm");
-    assertThat(Recipients.sealedConsumers(rows(heir), visits)).containsExactly("lake");
+    assertThat(Recipients.of(heir.rows())).containsExactly("crm");
+    assertThat(Recipients.sealedConsumers(heir.rows(), visits)).containsExactly("lake");
     assertThat(heir.kindsOfCopy()).contains(Recipients.KEPT);
     assertThat(heir.world.await(Ledger.connect(heir.node()).notes("recipient"))).isEmpty();
   }
 
   private List<Integer> keepers() {
     return owner.settings.foundersWith(Role.KEEPER).stream().map(NodeId::value).toList();
-  }
-
-  private static void edit(Site site, Consumer<MetadataEdit> changes) {
-    site.world.await(site.node().metadata().update(changes));
-  }
-
-  private static Rows rows(Site site) {
-    return site.world.await(site.node().metadata().latest());
   }
 }

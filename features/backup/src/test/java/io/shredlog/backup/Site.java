@@ -82,6 +82,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -318,6 +319,9 @@ final class Site implements AdminCalls, JobHost {
         MetadataEdit tx, StreamInfo stream, String source, List<Long> startOffsets) {
       tx.put(TABLE, stream.name(), source + " from " + startOffsets);
     }
+
+    @Override
+    public void inherit(MetadataEdit tx, Rows old) {}
   }
 
   List<Integer> logNodes() {
@@ -335,6 +339,14 @@ final class Site implements AdminCalls, JobHost {
 
   Services services(int node) {
     return cluster.services(node).orElseThrow();
+  }
+
+  void edit(Consumer<MetadataEdit> changes) {
+    world.await(node().metadata().update(changes));
+  }
+
+  Rows rows() {
+    return world.await(node().metadata().latest());
   }
 
   void loseLogNodes() {

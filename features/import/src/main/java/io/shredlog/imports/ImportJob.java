@@ -193,6 +193,22 @@ public record ImportJob(
             : (known.streamId != null && known.streamId.equals(row.streamId())));
   }
 
+  /**
+   * Carries it over from the cluster that was taken over, unless it is here already. A topic whose
+   * stream was lost counts as never taken.
+   */
+  void inherit(MetadataEdit tx, Rows old) {
+    if (tx.get(TABLE, clusterId) == null) {
+      tx.put(TABLE, clusterId, this);
+      old.withPrefix(TOPICS, clusterId + "/").stream()
+          .filter(
+              topic ->
+                  Import.of(old, topic.name) == null
+                      || tx.get(StreamInfo.TABLE, topic.name) != null)
+          .forEach(topic -> put(tx, topic));
+    }
+  }
+
   void forget(MetadataEdit tx) {
     tx.delete(TABLE, clusterId);
     tx.withPrefix(TOPICS, clusterId + "/")

@@ -2,6 +2,7 @@ package io.shredlog.imports;
 
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Futures;
 import java.util.Collection;
@@ -56,6 +57,12 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
     if (!keys.isEmpty()) {
       var _ = metadata.update(tx -> keys.forEach(key -> tx.delete(table, key)));
     }
+  }
+
+  /** Commits since the backup are lost, so the source's may again be the later ones. */
+  static void inherit(MetadataEdit tx, Rows old, Import row) {
+    old.withPrefix(KEEPING, row.keyOf(""))
+        .forEach(moved -> tx.put(KEEPING, row.keyOf(moved.group), moved));
   }
 
   static void forget(MetadataEdit tx, Import row) {

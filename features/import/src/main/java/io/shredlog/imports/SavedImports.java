@@ -4,6 +4,7 @@ import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.SourceStarts;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries an import that is not yet promoted through a backup, without its login. Of a promoted one
- * it carries only where retention must stop.
+ * it carries only where retention must stop, and a takeover finds the rest in the old metadata.
  */
 public final class SavedImports implements CarriedRows {
   private record Saved(String streamId, @Nullable Import row, SourceStarts starts) {}
@@ -65,6 +66,25 @@ public final class SavedImports implements CarriedRows {
         tx,
         new Saved(
             stream.id(), unsaved(stream, source, startOffsets), new SourceStarts(startOffsets)));
+  }
+
+  /** One that was promoted only after the backup has its row already, since its log is short. */
+  @Override
+  public void inherit(MetadataEdit tx, Rows old) {
+    for (Import row : Import.started(old)) {
+      StreamInfo stream = tx.get(StreamInfo.TABLE, row.stream());
+      if (row.finalOffsets() != null
+          && stream != null
+          && stream.id().equals(row.streamId())
+          && tx.get(Import.TABLE, row.stream()) == null) {
+        tx.put(Import.TABLE, row.stream(), row);
+        UsedOffsets.noteImport(tx, stream);
+        MovedGroups.inherit(tx, old, row);
+        old.all(ImportJob.TABLE).stream()
+            .filter(job -> job.servers().equals(row.source().servers()))
+            .forEach(job -> job.inherit(tx, old));
+      }
+    }
   }
 
   static Import unsaved(StreamInfo stream, String source, List<Long> startOffsets) {

@@ -67,6 +67,7 @@ final class Starter {
       metadata
           .update(tx -> resume(tx, start, address, topicId, sourceId))
           .thenCompose(_ -> metadata.awaitSpread())
+          .thenCompose(_ -> metadata.awaitSavedByKeepers())
           .join();
     }
   }

@@ -8,6 +8,7 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.partitions.SourceStarts;
 import java.util.HashMap;
 import java.util.List;
@@ -60,7 +61,13 @@ class SavedImportsTest {
 
     @Override
     public <V> List<V> withPrefix(Table<V> table, String prefix) {
-      throw new UnsupportedOperationException();
+      return rows.entrySet().stream()
+          .filter(
+              row ->
+                  row.getKey().getFirst().equals(table)
+                      && row.getKey().getLast().toString().startsWith(prefix))
+          .map(row -> table.type().cast(row.getValue()))
+          .toList();
     }
 
     @Override
@@ -104,6 +111,26 @@ class SavedImportsTest {
     assertThat(saved.source()).isEqualTo(new Import.Address("kafka:9092", "old", null));
     assertThat(saved.stopped()).contains("stream import");
     assertThat(saved.stoppedForGood()).isFalse();
+  }
+
+  @Test
+  void aPromotedOneComesBackFromTheOldMetadataWithItsLogin() {
+    Import promoted = FOLLOWING.promotedAt(List.of(9L), Import.Groups.UNTOLD);
+    Tables heir = afterATakeover(with(promoted));
+
+    new SavedImports().inherit(heir, with(promoted));
+
+    assertThat(Import.of(heir, "orders")).isEqualTo(promoted);
+    assertThat(UsedOffsets.isImported(heir, ID, 0)).isTrue();
+  }
+
+  @Test
+  void oneThatWasPromotedAfterTheBackupIsNotPromoted() {
+    Tables heir = afterATakeover(with(FOLLOWING));
+
+    new SavedImports().inherit(heir, with(FOLLOWING.promotedAt(List.of(9L), Import.Groups.UNTOLD)));
+
+    assertThat(Import.refusesAppends(heir, "orders")).isTrue();
   }
 
   @Test

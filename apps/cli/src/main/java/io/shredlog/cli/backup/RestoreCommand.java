@@ -131,8 +131,9 @@ abstract class RestoreCommand extends ClusterCommand {
             "An earlier takeover or recovery gave up keys that only this backup had. The values under them are served marked as lost.");
       }
       List<String> plaintext = takeover ? job.runForTakeover(skipStreams) : job.run(skipStreams);
+      var succession = new TakeoverJob(admin, workshop);
       List<Unaccounted> destroyed =
-          takeover ? takeOver(admin, repository, standing.newestKeys(), workshop) : List.of();
+          takeover ? takeOver(succession, repository, standing.newestKeys()) : List.of();
       if (!plaintext.isEmpty() && !takeover) {
         say(
             "This drill holds plaintext of %s, so erasures wait for it. Delete it when you are done, then see `shredlog copy list`."
@@ -144,7 +145,7 @@ abstract class RestoreCommand extends ClusterCommand {
       }
       for (Manifest.SavedStream stream : manifest.outline().streams()) {
         if (takeover && !skipStreams.contains(stream.info().name())) {
-          advise(manifest, stream, standing);
+          advise(manifest, stream, standing, succession.fenced().mirrors());
         }
       }
       var restored =
@@ -162,8 +163,11 @@ abstract class RestoreCommand extends ClusterCommand {
 
   /** Says what is left to do for a stream after a takeover. */
   private void advise(
-      Manifest manifest, Manifest.SavedStream stream, BackupRoutes.Standing standing) {
-    if (stream.feed() != null) {
+      Manifest manifest,
+      Manifest.SavedStream stream,
+      BackupRoutes.Standing standing,
+      List<String> mirrors) {
+    if (stream.feed() != null && mirrors.contains(stream.info().name())) {
       say(
           "Stream '%s' was being imported, and takes no appends until it is promoted. See `shredlog stream import-status %1$s`."
               .formatted(stream.info().name()));
@@ -198,14 +202,16 @@ abstract class RestoreCommand extends ClusterCommand {
     }
   }
 
-  private List<Unaccounted> takeOver(
-      AdminCalls admin, Repository here, BackupInfo newest, JobResources workshop) {
+  private List<Unaccounted> takeOver(TakeoverJob job, Repository here, BackupInfo newest) {
     String location = here.ids().contains(newest.id()) ? here.location() : newest.destination();
     try (ObjectStore store = ObjectStore.at(Objects.requireNonNullElse(keysFrom, location))) {
       var repository = new Repository(store);
       Stored keys = NewestKeys.in(repository, newest, keysFrom != null, this::say);
-      var job = new TakeoverJob(admin, workshop);
       List<Unaccounted> lost = job.fence(repository, keys, survivorsOf(keys.manifest()));
+      if (!job.fenced().dropped().isEmpty()) {
+        say("These were set up on the drill, and are gone. Add again any that you need:");
+        job.fenced().dropped().forEach(row -> say("  " + row));
+      }
       say(NewestKeys.describe(lost));
       confirmation.require(
           "These slots will be destroyed. Any key in them, and the lost events that it seals, can never be recovered.");

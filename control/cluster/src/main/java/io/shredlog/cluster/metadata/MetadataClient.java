@@ -31,9 +31,9 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -216,18 +216,18 @@ public final class MetadataClient implements Metadata {
   }
 
   @Override
-  public CompletableFuture<Void> inherit(List<String> heirs, BiConsumer<MetadataEdit, Rows> more) {
+  public <T> CompletableFuture<T> inherit(
+      List<String> heirs, Predicate<Rows> tooEarly, Function<Inheritance, T> function) {
     return new SavedImages(env, leaders.keepers().hosts())
-        .ofLastOwner(heirs, cluster)
-        .thenCompose(
-            old ->
-                edit(
-                    draft -> {
-                      draft.inherit(old);
-                      more.accept(draft, old);
-                      return true;
-                    }))
-        .thenAccept(_ -> {});
+        .ofLastOwner(heirs, tooEarly, cluster)
+        .thenCompose(old -> edit(draft -> function.apply(new InheritingEdit(draft, old))));
+  }
+
+  private record InheritingEdit(OpenEdit tx, StoredImage old) implements Inheritance {
+    @Override
+    public List<String> replaceLastingTables() {
+      return tx.replaceLastingTables(old);
+    }
   }
 
   private <T> CompletableFuture<T> edit(Function<? super OpenEdit, T> function) {
@@ -289,13 +289,15 @@ public final class MetadataClient implements Metadata {
   }
 
   private <T> CompletableFuture<T> finish(OpenEdit draft, T result) {
-    boolean waits = draft.isLasting() && Releases.allows(image(), Release.V0_4);
-    return (waits ? awaitSavedByKeepers() : Futures.done()).thenApply(_ -> result);
+    return (draft.isLasting() ? awaitSavedByKeepers() : Futures.done()).thenApply(_ -> result);
   }
 
   @Override
   public CompletableFuture<Void> awaitSavedByKeepers() {
     StoredImage image = cache.stored();
+    if (!Releases.allows(image, Release.V0_4)) {
+      return Futures.done();
+    }
     return new SavedImages(env, KeeperMetadataQuorum.holdersIn(image))
         .await(cluster, image.stamp(), PATIENCE);
   }

@@ -1,10 +1,12 @@
 package io.shredlog.cluster.metadata;
 
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Codec;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -61,14 +63,29 @@ final class OpenEdit implements MetadataEdit {
     return lasting;
   }
 
-  /** Takes another cluster's lasting rows, over any that have the same keys here. */
-  void inherit(StoredImage old) {
+  /** See {@link Metadata.Inheritance#replaceLastingTables}. */
+  List<String> replaceLastingTables(StoredImage old) {
+    var dropped = new ArrayList<String>();
+    for (StoredImage.WholeTable table : base.whole().tables()) {
+      String name = table.name();
+      if (Table.isReplaced(name)) {
+        var raw = new Table<>(name, byte[].class);
+        read(raw, null);
+        for (var row : table.rows()) {
+          delete(raw, row.key());
+          if (!Arrays.equals(row.value(), old.bytes(name, row.key()))) {
+            dropped.add("%s: %s".formatted(name.substring(name.lastIndexOf('/') + 1), row.key()));
+          }
+        }
+      }
+    }
     List<String> streamIds = all(StreamInfo.TABLE).stream().map(StreamInfo::id).toList();
     for (StoredImage.WholeTable table : old.whole().tables()) {
       table.rows().stream()
           .filter(row -> Table.lasts(table.name(), row.key(), streamIds))
           .forEach(row -> write(new Table<>(table.name(), byte[].class), row.key(), row.value()));
     }
+    return dropped;
   }
 
   @Override

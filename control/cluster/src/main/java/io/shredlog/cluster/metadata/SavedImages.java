@@ -1,5 +1,6 @@
 package io.shredlog.cluster.metadata;
 
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.metadata.ControllerCalls.Rumour;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
 import io.shredlog.env.Env;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,17 +68,18 @@ record SavedImages(Env env, List<NodeId> keepers) {
    * The newest image of the first heir that left one or, with none, of the keepers' own cluster. It
    * is empty if that is the one which asks.
    */
-  CompletableFuture<StoredImage> ofLastOwner(List<String> heirs, String asker) {
+  CompletableFuture<StoredImage> ofLastOwner(
+      List<String> heirs, Predicate<Rows> tooEarly, String asker) {
     return newest(heirs.isEmpty() ? null : heirs.getFirst())
         .thenCompose(
             image -> {
               Lineage lineage = Lineage.of(image);
-              if (lineage != null && !lineage.cluster().equals(asker)) {
+              if (lineage != null && !lineage.cluster().equals(asker) && !tooEarly.test(image)) {
                 return CompletableFuture.completedFuture(image);
               }
               return heirs.isEmpty()
                   ? CompletableFuture.completedFuture(StoredImage.EMPTY)
-                  : ofLastOwner(heirs.subList(1, heirs.size()), asker);
+                  : ofLastOwner(heirs.subList(1, heirs.size()), tooEarly, asker);
             });
   }
 

@@ -66,7 +66,20 @@ public final class StreamCatalog implements Streams {
   @Override
   public void check(NewStream stream) {
     StreamInfo.requireUsers(stream.name());
+    requireNoDrill(metadata.image(), stream);
     check(metadata.image(), stream);
+  }
+
+  /**
+   * After a takeover it would get a real namesake's writes. A conflict would say that it exists.
+   */
+  private void requireNoDrill(Rows rows, NewStream stream) {
+    if (restoreGuard.isDrill(rows)
+        && !stream.name().startsWith(StreamInfo.OWN_PREFIX)
+        && rows.get(StreamInfo.TABLE, stream.name()) == null) {
+      throw Refusal.invalid(
+          "This cluster is a drill, and has only its backup's streams. Take over first.");
+    }
   }
 
   /** What the stream's maker says that it holds, or else the rule for its name. */
@@ -99,14 +112,24 @@ public final class StreamCatalog implements Streams {
 
   @Override
   public CompletableFuture<StreamInfo> create(NewStream wanted) {
-    return create(wanted, env.entropy().hex(16));
+    return create(wanted, env.entropy().hex(16), tx -> requireNoDrill(tx, wanted));
   }
 
   @Override
   public CompletableFuture<StreamInfo> create(NewStream wanted, String id) {
+    return create(wanted, id, _ -> {});
+  }
+
+  private CompletableFuture<StreamInfo> create(NewStream wanted, String id, Consumer<Rows> guard) {
     return health
         .overview()
-        .thenCompose(overview -> metadata.transact(tx -> add(tx, wanted, id, overview.nodes())))
+        .thenCompose(
+            overview ->
+                metadata.transact(
+                    tx -> {
+                      guard.accept(tx);
+                      return add(tx, wanted, id, overview.nodes());
+                    }))
         .thenCompose(this::awaitUsable);
   }
 
@@ -149,8 +172,16 @@ public final class StreamCatalog implements Streams {
                                   ? Futures.done()
                                   : metadata.awaitEnforced())
                               .thenCompose(_ -> noteRetention(change, before, after))
+                              .thenCompose(_ -> saveSettings(change))
                               .thenCompose(_ -> awaitUsable(altered)));
             });
+  }
+
+  /** A takeover finds them in the keepers' copy of the metadata. */
+  private CompletableFuture<Void> saveSettings(Alteration change) {
+    return change.topicSettings() == null || change.topicSettings().isEmpty()
+        ? Futures.done()
+        : metadata.awaitSavedByKeepers();
   }
 
   /** One that changes nothing may be the repeat of one that was not noted. */
@@ -215,7 +246,8 @@ public final class StreamCatalog implements Streams {
     }
     // A drill may keep more, or its takeover could delete at once what it has restored.
     if (partitions != before.partitions()
-        || !settings.equals(before.topicSettings())
+        || Boolean.TRUE.equals(change.overrideHolds())
+        || !settings.equals(Cleanup.keepingAsLongAs(before.topicSettings(), settings))
         || StreamLimits.keepsLess(before, after)) {
       restoreGuard.requireChangeable(rows);
     }
@@ -434,19 +466,25 @@ public final class StreamCatalog implements Streams {
                 throw Refusal.invalid(
                     "Only a migration seals a stream. See `shredlog migrate run`.");
               }
-              StreamInfo stream = before.classified(contents);
-              tx.put(StreamInfo.TABLE, name, stream);
-              if (contents == Contents.NO_PERSONAL_DATA) {
-                tx.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(stream.id()))
-                    .forEach(copy -> tx.delete(PlaintextCopy.TABLE, copy.id()));
-              }
-              Placements.listCopies(tx, stream, hosts(tx, stream));
-              return stream;
+              return classify(tx, before, contents);
             })
         .thenCompose(
             stream ->
                 (contents == Contents.PLAINTEXT ? restoreGuard.notePolicies() : Futures.done())
+                    .thenCompose(_ -> metadata.awaitSavedByKeepers())
                     .thenApply(_ -> stream));
+  }
+
+  /** The same within an edit, for a stream that has no policy. */
+  public static StreamInfo classify(MetadataEdit tx, StreamInfo before, Contents contents) {
+    StreamInfo stream = before.classified(contents);
+    tx.put(StreamInfo.TABLE, stream.name(), stream);
+    if (contents == Contents.NO_PERSONAL_DATA) {
+      tx.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(stream.id()))
+          .forEach(copy -> tx.delete(PlaintextCopy.TABLE, copy.id()));
+    }
+    Placements.listCopies(tx, stream, hosts(tx, stream));
+    return stream;
   }
 
   /** The nodes that host any partition of a stream. */

@@ -38,7 +38,8 @@ public final class StreamLimits {
     return limit > 0 && (than == 0 || limit < than);
   }
 
-  static boolean keepsLess(StreamInfo before, StreamInfo after) {
+  /** Whether a change tightens either limit of retention. */
+  public static boolean keepsLess(StreamInfo before, StreamInfo after) {
     return isTighter(after.keptMillis(), before.keptMillis())
         || isTighter(after.keptBytes(), before.keptBytes());
   }

@@ -15,7 +15,7 @@ record CertificateIssuer(String name, String ca, List<String> users) implements 
       Table.lasting("certificate-issuers", CertificateIssuer.class);
 
   /** By {@link Certificates#idOf}. A row stays for good, so no older list can undo it. */
-  static final Table<Boolean> REVOKED = Table.lasting("revoked-certificates", Boolean.class);
+  static final Table<Boolean> REVOKED = Table.lastingRevocations("certificates", Boolean.class);
 
   @Override
   public String description() {

@@ -110,6 +110,20 @@ public final class RestoreRoutes {
   }
 
   /**
+   * How the cluster stands after the fence.
+   *
+   * @param dropped what had been set up on the drill, and is gone
+   * @param mirrors the streams that take no appends until they are promoted
+   */
+  public record Fenced(List<String> dropped, List<String> mirrors) {
+    /** Releases before 0.5.0 give neither. */
+    public Fenced {
+      mirrors = Objects.requireNonNullElse(mirrors, List.of());
+      dropped = Objects.requireNonNullElse(dropped, List.of());
+    }
+  }
+
+  /**
    * The slots of a shard that the old cluster may have used, and that no loaded row accounts for.
    *
    * @param keys how many rows the shard has
@@ -168,13 +182,13 @@ public final class RestoreRoutes {
           Nothing.class,
           Opened.class);
 
-  public static final Route<Fence, Nothing> FENCE =
+  public static final Route<Fence, Fenced> FENCE =
       Route.action(
           "restore/fence",
           "Take the keepers from the old cluster, for ever.",
           Grant.ADMIN,
           Fence.class,
-          Nothing.class);
+          Fenced.class);
 
   public static final Route<Nothing, Unaccounted[]> UNACCOUNTED =
       Route.query(

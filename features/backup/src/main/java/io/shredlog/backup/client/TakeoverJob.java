@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 public final class TakeoverJob {
   private final AdminCalls admin;
   private final JobHost host;
+  private RestoreRoutes.Fenced fenced = new RestoreRoutes.Fenced(List.of(), List.of());
 
   public TakeoverJob(AdminCalls admin, JobHost host) {
     this.admin = admin;
@@ -33,10 +34,11 @@ public final class TakeoverJob {
     KeyLoader.load(admin, repository, newest.manifest(), standing, host);
     SchemaChunks.load(admin, repository, newest.manifest());
     host.stage("Fencing the old cluster", 0);
-    admin.call(
-        RestoreRoutes.FENCE,
-        new RestoreRoutes.Fence(
-            newest.manifest().copies(), newest.manifest().outline().knownRecipients()));
+    fenced =
+        admin.call(
+            RestoreRoutes.FENCE,
+            new RestoreRoutes.Fence(
+                newest.manifest().copies(), newest.manifest().outline().knownRecipients()));
     if (survivors != null) {
       // Only now can the old cluster make no more keys.
       for (int shard = 0; shard < newest.manifest().keys().size(); shard++) {
@@ -44,6 +46,11 @@ public final class TakeoverJob {
       }
     }
     return List.of(admin.call(RestoreRoutes.UNACCOUNTED, NOTHING));
+  }
+
+  /** What the cluster said at the fence. */
+  public RestoreRoutes.Fenced fenced() {
+    return fenced;
   }
 
   /** Destroys those slots, and lets the cluster take appends and erasures. */

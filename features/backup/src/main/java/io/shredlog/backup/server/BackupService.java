@@ -7,7 +7,6 @@ import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.env.Env;
-import io.shredlog.env.Nothing;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.Partitions;
@@ -30,7 +29,7 @@ public final class BackupService {
     var revoker = new Revoker(node, keys, copies);
     var backups = new Backups(node, keys, cipher, copies, revoker, imports);
     var drills = new Drills(node, keys, imports);
-    var takeover = new Takeover(node, keys, copies, drills, new Quarantines(node, keys));
+    var takeover = new Takeover(node, keys, copies, drills, new Quarantines(node, keys), imports);
     copies.start();
     revoker.start();
     new RecipientNotes(node, keys).start();
@@ -79,13 +78,12 @@ public final class BackupService {
     admin.serve(RestoreRoutes.DELETIONS, (_, load) -> chunks.inherit(load));
     admin.serve(RestoreRoutes.EVENTS, (_, load) -> chunks.load(load));
     admin.serve(RestoreRoutes.OPEN, (_, _) -> drills.open());
-    admin.serve(
-        RestoreRoutes.FENCE, (_, fence) -> takeover.fence(fence).thenApply(_ -> Nothing.NOTHING));
+    admin.serve(RestoreRoutes.FENCE, takeover::fence);
     admin.serve(
         RestoreRoutes.UNACCOUNTED,
         (_, _) -> takeover.unaccounted().thenApply(BackupService::array));
     admin.serve(
-        RestoreRoutes.COMPLETE, (_, _) -> takeover.complete().thenApply(BackupService::array));
+        RestoreRoutes.COMPLETE, (by, _) -> takeover.complete(by).thenApply(BackupService::array));
   }
 
   private static Unaccounted[] array(List<Unaccounted> slots) {

@@ -125,8 +125,13 @@ final class DrillWatch implements RestoreGuard {
   }
 
   @Override
+  public boolean isDrill(Rows rows) {
+    return Restoring.find(rows) != null;
+  }
+
+  @Override
   public void requireChangeable(Rows rows) {
-    if (Restoring.find(rows) != null) {
+    if (isDrill(rows)) {
       throw Refusal.conflict(
           "This cluster is a drill, and keeps its streams as the backup has them. Take over first, or delete the drill.");
     }

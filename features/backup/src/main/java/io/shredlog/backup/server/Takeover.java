@@ -2,8 +2,10 @@ package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
+import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
@@ -11,6 +13,7 @@ import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.cluster.placement.OldImages;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
@@ -29,6 +32,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** The steps by which a drill becomes the keepers' owner. */
@@ -42,9 +47,16 @@ final class Takeover {
   private final BackupCopies copies;
   private final Drills drills;
   private final Quarantines quarantines;
+  private final CarriedRows imports;
 
   Takeover(
-      NodeContext node, Keys keys, BackupCopies copies, Drills drills, Quarantines quarantines) {
+      NodeContext node,
+      Keys keys,
+      BackupCopies copies,
+      Drills drills,
+      Quarantines quarantines,
+      CarriedRows imports) {
+    this.imports = imports;
     this.quarantines = quarantines;
     this.node = node;
     this.keys = keys;
@@ -57,7 +69,7 @@ final class Takeover {
   /**
    * Erasures can finish as soon as this cluster owns the keepers, so the copies are listed first.
    */
-  CompletableFuture<Void> fence(RestoreRoutes.Fence request) {
+  CompletableFuture<RestoreRoutes.Fenced> fence(String principal, RestoreRoutes.Fence request) {
     return node.metadata()
         .latest()
         .thenCompose(
@@ -69,10 +81,21 @@ final class Takeover {
                           requireNoTakeoverSince(catalogue, identity, drills.name(rows));
                           NamesakePolicies.requireAllChosen(rows, catalogue);
                           requireRealPolicies(catalogue, rows);
+                          requireRealStreams(catalogue, rows);
                         }))
         .thenCompose(_ -> ledger.notes(Ledger.WRITE_OFF_NOTES))
         .thenApply(notes -> notes.values().stream().map(PlaintextCopy.NOTE::decode).toList())
-        .thenCompose(writtenOff -> listAndFence(request, writtenOff));
+        .thenCompose(writtenOff -> listAndFence(request, writtenOff))
+        .thenCompose(_ -> succeed(principal))
+        .thenApply(succession -> new RestoreRoutes.Fenced(succession.dropped(), mirrors()));
+  }
+
+  private List<String> mirrors() {
+    Rows rows = node.metadata().image();
+    return rows.all(StreamInfo.TABLE).stream()
+        .map(StreamInfo::name)
+        .filter(name -> node.streams().isMirror(rows, name))
+        .toList();
   }
 
   /**
@@ -100,28 +123,73 @@ final class Takeover {
     }
   }
 
-  private CompletableFuture<Void> listAndFence(
+  /** Releases before 0.5.0 let anyone make a stream on a drill. */
+  private static void requireRealStreams(Catalogue catalogue, Rows rows) {
+    Set<String> saved =
+        catalogue.require(Drills.mark(rows).backup()).held().stream()
+            .map(BackupFact.Held::streamId)
+            .collect(Collectors.toSet());
+    for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
+      if (Backups.worthSaving(stream) && !saved.contains(stream.id())) {
+        throw Refusal.conflict(
+            "Stream '%s' was made on this drill, and would get the writes of any real one of that name. Restore into a new cluster."
+                .formatted(stream.name()));
+      }
+    }
+  }
+
+  private CompletableFuture<?> listAndFence(
       RestoreRoutes.Fence request, List<PlaintextCopy> writtenOff) {
-    return node.metadata()
-        .update(
-            tx -> {
-              Drills.requireLoaded(tx);
+    return inheriting(
+            from -> {
+              MetadataEdit tx = from.tx();
               writtenOff.forEach(copy -> inherit(copy, tx));
               request.copies().forEach(copy -> inherit(copy, tx));
               inherit(unknownPlaintext(), tx);
               Recipients.inherit(tx, request.recipients());
+              return true;
             })
-        .thenCompose(_ -> inheritMetadata())
         .thenCompose(_ -> copies.settle())
-        .thenCompose(_ -> ledger.takeOver())
-        .thenAccept(_ -> {});
+        .thenCompose(_ -> ledger.takeOver());
   }
 
-  /** The notes are read first, since one is deleted only once the keepers' image has its fact. */
-  private CompletableFuture<Void> inheritMetadata() {
+  /** From here on the keepers hold this cluster's metadata, for a takeover after this one. */
+  private CompletableFuture<Succession> succeed(String principal) {
+    return inheriting(
+        from -> {
+          InheritedKeepers.record(from.tx(), node.leaders().keepers().hosts());
+          return Succession.replaceTrials(from, principal);
+        });
+  }
+
+  /**
+   * An edit that also takes what only adds up from the old cluster's metadata: who and what has
+   * personal data. The notes are read first, since one is deleted only once that has its fact.
+   */
+  private <T> CompletableFuture<T> inheriting(Function<Metadata.Inheritance, T> edit) {
     return RecipientNotes.inherit(ledger, node.metadata())
         .thenCompose(_ -> Catalogue.read(ledger))
-        .thenCompose(catalogue -> node.metadata().inherit(catalogue.heirs(), Recipients::inherit));
+        .thenCompose(
+            catalogue ->
+                node.metadata()
+                    .inherit(
+                        catalogue.heirs(),
+                        Succession::isDue,
+                        from -> {
+                          Drills.requireLoaded(from.tx());
+                          inheritSources(from.tx(), from.old());
+                          OldImages.inherit(from.tx(), from.old());
+                          T result = edit.apply(from);
+                          Recipients.inherit(from.tx(), from.old());
+                          return result;
+                        }));
+  }
+
+  /** Any other copy since the newest backup is on the old disks, or in the ledger. */
+  private void inheritSources(MetadataEdit tx, Rows old) {
+    old.all(PlaintextCopy.TABLE).stream()
+        .filter(copy -> copy.kind().equals(PlaintextCopy.IMPORT_SOURCE))
+        .forEach(copy -> inherit(copy, tx));
   }
 
   /** No backup can tell what the old cluster stored after it. */
@@ -195,23 +263,40 @@ final class Takeover {
    * A key that the old cluster made after the last row loaded is in no table here, so no erasure
    * would ever puncture its slot. Every such slot goes before this cluster reports on any erasure.
    */
-  CompletableFuture<List<Unaccounted>> complete() {
+  CompletableFuture<List<Unaccounted>> complete(String principal) {
     return node.metadata()
         .latest()
-        .thenCompose(image -> tables.identity().thenCompose(identity -> complete(image, identity)));
+        .thenAccept(Drills::requireLoaded)
+        .thenCompose(_ -> tables.identity())
+        .thenCompose(identity -> complete(principal, identity))
+        .exceptionallyCompose(this::unlessComplete);
   }
 
-  private CompletableFuture<List<Unaccounted>> complete(Rows rows, Identity identity) {
-    if (Restoring.find(rows) == null && tookOver(identity)) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    Drills.requireLoaded(rows);
+  private CompletableFuture<List<Unaccounted>> complete(String principal, Identity identity) {
     return unaccounted(identity)
         .thenCompose(
             lost ->
-                Catalogue.read(ledger)
+                succeed(principal)
+                    .thenCompose(_ -> Catalogue.read(ledger))
                     .thenCompose(catalogue -> prepareStreams(catalogue, identity))
                     .thenCompose(_ -> destroy(identity, lost)));
+  }
+
+  /** Another call may have finished the takeover, before this one or at any of its steps. */
+  private CompletableFuture<List<Unaccounted>> unlessComplete(Throwable failure) {
+    if (!(Futures.cause(failure) instanceof Refusal refusal) || refusal.retriable()) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return node.metadata()
+        .latest()
+        .thenCombine(
+            tables.identity(),
+            (rows, identity) -> {
+              if (Restoring.find(rows) != null || !tookOver(identity)) {
+                throw refusal;
+              }
+              return List.of();
+            });
   }
 
   /** The old cluster is fenced, so the ledger has all that it will ever say of the streams. */
@@ -227,9 +312,7 @@ final class Takeover {
               return listQuarantineKeys(
                       QuarantineInBackups.changedUnderLaterPolicy(rows, whole, catalogue, backup))
                   .thenCompose(
-                      _ ->
-                          node.metadata()
-                              .transact(tx -> beginLastStep(tx, catalogue, era.era(), whole)));
+                      _ -> inheriting(from -> beginLastStep(from, catalogue, era.era(), whole)));
             })
         .thenCompose(this::sealNewEvents);
   }
@@ -254,8 +337,8 @@ final class Takeover {
 
   /** Gives the streams that are masked by a later policy. */
   private static List<StreamInfo> beginLastStep(
-      MetadataEdit tx, Catalogue catalogue, long era, Set<String> servable) {
-    Drills.requireLoaded(tx);
+      Metadata.Inheritance from, Catalogue catalogue, long era, Set<String> servable) {
+    MetadataEdit tx = from.tx();
     Restoring drill = Drills.mark(tx);
     if (DrillWatch.lacksAny(tx, catalogue.laterPolicies(catalogue.require(drill.backup())))) {
       throw Refusal.conflict("A stream was given a policy during the takeover. Run it again.");
@@ -265,12 +348,7 @@ final class Takeover {
         Restoring.TABLE,
         Restoring.KEY,
         new Restoring(drill.backup(), false, drill.loaded(), true, drill.drill()));
-    for (BackupFact.Retained later : catalogue.all(BackupFact.Retained.class)) {
-      StreamInfo stream = StreamInfo.withId(tx, later.streamId());
-      if (stream != null) {
-        tx.put(StreamInfo.TABLE, stream.name(), later.lengthening(stream));
-      }
-    }
+    Succession.updateStreams(tx, from.old(), catalogue);
     List<StreamInfo> streams =
         tx.all(StreamInfo.TABLE).stream().filter(Backups::worthSaving).toList();
     streams.forEach(stream -> LostOffsets.mark(tx, stream.id(), era));
@@ -317,17 +395,16 @@ final class Takeover {
                                     slots.shard(), slots.fromSlot(), slots.toSlot()))
                         .toList()))
         .thenCompose(_ -> drills.end(identity))
-        .thenCompose(_ -> inheritMetadata())
         .thenCompose(_ -> LaterAssignments.all(ledger))
         .thenCompose(
             assigned ->
-                node.metadata()
-                    .update(
-                        tx -> {
-                          LaterAssignments.inherit(tx, assigned);
-                          InheritedKeepers.record(tx, node.leaders().keepers().hosts());
-                          tx.delete(Restoring.TABLE, Restoring.KEY);
-                        }))
+                inheriting(
+                    from -> {
+                      LaterAssignments.inherit(from.tx(), assigned);
+                      imports.inherit(from.tx(), from.old());
+                      from.tx().delete(Restoring.TABLE, Restoring.KEY);
+                      return true;
+                    }))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenApply(_ -> lost);
   }

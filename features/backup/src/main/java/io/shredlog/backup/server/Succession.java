@@ -1,0 +1,108 @@
+package io.shredlog.backup.server;
+
+import io.shredlog.cluster.Cleanup;
+import io.shredlog.cluster.ClusterSettings;
+import io.shredlog.cluster.HoldStamp;
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.SavedOffset;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Table;
+import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.streams.StreamCatalog;
+import io.shredlog.cluster.streams.StreamLimits;
+import io.shredlog.keyshards.Restoring;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * What a drill takes from the old cluster's last metadata, and gives up of its own.
+ *
+ * @param dropped what had been set up on the drill, and went at the fence
+ */
+record Succession(List<String> dropped) {
+  private static final Table<Succession> TABLE = new Table<>("succession", Succession.class);
+  private static final String KEY = "cluster";
+
+  /**
+   * Puts the old cluster's rules, quotas and logins in place of what was tried on the drill. That
+   * happens once, so that a repeated takeover undoes nothing that was done since the fence.
+   *
+   * @param principal who takes over. They stay a user, as does the first administrator.
+   */
+  static Succession replaceTrials(Metadata.Inheritance from, String principal) {
+    MetadataEdit tx = from.tx();
+    Succession done = tx.get(TABLE, KEY);
+    if (done != null) {
+      return done;
+    }
+    Drills.requireLoaded(tx);
+    var dropped = new ArrayList<>(from.replaceLastingTables());
+    for (User user : tx.all(User.TABLE)) {
+      if (!List.of(principal, ClusterSettings.ADMINISTRATOR).contains(user.name())) {
+        tx.delete(User.TABLE, user.name());
+        dropped.add("users: " + user.name());
+      }
+    }
+    // Release 0.4.0 took an override on a drill, where no real hold could end it.
+    tx.all(StreamInfo.TABLE).forEach(stream -> HoldStamp.forgetOverride(tx, stream.id()));
+    var succession = new Succession(dropped);
+    tx.put(TABLE, KEY, succession);
+    return succession;
+  }
+
+  /** Whether those are the rows of a drill that has yet to get the old cluster's. */
+  static boolean isDue(Rows rows) {
+    return Restoring.find(rows) != null && rows.get(TABLE, KEY) == null;
+  }
+
+  /** Gives each stream its last settings and classification, but for those that would keep less. */
+  static void updateStreams(MetadataEdit tx, Image old, Catalogue catalogue) {
+    for (StreamInfo saved : tx.all(StreamInfo.TABLE)) {
+      StreamInfo last = old.get(StreamInfo.TABLE, saved.name());
+      if (last != null && last.id().equals(saved.id())) {
+        StreamInfo stream = withSettingsOf(last, saved);
+        tx.put(StreamInfo.TABLE, stream.name(), stream);
+        if (takesClassification(saved, last, old, catalogue)) {
+          StreamCatalog.classify(tx, stream, last.contents());
+        }
+      }
+    }
+    for (BackupFact.Retained later : catalogue.all(BackupFact.Retained.class)) {
+      StreamInfo stream = StreamInfo.withId(tx, later.streamId());
+      if (stream != null) {
+        tx.put(StreamInfo.TABLE, stream.name(), later.lengthening(stream));
+      }
+    }
+  }
+
+  /** Whether it is compacted is left to {@link BackupFact.Retained}. */
+  private static StreamInfo withSettingsOf(StreamInfo last, StreamInfo saved) {
+    var settings = new TreeMap<>(last.topicSettings());
+    settings.compute(Cleanup.POLICY, (name, _) -> saved.topicSettings().get(name));
+    return saved.altered(
+        saved.partitions(),
+        saved.retentionMillis(),
+        saved.retentionBytes(),
+        Cleanup.keepingAsLongAs(settings, saved.topicSettings()));
+  }
+
+  /** The word that a stream has no personal data says nothing of events that were deleted first. */
+  private static boolean takesClassification(
+      StreamInfo saved, StreamInfo last, Image old, Catalogue catalogue) {
+    if (saved.policy() != null || last.policy() != null || saved.contents() == last.contents()) {
+      return false;
+    }
+    boolean trimmed =
+        IntStream.range(0, saved.partitions())
+            .anyMatch(partition -> SavedOffset.TRIMMED.of(old, saved.id(), partition) > 0);
+    return last.contents() == StreamInfo.Contents.PLAINTEXT
+        || !(trimmed
+            || StreamLimits.keepsLess(saved, last)
+            || catalogue.has(new BackupFact.Classified(saved.id(), true)));
+  }
+}

@@ -1,0 +1,250 @@
+package io.shredlog.backup;
+
+import static io.shredlog.env.Nothing.NOTHING;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.backup.api.RestoreRoutes;
+import io.shredlog.backup.client.Repository;
+import io.shredlog.backup.client.TakeoverJob;
+import io.shredlog.cluster.Cleanup;
+import io.shredlog.cluster.ClusterSettings;
+import io.shredlog.cluster.HoldStamp;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.SavedOffset;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.Table;
+import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.keeper.ErasureState;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** What a takeover keeps of the old cluster's last state, and of what was tried on its drill. */
+class SuccessionTest {
+  private static final Table<String> RULES = Table.lasting("test-rules", String.class);
+  private static final Table<String> REVOKED = Table.lastingRevocations("tests", String.class);
+  private static final String LEAST_LAG = "min.compaction.lag.ms";
+  private static final String MOST_LAG = "max.compaction.lag.ms";
+  private static final String TOMBSTONES = "delete.retention.ms";
+  private static final String PRICES = "prices";
+
+  private final MemoryStore store = new MemoryStore();
+  private final Site owner = Site.owner(1, null).visit("ada");
+
+  @Test
+  void rowsThatWereTriedOnTheDrillGoAndAreNamedButItsRevocationsStay() {
+    owner.edit(tx -> tx.put(RULES, "cdc.*", "sealed"));
+    owner.edit(tx -> tx.put(REVOKED, "1", "on the owner"));
+    Site heir = drill();
+    heir.edit(tx -> tx.put(RULES, "cdc.public.*", "tried"));
+    heir.edit(tx -> tx.put(REVOKED, "2", "on the drill"));
+
+    assertThat(fence(heir).fenced().dropped()).containsExactly("test-rules: cdc.public.*");
+    heir.restoreAndTakeOver(store);
+
+    assertThat(heir.rows().all(RULES)).containsExactly("sealed");
+    assertThat(heir.rows().all(REVOKED)).containsExactly("on the owner", "on the drill");
+  }
+
+  @Test
+  void aTakeoverThatIsRunAgainUndoesNothingThatWasDoneSinceItsFence() {
+    owner.edit(tx -> tx.put(RULES, "a", "removed"));
+    Site heir = drill();
+    fence(heir);
+    heir.edit(tx -> tx.delete(RULES, "a"));
+    heir.edit(tx -> tx.put(RULES, "b", "added"));
+
+    heir.restoreAndTakeOver(store);
+
+    assertThat(heir.rows().all(RULES)).containsExactly("added");
+  }
+
+  @Test
+  void callsThatOverlapTheLastStepAllSucceed() {
+    Site heir = drill();
+    fence(heir);
+    var calls = new ArrayList<CompletableFuture<?>>();
+    do {
+      calls.add(heir.node().admin().call("tester", RestoreRoutes.COMPLETE, NOTHING));
+      heir.sleep(ofMillis(5));
+    } while (calls.stream().noneMatch(CompletableFuture::isDone));
+    heir.sleep(ofSeconds(20));
+
+    assertThat(calls).allSatisfy(call -> assertThat(call).isCompleted());
+  }
+
+  @Test
+  void ofTheDrillsUsersOnlyTheFirstAndWhoeverTakesOverStay() {
+    Site heir = drill();
+    var secrets = heir.rows().get(User.TABLE, ClusterSettings.ADMINISTRATOR).verifiers();
+    for (String name : List.of("billing", "tester")) {
+      heir.edit(tx -> tx.put(User.TABLE, name, User.administrator(name, secrets)));
+    }
+
+    heir.restoreAndTakeOver(store);
+
+    assertThat(heir.rows().all(User.TABLE))
+        .extracting(User::name)
+        .containsExactly(ClusterSettings.ADMINISTRATOR, "tester");
+  }
+
+  @Test
+  void theSourceOfAnImportSinceTheBackupStillHoldsErasuresUp() {
+    Site heir = drill();
+    owner.edit(PlaintextCopy.of("source-1", PlaintextCopy.IMPORT_SOURCE, "Kafka", "later")::listIn);
+    owner.world.await(owner.node().metadata().awaitSavedByKeepers());
+    owner.loseLogNodes();
+
+    heir.restoreAndTakeOver(store).writeOff("old-");
+    heir.world.await(heir.node().streams().delete(Site.STREAM));
+    heir.writeOff("backup-").eraseAndSeeHeld("ada");
+
+    heir.writeOff("source-1").awaitErasure("ada", ErasureState.ERASED);
+  }
+
+  @Test
+  void aDrillOverridesNoHoldsAndAnEarlierReleasesOverrideEnds() {
+    Site heir = drill();
+    String id = stream(heir, Site.STREAM).id();
+    heir.edit(tx -> HoldStamp.of(tx).override(tx, id));
+    var override = new Streams.Alteration(Site.STREAM, null, null, null, null, true);
+
+    assertThatThrownBy(() -> heir.call(StreamRoutes.ALTER, override))
+        .hasMessageContaining("is a drill");
+    heir.restoreAndTakeOver(store);
+
+    assertThat(HoldStamp.isOverridden(heir.rows(), id)).isFalse();
+  }
+
+  @Test
+  void aDrillMakesNoStreamUntilItHasTakenOver() {
+    Site heir = drill();
+
+    assertThatThrownBy(() -> heir.call(StreamRoutes.CREATE, prices(Map.of())))
+        .hasMessageContaining("is a drill");
+
+    assertThat(heir.restoreAndTakeOver(store).call(StreamRoutes.CREATE, prices(Map.of())).name())
+        .isEqualTo(PRICES);
+  }
+
+  @Test
+  void aDrillOnWhichAnEarlierReleaseMadeOneGivesWayToANewCluster() {
+    Site drill = drill();
+    drill.world.await(drill.node().streams().create(prices(Map.of()), "ab".repeat(16)));
+
+    assertThatThrownBy(() -> drill.restoreAndTakeOver(store))
+        .hasMessageContaining("'prices' was made on this drill");
+
+    assertThat(owner.ownsKeepers()).isTrue();
+    assertThat(owner.attached().restoreAndTakeOver(store).names()).containsExactly("ADA");
+  }
+
+  @Test
+  void theLastSettingsStandButThoseThatKeepLess() {
+    owner.call(
+        StreamRoutes.CREATE,
+        prices(Map.of(Cleanup.POLICY, Cleanup.COMPACT, LEAST_LAG, "10", MOST_LAG, "20")));
+    Site heir = drill();
+    configure(
+        owner,
+        Map.of(
+            LEAST_LAG, "3000", MOST_LAG, "4000", TOMBSTONES, "5", "max.message.bytes", "5000000"));
+    owner.loseLogNodes();
+
+    heir.restoreAndTakeOver(store);
+
+    assertThat(stream(heir, PRICES).topicSettings())
+        .isEqualTo(
+            Map.of(
+                Cleanup.POLICY,
+                Cleanup.COMPACT,
+                LEAST_LAG,
+                "3000",
+                MOST_LAG,
+                "4000",
+                "max.message.bytes",
+                "5000000"));
+  }
+
+  @Test
+  void aDrillMayOnlyLengthenTheTimesOfCompaction() {
+    owner.call(
+        StreamRoutes.CREATE, prices(Map.of(Cleanup.POLICY, Cleanup.COMPACT, LEAST_LAG, "10")));
+    Site heir = drill();
+
+    assertThatThrownBy(() -> configure(heir, Map.of(LEAST_LAG, "9")))
+        .hasMessageContaining("is a drill");
+    configure(heir, Map.of(LEAST_LAG, "11"));
+
+    assertThat(stream(heir.restoreAndTakeOver(store), PRICES).topicSettings())
+        .containsEntry(LEAST_LAG, "11");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, NO_PERSONAL_DATA", "true, PLAINTEXT"})
+  void aLaterWordOfNoPersonalDataStandsUnlessTheBackupHasTrimmedEvents(
+      boolean trimmed, StreamInfo.Contents expected) {
+    Site heir = drill();
+    if (trimmed) {
+      String id = stream(owner, Site.STREAM).id();
+      owner.edit(tx -> SavedOffset.TRIMMED.raise(tx, id, 0, 1));
+    }
+    classify(StreamInfo.Contents.NO_PERSONAL_DATA);
+    owner.loseLogNodes();
+
+    heir.restoreAndTakeOver(store);
+
+    assertThat(stream(heir, Site.STREAM).contents()).isEqualTo(expected);
+    assertThat(heir.kindsOfCopy().contains(PlaintextCopy.DISK)).isEqualTo(trimmed);
+  }
+
+  @Test
+  void soDoesTheOppositeWordFromJustBeforeTheFence() {
+    classify(StreamInfo.Contents.NO_PERSONAL_DATA);
+    Site heir = drill();
+    classify(StreamInfo.Contents.PLAINTEXT);
+
+    heir.takeOver(store, null);
+
+    assertThat(stream(heir, Site.STREAM).contents()).isEqualTo(StreamInfo.Contents.PLAINTEXT);
+    assertThat(heir.kindsOfCopy()).contains(PlaintextCopy.DISK);
+  }
+
+  private Site drill() {
+    owner.backUp(store);
+    return owner.attached().restore(store);
+  }
+
+  private TakeoverJob fence(Site heir) {
+    var repository = new Repository(store);
+    var job = new TakeoverJob(heir, heir);
+    job.fence(repository, repository.newest(), null);
+    return job;
+  }
+
+  private void classify(StreamInfo.Contents contents) {
+    owner.call(StreamRoutes.CLASSIFY, new StreamRoutes.Classification(Site.STREAM, contents));
+  }
+
+  private static Streams.NewStream prices(Map<String, String> settings) {
+    return new Streams.NewStream(
+        PRICES, 1, StreamInfo.Contents.NO_PERSONAL_DATA, null, 0, 0, false, settings);
+  }
+
+  private static void configure(Site site, Map<String, String> settings) {
+    site.call(StreamRoutes.ALTER, new Streams.Alteration(PRICES, null, null, null, settings, null));
+  }
+
+  private static StreamInfo stream(Site site, String name) {
+    return StreamInfo.require(site.rows(), name);
+  }
+}
