@@ -30,7 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Upgrades each release that can be, one node at a time, under load and in mid-backfill. */
 class RollingUpgradeTest {
@@ -45,14 +45,25 @@ class RollingUpgradeTest {
   private String formerVersion;
   private EarlierRelease release;
 
+  static List<String> orders() {
+    return List.of(
+        "keeper-1 keeper-2 keeper-3 keeper-4 node-1 node-2 node-3",
+        "node-3 node-2 keeper-4 node-1 keeper-3 keeper-2 keeper-1");
+  }
+
   @ParameterizedTest
-  @CsvSource({
-    "0.3.0, keeper-1 keeper-2 keeper-3 keeper-4 node-1 node-2 node-3",
-    "0.3.0, node-3 node-2 keeper-4 node-1 keeper-3 keeper-2 keeper-1",
-    "0.4.0, keeper-1 keeper-2 keeper-3 keeper-4 node-1 node-2 node-3",
-    "0.4.0, node-3 node-2 keeper-4 node-1 keeper-3 keeper-2 keeper-1"
-  })
-  void nothingIsLostAndTheBackfillFinishes(String from, String order) throws Exception {
+  @MethodSource("orders")
+  void from030(String order) throws Exception {
+    assertNothingIsLostAndTheBackfillFinishes("0.3.0", order);
+  }
+
+  @ParameterizedTest
+  @MethodSource("orders")
+  void from040(String order) throws Exception {
+    assertNothingIsLostAndTheBackfillFinishes("0.4.0", order);
+  }
+
+  private void assertNothingIsLostAndTheBackfillFinishes(String from, String order) throws Exception {
     formerVersion = from;
     release = EarlierRelease.require(from);
     try (var started = LocalCluster.start(release.launcher(), List.of())) {
