@@ -29,7 +29,7 @@ public record ConsumerInfo(
   public static final long DEFAULT_MAX_STALL_MILLIS = 45_000;
 
   /** The entity type that every policy gives a record with no value. */
-  private static final String TOMBSTONES = "no_value";
+  public static final String TOMBSTONES = "no_value";
 
   /** The form in which a consumer gets personal values. */
   public enum Reads {

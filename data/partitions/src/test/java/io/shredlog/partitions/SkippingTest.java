@@ -24,6 +24,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -70,6 +71,15 @@ class SkippingTest {
   @Test
   void aConsumerThatCommitsOnlyItsEventsResumesPastDeletedOnesThatItDidNotWant() {
     var log = trimmedBehindAConsumer();
+
+    assertThat(LogWorld.events(log.fetch("refunds", 1))).map(e -> e.offset()).containsExactly(5L);
+    assertThat(log.fetch("refunds", 0).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  void itStillDoesOnceCompactionHasAddedTombstonesToWhatItIsServed() {
+    var log = trimmedBehindAConsumer();
+    log.changeStream(stream -> stream.altered(0, 0, 0, Map.of("cleanup.policy", "compact,delete")));
 
     assertThat(LogWorld.events(log.fetch("refunds", 1))).map(e -> e.offset()).containsExactly(5L);
     assertThat(log.fetch("refunds", 0).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);

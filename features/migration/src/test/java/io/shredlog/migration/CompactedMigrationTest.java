@@ -11,6 +11,8 @@ import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.partitions.Partition;
@@ -50,6 +52,25 @@ class CompactedMigrationTest {
 
     table.site.readers(policy + "# again\n").writers().backfill().cutover().retire();
     assertRightWithout7(table, policy);
+  }
+
+  @Test
+  void aTableWithinItsLimitOfSizeKeepsItsRowsUntilLaterOnesFillThat() {
+    var table = new Customers(9, null, "cleanup.policy=compact,delete");
+    table.write(IntStream.range(0, 600).mapToObj(n -> row(n, 0)).toArray(Event[]::new));
+    table.site.call(
+        StreamRoutes.ALTER,
+        new Streams.Alteration(Quayside.STREAM, null, null, 25_000L, null, null));
+    table.compact().sleep(20);
+    assertThat(table.read()).hasSize(600);
+
+    table.site.readers(CLEAR_KEYS).writers().backfill().cutover().retire();
+    table.compact().sleep(20);
+    assertThat(table.read().size()).isEqualTo(600);
+
+    table.write(IntStream.range(600, 1200).mapToObj(n -> row(n, 0)).toArray(Event[]::new));
+    table.compact().sleep(20);
+    assertThat(table.leader().state().startOffset()).isGreaterThanOrEqualTo(600);
   }
 
   private static void assertRightWithout7(Customers table, String policy) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,11 @@ final class DeletedTypes {
     Map<String, Long> before = unread == known.to() ? known.fromByType() : Map.of();
     Map<String, Long> fromByType = new TreeMap<>();
     image.withPrefix(ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), "")).stream()
-        .flatMap(consumer -> consumer.asServed(image).types().stream())
+        .filter(consumer -> !consumer.types().isEmpty())
+        // Each is served tombstones too, from whenever the stream is compacted.
+        .flatMap(
+            consumer ->
+                Stream.concat(consumer.types().stream(), Stream.of(ConsumerInfo.TOMBSTONES)))
         .forEach(type -> fromByType.put(type, before.getOrDefault(type, unread)));
     if (from >= to || (fromByType.isEmpty() && known.fromByType().isEmpty())) {
       return Futures.done();

@@ -9,6 +9,7 @@ import io.shredlog.segmentlog.Span;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.ToLongFunction;
 import java.util.stream.LongStream;
 
 /**
@@ -102,11 +103,12 @@ final class Retention {
       appended[n] = 0;
       base = Math.max(base, files.get(n).endOffset());
     }
+    // Nor does a migration's history, which sealing alone may have made larger than the limit.
+    ToLongFunction<KeptEvents> counted = copy -> copy.from() < boundary ? 0 : copy.bytes();
     long bytes =
-        LongStream.of(appended).sum()
-            + applied.survivors().stream().mapToLong(KeptEvents::bytes).sum();
+        LongStream.of(appended).sum() + applied.survivors().stream().mapToLong(counted).sum();
     for (KeptEvents copy : applied.survivors()) {
-      bytes -= copy.bytes();
+      bytes -= counted.applyAsLong(copy);
       boolean misdated = copy.maxTimestamp() > expiry.future || copy.maxTimestamp() < 0;
       if (copy.to() > reach.offset
           || !(expiry.covers(copy.to(), copy.maxTimestamp(), misdated) || bytes >= limit)) {

@@ -63,7 +63,8 @@ class RollingUpgradeTest {
     assertNothingIsLostAndTheBackfillFinishes("0.4.0", order);
   }
 
-  private void assertNothingIsLostAndTheBackfillFinishes(String from, String order) throws Exception {
+  private void assertNothingIsLostAndTheBackfillFinishes(String from, String order)
+      throws Exception {
     formerVersion = from;
     release = EarlierRelease.require(from);
     try (var started = LocalCluster.start(release.launcher(), List.of())) {
