@@ -16,4 +16,4 @@ The search waits for an open transaction, so the backfill had time to win.
 
 **A lagging replica.** `RemainsSearch` doesn't wait for a replica to apply the abort, so that one may answer "nothing found". But every replica must answer, and the leader that reported the abort has the same entries.
 By reading, a miss needs that leader to lose the abort or its file between the two questions, while no other replica has applied it.
-36 seeds had one replica miss the abort, and cut the power of none, one or both of the others up to 144 ms after it. None gave a false `erased`. That doesn't close the window: sending the leader's applied index with the question would.
+36 seeds had one replica miss the abort, and cut the power of none, one or both of the others up to 144 ms after it. None gave a false `erased`. That didn't close the window: see [admitted-3](../migration/admitted-3-replica-answered-before-the-abort.md).

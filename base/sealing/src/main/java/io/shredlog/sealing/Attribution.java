@@ -16,7 +16,6 @@ import io.shredlog.sealing.schema.SchemaId;
 import io.shredlog.sealing.schema.VastDocuments;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -439,7 +438,7 @@ final class Attribution {
       if (part == FoundHoles.UNDECLARED && people != 1 && isEmptyHeader(hole)) {
         continue;
       }
-      if (part == FoundHoles.UNDECLARED && people == 0 && isBlank(hole, events)) {
+      if (part == FoundHoles.UNDECLARED && people == 0 && found.isBlank(hole, events.bytes())) {
         copied = copied != null ? copied : ErasedPaths.copied(events, event, headers);
         if (copied.contains(new String(found.note(hole).path(), StandardCharsets.UTF_8))) {
           continue;
@@ -558,16 +557,6 @@ final class Attribution {
 
   private boolean isEmptyHeader(int hole) {
     return found.kind(hole) == Kind.HEADER_VALUE && walk.isEmpty(hole);
-  }
-
-  /** Whether an Avro or Protobuf value is what an erased one would be. It may still be real. */
-  private boolean isBlank(int hole, EventBatch events) {
-    if (!found.isBinaryPart(hole)) {
-      return false;
-    }
-    byte[] blank = found.note(hole).blank();
-    int start = found.start(hole);
-    return Arrays.equals(events.bytes(), start, start + found.length(hole), blank, 0, blank.length);
   }
 
   /** Takes the key and the value whole, since their members may not be what they seem. */

@@ -323,4 +323,13 @@ final class PersonalSpans {
   void clear() {
     size = 0;
   }
+
+  /** Whether an Avro or Protobuf value is what an erased one would be. It may still be real. */
+  boolean isBlank(int hole, byte[] bytes) {
+    if (!isBinaryPart(hole)) {
+      return false;
+    }
+    byte[] blank = note(hole).blank();
+    return Arrays.equals(bytes, start(hole), start(hole) + length(hole), blank, 0, blank.length);
+  }
 }

@@ -37,13 +37,12 @@ final class PlanSealer {
           plan.keys().keysWereLost() ? null : plan.masker.layoutOf(event, anyErased);
       if (layout != null) {
         run(layout, event, out, cuts);
-        lost += anyErased ? 1 : 0;
       } else {
         boolean dropsShared =
             masked && (verdicts.refused.get(event) || verdicts.underQuarantineKey.get(event));
         sealEvent(event, anyErased || dropsShared, out);
-        lost += editor.erasedAny() ? 1 : 0;
       }
+      lost += anyErased && plan.losesValues(event) ? 1 : 0;
     }
     return lost;
   }

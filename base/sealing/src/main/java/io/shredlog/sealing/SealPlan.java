@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import java.util.stream.IntStream;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch.Outcome;
@@ -642,9 +643,17 @@ public final class SealPlan {
             && JsonText.isEmpty(events.bytes(), holes.start(hole), length));
   }
 
-  /** Whether the event has values whose key is erased. It needs each person's outcome. */
+  /**
+   * Whether the event has values whose key is erased. Avro and Protobuf can't always leave one out,
+   * so one that is blank already doesn't count. It needs each person's outcome.
+   */
   public boolean losesValues(int event) {
-    return anyErased(event, false);
+    if (!anyErased(event)) {
+      return false;
+    }
+    visit(event);
+    return IntStream.range(editedFrom, editedTo)
+        .anyMatch(hole -> isErased(event, hole) && !holes.isBlank(hole, events.bytes()));
   }
 
   /** Whether {@link #mask} would give the events as they are. */

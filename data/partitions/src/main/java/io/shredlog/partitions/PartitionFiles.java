@@ -14,6 +14,9 @@ public interface PartitionFiles {
   /** Whether the log has aborted events, which no read reaches. */
   boolean hasAbortedEvents();
 
+  /** The last entry of the log that this replica has applied. */
+  long appliedIndex();
+
   /** Whether no file of this disk's log has an event, committed or not. */
   boolean holdsNoEvents();
 

@@ -1,5 +1,6 @@
 package io.shredlog.migration;
 
+import io.shredlog.migration.audit.RemainsSearch;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -162,6 +163,53 @@ entities:
     quayside.readers(COURIERS).writers().backfill().cutover().retire();
     quayside.awaitErasure("2", ErasureState.ERASED);
     assertThat(quayside.read("app", 0, 0)).hasSize(commit ? 3 : 1);
+  }
+
+  @Test
+  void aReplicaThatHasMissedTheAbortDoesNotAnswerThatItHasNothing() {
+    var quayside = new Quayside(119, 1).declare("app", Reads.OPEN);
+    quayside.append(0, List.of(delivered(3, 4)));
+    quayside.readers(BUYERS).writers().backfill();
+    var transaction = new TableTransaction(quayside, "job");
+    transaction.write(List.of(delivered(1, 2)));
+    quayside.amend(COURIERS).world.runFor(Duration.ofSeconds(20));
+    var laggard = new NodeId(quayside.leader(0) % 3 + 1);
+    var finds = new ArrayList<Boolean>();
+    var network = quayside.world.network();
+    network.tap(RemainsSearch.ASK, (_, _, _) -> answer -> finds.add(answer.found()));
+    network.intercept(
+        (from, to, method, _) ->
+            to.equals(laggard) && from.value() % 3 + 1 == to.value() && method.startsWith("raft.")
+                ? null
+                : Duration.ZERO);
+
+    transaction.end(false);
+    quayside.world.runFor(Duration.ofSeconds(40));
+
+    assertThat(finds).containsOnly(true);
+  }
+
+  @Test
+  void whatTheLastReleasePassedThusIsSearchedAgainAtTheSwitch() {
+    var quayside = new Quayside(120, 1).readers(BUYERS).writers();
+    var transaction = new TableTransaction(quayside, "job");
+    transaction.write(List.of(delivered(1, 2)));
+    transaction.end(false);
+    quayside.amend(COURIERS).awaitAlarm("erasure-held-by-amendment");
+    var metadata = quayside.anyNode().metadata();
+    String id = StreamInfo.require(metadata.image(), Quayside.STREAM).id();
+    int version = metadata.image().get(MisplacedValues.TABLE, id).searchedVersion();
+    quayside.world.await(
+        metadata.update(
+            tx -> {
+              tx.put(MisplacedValues.TABLE, id, new MisplacedValues(version, false, false, false));
+              MisplacedValues.unlist(tx, id);
+            }));
+    quayside.awaitEndOf("erasure-held-by-amendment");
+
+    SecondSearchTest.switchNow(quayside, "third-search-ordered");
+
+    quayside.awaitAlarm("erasure-held-by-amendment");
   }
 
   @Test

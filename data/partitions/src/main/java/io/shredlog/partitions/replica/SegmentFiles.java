@@ -43,6 +43,11 @@ final class SegmentFiles implements PartitionFiles {
   }
 
   @Override
+  public long appliedIndex() {
+    return machine.applied().index();
+  }
+
+  @Override
   public boolean hasAbortedEvents() {
     return !machine.applied().aborted().isEmpty();
   }

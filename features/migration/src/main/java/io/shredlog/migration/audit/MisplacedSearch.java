@@ -61,6 +61,7 @@ public final class MisplacedSearch {
    * @param whole whether the partition has never deleted or lost an event
    * @param deletedBefore the offset below which a {@link RemainsSearch} has yet to look, or 0
    * @param aborted whether it has yet to look at aborted events
+   * @param appliedIndex a replica knows which are aborted once it has applied as much
    */
   public record Answer(
       boolean found,
@@ -69,9 +70,10 @@ public final class MisplacedSearch {
       long endOffset,
       boolean whole,
       long deletedBefore,
-      boolean aborted) {
+      boolean aborted,
+      long appliedIndex) {
     public Answer withFind() {
-      return new Answer(true, true, next, endOffset, whole, deletedBefore, aborted);
+      return new Answer(true, true, next, endOffset, whole, deletedBefore, aborted, appliedIndex);
     }
   }
 
@@ -175,7 +177,8 @@ public final class MisplacedSearch {
                     end,
                     isWhole(),
                     deletedBefore(),
-                    hasAbortedEventsInDoubt()),
+                    hasAbortedEventsInDoubt(),
+ partition.files().appliedIndex()),
             bulk);
   }
 

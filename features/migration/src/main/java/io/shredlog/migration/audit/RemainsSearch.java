@@ -33,8 +33,9 @@ public final class RemainsSearch {
    * @param search its offsets are those that are left to read in the range files, and its end holds
    *     for the log too
    * @param index the next entry to read in the log
+   * @param appliedIndex what the replica must have applied. Before 0.5.0 it answers with 0 here.
    */
-  public record Query(MisplacedSearch.Query search, long index) {}
+  public record Query(MisplacedSearch.Query search, long index, long appliedIndex) {}
 
   /** What was found. If nothing was and it is not done, ask for the rest. */
   public record Answer(boolean found, boolean done, Query rest) {}
@@ -53,6 +54,7 @@ public final class RemainsSearch {
   private final Misplacement judge;
   private final List<RangeRef> ranges;
   private final long end;
+  private final long appliedIndex;
   private long offset;
   private long index;
   private boolean found;
@@ -71,7 +73,9 @@ public final class RemainsSearch {
       throw Refusal.unavailable("The replica has yet to take up the latest orders.");
     }
     // Until it has applied the deletion, its log may have deleted events past where a search ends.
-    if (state.movedOffset() < search.endOffset()) {
+    // And until it has applied an abort, it would pass over that transaction's events.
+    appliedIndex = query.appliedIndex();
+    if (state.movedOffset() < search.endOffset() || partition.files().appliedIndex() < appliedIndex) {
       throw Refusal.unavailable("The replica has yet to catch up.");
     }
     policy = newest;
@@ -129,7 +133,7 @@ public final class RemainsSearch {
                 new Answer(
                     found,
                     found || done,
-                    new Query(search.at(search.group(), offset, end), index)));
+                    new Query(search.at(search.group(), offset, end), index, appliedIndex)));
   }
 
   /** It moves on only once a page is judged, so it can be repeated. */

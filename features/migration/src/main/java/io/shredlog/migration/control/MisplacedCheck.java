@@ -223,7 +223,7 @@ public final class MisplacedCheck {
     }
     AtomicLong answers = Objects.requireNonNull(busy.get(stream.id()));
     return new RemainsCheck(node, loop, stream, query, () -> leading, answers::incrementAndGet)
-        .run(answer.deletedBefore())
+        .run(answer)
         .thenApply(found -> found ? answer.withFind() : answer);
   }
 

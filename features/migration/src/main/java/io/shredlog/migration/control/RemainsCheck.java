@@ -40,9 +40,9 @@ record RemainsCheck(
   private static final Duration PER_TRY = Duration.ofSeconds(25);
   private static final Duration REST = Duration.ofSeconds(1);
 
-  /** Whether any replica has a misplaced value below an offset. */
-  CompletableFuture<Boolean> run(long deletedBefore) {
-    var query = new RemainsSearch.Query(search.at(search.group(), 0, deletedBefore), 0);
+  /** Whether any replica has a misplaced value in what the leader could not read. */
+  CompletableFuture<Boolean> run(MisplacedSearch.Answer leaders) {
+    var query = new RemainsSearch.Query(search.at(search.group(), 0, leaders.deletedBefore()), 0, leaders.aborted() ? leaders.appliedIndex() : 0);
     var found = new CompletableFuture<Boolean>();
     var each = new ArrayList<CompletableFuture<Void>>();
     for (NodeId host : hosts()) {
@@ -71,6 +71,9 @@ record RemainsCheck(
         .watch(work, node.env().rpc().call(host, RemainsSearch.ASK, query, PER_TRY))
         .thenApplyAsync(
             answer -> {
+              if (!answer.found() && answer.rest().appliedIndex() != query.appliedIndex()) {
+                throw Refusal.unavailable("The node's release may have missed an abort.");
+              }
               answered.run();
               rest.set(answer.rest());
               if (answer.found()) {

@@ -95,6 +95,15 @@ public record MisplacedValues(
     }
   }
 
+  /** Repeats the search of an amended stream that has found nothing, and has erasures wait. */
+  public static void searchAgain(MetadataEdit tx, StreamInfo stream) {
+    MisplacedValues before = tx.get(TABLE, stream.id());
+    OrderedPolicy ordered = OrderedPolicy.inForce(tx, stream);
+    if (before != null && !before.found && ordered != null && ordered.amended()) {
+      awaitSearch(tx, stream, new MisplacedValues(0, before.inherited, before.coversBackups, false));
+    }
+  }
+
   private static void awaitSearch(MetadataEdit tx, StreamInfo stream, MisplacedValues row) {
     tx.put(TABLE, stream.id(), row);
     String id = UNSEARCHED + "-" + stream.id();

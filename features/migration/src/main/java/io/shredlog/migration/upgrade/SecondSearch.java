@@ -61,6 +61,9 @@ public final class SecondSearch {
       }
       if (fromV03 || (TO_0_5.isDue(tx) && MisplacedValues.mayBeMisreadBeforeV05(stream))) {
         MisplacedValues.inheritAgain(tx, stream);
+      } else if (!TO_0_4.isDue(tx)) {
+        // The search of 0.4.0 could miss an aborted event.
+        MisplacedValues.searchAgain(tx, stream);
       }
     }
     close(tx);
