@@ -6,7 +6,7 @@
 
 **Cause.** After asking in vain for 2 s, `AgreedTime.awaitKnown` fell back on its old readings.
 
-**Fix.** It refuses, retriably. `Notices` takes the old time only if no purpose is kept.
+**Fix.** It refuses, retriably. `Notices` takes the old time only if no purpose is kept, and otherwise asks for 6 s more. Without that wait, each request of the script was refused.
 
 **Test.** `KeptPurposesTest.aNodeThatDoubtsTheTimeAndHearsNoMajorityDatesNothingThatIsKept`. The test of storm-30 had three clocks of seven set a date, which is now a case of this one. It has four instead.
 

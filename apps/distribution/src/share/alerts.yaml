@@ -38,7 +38,8 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Alarm {{ $labels.kind }}. See `shredlog alarms`."}
       - alert: ShredlogRegistryUnreachable
-        expr: shredlog_leased == 0
+        # A node that hears nobody can't check the scraper's token, so its scrape fails.
+        expr: shredlog_leased == 0 or (up == 0 and on (job, instance) last_over_time(shredlog_leased[1d]))
         for: 15s
         labels: {severity: page, promise: P5}
         annotations: {summary: "{{ $labels.instance }} has no lease, and refuses appends. See `shredlog keeper status`."}

@@ -92,6 +92,9 @@ public final class Documents {
   }
 
   private static Refusal wrong(String source, JacksonException e) {
+    if (e.getCause() instanceof Refusal own) {
+      return own;
+    }
     String path =
         e.getPath().stream()
             .map(

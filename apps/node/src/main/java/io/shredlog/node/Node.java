@@ -87,7 +87,7 @@ public record Node(
     GrantLease grants = GrantLease.start(context);
     QuotaRoutes.serve(context.admin(), context.metadata());
     if (context.settings().secure()) {
-      UserAdmin.serve(context.admin(), context.env(), context.metadata(), grants::endOlderRights);
+      UserAdmin.serve(context.admin(), context, grants::endOlderRights);
     }
     return new Node(context, keys, partitions, grants);
   }

@@ -1,6 +1,5 @@
 package io.shredlog.sealing;
 
-import java.util.stream.IntStream;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch.Outcome;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.random.RandomGenerator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -24,14 +24,14 @@ import org.jspecify.annotations.Nullable;
 public final class AgreedTime {
   /** Why a request must be sent again while no time is {@link #known}. */
   public static final String UNKNOWN =
-      "This node has yet to hear most nodes' clocks agree on the time. Try again.";
+      "This node has yet to hear most nodes' clocks agree on the time. Try again, or start or remove those that are down.";
 
   private static final Method<Nothing, Long> NOW =
       Method.of("clock.now", Method.Lane.CONTROL, Nothing.class, Long.class);
   private static final Duration ASK_EVERY = Duration.ofSeconds(5);
   private static final Duration AT_FIRST_ASK_EVERY = Duration.ofMillis(500);
   private static final Duration URGENTLY_ASK_EVERY = Duration.ofMillis(100);
-  private static final int URGENT_TRIES = 20;
+  private static final Duration USUAL_PATIENCE = Duration.ofSeconds(2);
   private static final long TRUSTED_NANOS = Duration.ofSeconds(15).toNanos();
   private static final Duration MOST_SKEW = Duration.ofMinutes(5);
 
@@ -87,6 +87,11 @@ public final class AgreedTime {
     return vote == null ? OptionalLong.empty() : OptionalLong.of(vote.median);
   }
 
+  /** The {@link #known} time, or a retriable refusal. */
+  public long requireKnown() {
+    return known().orElseThrow(() -> Refusal.unavailable(UNKNOWN));
+  }
+
   /** For stamping an event: the {@link #known} time, or this node's if that is a little later. */
   public OptionalLong stamp() {
     OptionalLong known = known();
@@ -101,12 +106,17 @@ public final class AgreedTime {
    * unless a majority agrees.
    */
   public CompletableFuture<Long> awaitKnown() {
-    return awaitSound().thenApply(Vote::latest);
+    return awaitKnown(USUAL_PATIENCE);
+  }
+
+  /** The same, asking for so long. */
+  public CompletableFuture<Long> awaitKnown(Duration patience) {
+    return awaitSound(patience).thenApply(Vote::latest);
   }
 
   /** As {@link #awaitKnown}, for deleting. */
   public CompletableFuture<Long> awaitReached() {
-    return awaitSound().thenApply(Vote::earliest);
+    return awaitSound(USUAL_PATIENCE).thenApply(Vote::earliest);
   }
 
   /** Where a wrong time does no harm: the {@link #known} time, or the median of those heard. */
@@ -114,14 +124,14 @@ public final class AgreedTime {
     return known().orElseGet(this::medianHeard);
   }
 
-  private CompletableFuture<Vote> awaitSound() {
+  private CompletableFuture<Vote> awaitSound(Duration patience) {
     Vote vote = sound();
     return vote != null && !isSkewed(vote.median)
         ? CompletableFuture.completedFuture(vote)
-        : awaitSoundSince(env.clock().nanos(), URGENT_TRIES);
+        : awaitSoundSince(env.clock().nanos(), patience.dividedBy(URGENTLY_ASK_EVERY));
   }
 
-  private CompletableFuture<Vote> awaitSoundSince(long sinceNanos, int tries) {
+  private CompletableFuture<Vote> awaitSoundSince(long sinceNanos, long tries) {
     Vote vote = voteSince(sinceNanos);
     if (vote != null && vote.isSound()) {
       return CompletableFuture.completedFuture(vote);
@@ -195,6 +205,15 @@ public final class AgreedTime {
     var nodes = new HashMap<NodeId, NodeInfo>();
     keepers.all().forEach(node -> nodes.put(node.id(), node));
     metadata.image().all(NodeInfo.TABLE).forEach(node -> nodes.put(node.id(), node));
+    List<NodeId> ledger = keepers.hosts();
+    // A node that was added and has never started has no clock yet.
+    nodes
+        .values()
+        .removeIf(
+            node ->
+                node.disk() == null
+                    && !ledger.contains(node.id())
+                    && !node.id().equals(env.self()));
     // Metadata that lacks this node may lack most of the others too.
     if (nodes.containsKey(env.self())) {
       panel = ClockPanel.of(env.self(), nodes.values());

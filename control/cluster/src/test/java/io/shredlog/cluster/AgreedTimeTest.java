@@ -81,6 +81,21 @@ class AgreedTimeTest {
     assertEveryNodeHasATime();
   }
 
+  @Test
+  void nodesThatHaveNeverStartedHaveNoSeats() {
+    start(1, "abc", "abcd");
+    var added = new ArrayList<NodeInfo>();
+    add(added, 4, "aabbcc", List.of(Role.LOG));
+    world.await(
+        cluster
+            .context(1)
+            .metadata()
+            .update(tx -> added.forEach(one -> tx.put(NodeInfo.TABLE, one.id().toString(), one))));
+    inZone("a").forEach(id -> cluster.machine(id).kill());
+    assertNoNodeIsMisledFor(40);
+    assertEveryNodeHasATime();
+  }
+
   /** Each letter is a node in that zone. */
   private void start(long seed, String logZones, String keeperZones) {
     var nodes = new ArrayList<NodeInfo>();

@@ -1,12 +1,12 @@
 package io.shredlog.kafka;
 
+import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
-import io.shredlog.env.Clock;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.logins.TrustedIssuers;
 import io.shredlog.kafka.wire.Passwords;
@@ -30,13 +30,13 @@ import org.jspecify.annotations.Nullable;
 public final class Guard implements Passwords {
   private final Metadata metadata;
   private final GrantLease grants;
-  private final Clock clock;
+  private final AgreedTime time;
   private final TrustedIssuers issuers;
 
   Guard(NodeContext node, GrantLease grants) {
     this.grants = grants;
     this.metadata = node.metadata();
-    this.clock = node.env().clock();
+    this.time = node.time();
     this.issuers = new TrustedIssuers(node);
   }
 
@@ -50,9 +50,10 @@ public final class Guard implements Passwords {
     return credentialsOf(name, mechanism).skip(1).toList();
   }
 
+  /** With no time known, a former password passes here, and its requests are refused retriably. */
   private Stream<ScramCredential> credentialsOf(String name, ScramMechanism mechanism) {
     return Stream.ofNullable(metadata.image().get(User.TABLE, name))
-        .flatMap(user -> user.verifiers().validAt(clock.epochMillis()))
+        .flatMap(user -> user.verifiers().validAt(time.known().orElse(Long.MIN_VALUE)))
         .map(
             all -> {
               Secrets.Scram keys =
@@ -152,10 +153,7 @@ public final class Guard implements Passwords {
   private boolean stillHolds(Peer.Proof proof, User user) {
     return switch (proof) {
       case Peer.Password(byte[] key) ->
-          hasKey(user.verifiers(), key)
-              || user.verifiers()
-                  .validAt(clock.epochMillis())
-                  .anyMatch(valid -> hasKey(valid, key));
+          user.verifiers().anyValid(valid -> hasKey(valid, key), time::requireKnown);
       case Peer.Vouched vouched -> issuers.stillHolds(vouched, user);
     };
   }

@@ -1,6 +1,5 @@
 package io.shredlog.migration;
 
-import io.shredlog.migration.audit.RemainsSearch;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +20,7 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
+import io.shredlog.migration.audit.RemainsSearch;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.partitions.EventPage;

@@ -39,6 +39,7 @@ public final class Notices {
   public static final String SECRET_PREFIX = "notices/";
 
   private static final Duration CACHED_FOR = Duration.ofMinutes(10);
+  private static final Duration FURTHER_PATIENCE = Duration.ofSeconds(6);
   private static final byte[] UNBOUND = new byte[0];
 
   private record DaySecret(String name, byte[] key) {}
@@ -126,13 +127,11 @@ public final class Notices {
     }
     return PurposeView.settings(ledger)
         .thenApply(all -> all.stream().filter(Purposes.Setting::isKept).toList())
-        .thenApply(
-            kept -> {
-              if (!kept.isEmpty()) {
-                throw Refusal.of(doubt);
-              }
-              return last.getAsLong();
-            });
+        .thenCompose(
+            kept ->
+                kept.isEmpty()
+                    ? CompletableFuture.completedFuture(last.getAsLong())
+                    : node.time().awaitKnown(FURTHER_PATIENCE));
   }
 
   // Clocks that were ahead may have expired today already. The ids then go with a later day's.

@@ -168,7 +168,8 @@ class GrantLeaseTest {
         });
 
     assertThat(standsIn("ada")).isTrue();
-    assertThat(Users.principalOfToken(cluster.context(3).metadata().image(), old, 0)).isEmpty();
+    assertThat(Users.principalOfToken(cluster.context(3).metadata().image(), old, () -> 0))
+        .isEmpty();
     assertThat(standsIn("ben")).isTrue();
     assertThat(standsIn(ClusterSettings.ADMINISTRATOR)).isTrue();
   }
@@ -300,7 +301,8 @@ class GrantLeaseTest {
     world.runUntil("ben is served", () -> serves(3, "ben"));
     assertThat(serves(3, "ada")).isFalse();
     assertThat(
-            Users.principalOfToken(cluster.context(3).metadata().image(), issued.get().token(), 0))
+            Users.principalOfToken(
+                cluster.context(3).metadata().image(), issued.get().token(), () -> 0))
         .contains("ben");
   }
 
@@ -334,8 +336,8 @@ class GrantLeaseTest {
     world.runFor(Duration.ofSeconds(10));
     assertThat(serves(3, "ben")).isTrue();
     var image = cluster.context(3).metadata().image();
-    assertThat(Users.principalOfToken(image, old, 0)).isEmpty();
-    assertThat(Users.principalOfToken(image, latest, 0)).contains("ben");
+    assertThat(Users.principalOfToken(image, old, () -> 0)).isEmpty();
+    assertThat(Users.principalOfToken(image, latest, () -> 0)).contains("ben");
   }
 
   @Test
@@ -361,8 +363,8 @@ class GrantLeaseTest {
     world.await(cluster.context(3).metadata().hearKeepers());
 
     var image = cluster.context(3).metadata().image();
-    assertThat(Users.principalOfToken(image, issued.get().token(), 0)).contains(admin.user());
-    assertThat(Users.principalOfToken(image, old, 0)).isEmpty();
+    assertThat(Users.principalOfToken(image, issued.get().token(), () -> 0)).contains(admin.user());
+    assertThat(Users.principalOfToken(image, old, () -> 0)).isEmpty();
   }
 
   @Test
@@ -482,10 +484,7 @@ class GrantLeaseTest {
     }
     GrantLease lease = GrantLease.start(node);
     UserAdmin.serve(
-        node.admin(),
-        node.env(),
-        node.metadata(),
-        user -> onlyNotes ? note(node, user) : lease.endOlderRights(user));
+        node.admin(), node, user -> onlyNotes ? note(node, user) : lease.endOlderRights(user));
     return lease;
   }
 

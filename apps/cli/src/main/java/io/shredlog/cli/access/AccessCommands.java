@@ -170,7 +170,7 @@ public final class AccessCommands {
         names = "--group",
         paramLabel = "NAME",
         description =
-            "A consumer group besides the one named after the user, or a prefix and then *.")
+            "A consumer group besides the one named after the user, or a prefix and then *. Beside describe, and without read, it is only seen.")
     @Nullable String group;
 
     @Option(

@@ -65,7 +65,7 @@ public final class ApiHandler implements HttpHandler {
   public ApiHandler(NodeContext context, GrantLease grants, Partitions partitions) {
     this.partitions = partitions;
     this.grants = grants;
-    this.tokens = new Tokens(context.metadata(), grants, context.env().clock());
+    this.tokens = new Tokens(context.metadata(), grants, context.time());
     this.context = context;
     this.requestScopes = new RequestScopes(context);
   }
@@ -93,7 +93,8 @@ public final class ApiHandler implements HttpHandler {
   private void answer(HttpExchange exchange, String principal) throws IOException {
     switch (exchange.getRequestURI().getPath().substring(PREFIX.length())) {
       case "openapi" -> respond(exchange, 200, OpenApi.describe(context.admin().routes()));
-      case "session" -> respond(exchange, 200, Session.of(context, principal));
+      case "session" ->
+          respond(exchange, 200, Session.of(context, tokens.confirmedPrincipalOf(exchange)));
       default -> {
         Object reply = call(exchange, principal, route(exchange));
         Encoding encoding = Bodies.encodingOf(exchange);
@@ -142,6 +143,8 @@ public final class ApiHandler implements HttpHandler {
     }
     if (route.changes() && isRescue(route.path())) {
       grants.standInForLease(principal).join();
+    } else if (WITHOUT_LEASE.contains(route)) {
+      tokens.confirmedPrincipalOf(exchange);
     }
     boolean granted = admit(exchange, route);
     Supplier<CompletableFuture<R>> work =

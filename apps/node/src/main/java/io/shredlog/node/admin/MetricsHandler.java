@@ -79,7 +79,7 @@ public final class MetricsHandler implements HttpHandler {
   private final LedgerClient ledger;
 
   public MetricsHandler(NodeContext node, GrantLease grants, Keys keys, Partitions partitions) {
-    this.tokens = new Tokens(node.metadata(), grants, node.env().clock());
+    this.tokens = new Tokens(node.metadata(), grants, node.time());
     this.partitions = partitions;
     this.node = node;
     this.keys = keys;
@@ -96,7 +96,7 @@ public final class MetricsHandler implements HttpHandler {
   public void handle(HttpExchange exchange) throws IOException {
     String principal;
     try {
-      principal = tokens.principalOf(exchange);
+      principal = tokens.confirmedPrincipalOf(exchange);
     } catch (Refusal | Tokens.Unknown failure) {
       Tokens.refuse(exchange, failure);
       return;
@@ -161,6 +161,11 @@ public final class MetricsHandler implements HttpHandler {
       gauge("scrape_failures", "Parts of this scrape that got no answer", failed);
     }
 
+    private static boolean monitors(User user, StreamInfo stream) {
+      return user.has(Grant.MONITOR, stream.name()) || user.has(Grant.ADMIN, null);
+    }
+
+    /** A group's lag needs no more than the grants with which Kafka's API gives its offsets. */
     private void streamsSeenBy(String principal) {
       Image image = node.metadata().image();
       User user = image.get(User.TABLE, principal);
@@ -168,14 +173,12 @@ public final class MetricsHandler implements HttpHandler {
       List<StreamInfo> seen =
           all.stream()
               .filter(
-                  stream ->
-                      user != null
-                          && (user.has(Grant.MONITOR, stream.name()) || user.maySee(stream.name())))
+                  stream -> user != null && (monitors(user, stream) || user.maySee(stream.name())))
               .toList();
+      var monitored = new ArrayList<StreamInfo>();
       var groups = new GroupLags(call(OffsetRoutes.LIST, Nothing.NOTHING));
       for (StreamInfo stream : seen) {
         var stats = call(LogRoutes.STATS, new LogRoutes.OfStream(stream.name()));
-        ask(stats, answer -> stream(stream, answer));
         ask(
             groups.on(stream.name(), stats, Objects.requireNonNull(user)),
             lags ->
@@ -189,13 +192,19 @@ public final class MetricsHandler implements HttpHandler {
                             stream.name(),
                             "group",
                             group)));
-        if (stream.migrating()) {
-          ask(call(MigrationRoutes.STATUS, new MigrationRoutes.Of(stream.name())), this::migration);
+        if (monitors(user, stream)) {
+          monitored.add(stream);
+          ask(stats, answer -> stream(stream, answer));
+          if (stream.migrating()) {
+            ask(
+                call(MigrationRoutes.STATUS, new MigrationRoutes.Of(stream.name())),
+                this::migration);
+          }
         }
       }
-      seen.stream().limit(MOST_STREAMS).forEach(this::consumers);
+      monitored.stream().limit(MOST_STREAMS).forEach(this::consumers);
       String help = "1 if the scrape's user lacks the monitor grant on some stream";
-      gauge("streams_hidden", help, seen.size() < all.size() ? 1 : 0);
+      gauge("streams_hidden", help, monitored.size() < all.size() ? 1 : 0);
     }
 
     /** Requests reach a state in order, so the two around its watermark tell both times. */

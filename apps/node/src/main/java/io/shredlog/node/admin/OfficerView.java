@@ -33,9 +33,9 @@ final class OfficerView {
           "ledger-large",
           "scrub-failed");
 
-  /** The administrator's operations that let erasures finish. */
+  /** The administrator's operations that let erasures finish, or decide what they keep. */
   private static final Set<String> OPERATIONS =
-      Set.of("copy/write-off", "keeper/write-off", "migrate/retire");
+      Set.of("copy/write-off", "keeper/write-off", "migrate/retire", "purpose/set");
 
   private OfficerView() {}
 

@@ -1,11 +1,11 @@
 package io.shredlog.node.admin;
 
 import com.sun.net.httpserver.HttpExchange;
+import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
-import io.shredlog.env.Clock;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.grantlease.GrantLease;
@@ -13,7 +13,7 @@ import java.io.IOException;
 import java.util.Optional;
 
 /** Tells who holds a request's bearer token, as this node's rights are at the moment of asking. */
-record Tokens(Metadata metadata, GrantLease grants, Clock clock) {
+record Tokens(Metadata metadata, GrantLease grants, AgreedTime time) {
   private static final String SCHEME = "Bearer ";
 
   /** The request has no valid token. */
@@ -28,7 +28,7 @@ record Tokens(Metadata metadata, GrantLease grants, Clock clock) {
     boolean current = grants.isCurrent();
     String principal =
         tokenOf(exchange)
-            .flatMap(token -> Users.principalOfToken(metadata.image(), token, clock.epochMillis()))
+            .flatMap(token -> Users.principalOfToken(metadata.image(), token, time::requireKnown))
             .orElseThrow(() -> current ? new Unknown() : GrantLease.outOfTouch());
     if (grants.lacksRevocationOf(principal)) {
       throw GrantLease.outOfTouch();
@@ -36,11 +36,29 @@ record Tokens(Metadata metadata, GrantLease grants, Clock clock) {
     return principal;
   }
 
+  /**
+   * The same, for what an operator must see while nothing has a leader. With no lease, only an
+   * administrator is known, and only on the word of half of the keepers.
+   */
+  String confirmedPrincipalOf(HttpExchange exchange) {
+    String principal = principalOf(exchange);
+    if (grants.coversRescueBy(principal)) {
+      return principal;
+    }
+    if (!metadata.isHeldByKeepers()
+        || grants.standInForLease(principal).handle((_, error) -> error != null).join()) {
+      throw Refusal.unavailable(
+          "This node hears neither the controller nor the keepers, so it can't tell what you may do."
+              + " Try another, or start those nodes.");
+    }
+    return principalOf(exchange);
+  }
+
   /** For a rescue, by an administrator whose token may be known only to the keepers. */
   void hearKeepersIfInDoubt(HttpExchange exchange) {
     boolean known =
         tokenOf(exchange)
-            .flatMap(token -> Users.principalOfToken(metadata.image(), token, clock.epochMillis()))
+            .flatMap(token -> Users.principalOfToken(metadata.image(), token, time::requireKnown))
             .map(name -> metadata.image().get(User.TABLE, name))
             .filter(user -> user.has(Grant.ADMIN, null))
             .isPresent();

@@ -3,6 +3,7 @@ package io.shredlog.cluster.access;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,7 +55,15 @@ public final class IssuerRoutes {
       String audience,
       @Nullable String userClaim,
       @Nullable String ca,
-      @Nullable List<String> users) {}
+      @Nullable List<String> users) {
+    /** Refuses here, since the audit trail takes the URL before the operation does. */
+    public Oidc {
+      if (issuer != null && issuer.matches("(?s).*[@?#].*")) {
+        throw Refusal.invalid(
+            "An issuer's URL has no login or query, which would be logged. Give it as its tokens' `iss` claim has it.");
+      }
+    }
+  }
 
   /** One of either kind. */
   public record Named(String name) {}

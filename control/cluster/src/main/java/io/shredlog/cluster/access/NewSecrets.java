@@ -7,6 +7,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The secrets that one request gives a user, and what becomes of those that they replace. */
@@ -53,12 +54,9 @@ final class NewSecrets {
         : secrets.verifiers(before.verifiers().salt());
   }
 
-  /** What a reset stores. */
-  Secrets.Verifiers replacing(Secrets.Verifiers present, Secrets.Verifiers fresh) {
-    Long overlap = wanted.overlapMillis();
-    if (overlap == null) {
-      return fresh;
-    }
+  /** What a reset with an overlap stores. */
+  Secrets.Verifiers overlapping(Secrets.Verifiers present, Secrets.Verifiers fresh, long now) {
+    long overlap = Objects.requireNonNull(wanted.overlapMillis());
     // An edit that is run again finds its own secrets.
     if (present.tokenHash().equals(fresh.tokenHash())) {
       return present;
@@ -66,7 +64,6 @@ final class NewSecrets {
     if (!Arrays.equals(present.salt(), fresh.salt())) {
       throw Refusal.unavailable("The user was reset meanwhile. Try again.");
     }
-    long now = env.clock().epochMillis();
     Secrets.Verifiers both = fresh.overlapping(present, now, now + overlap);
     if (both.former().size() > MOST_OVERLAPPING) {
       throw Refusal.conflict(

@@ -9,6 +9,8 @@ import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.SecretKeyFactory;
@@ -51,6 +53,13 @@ public record Secrets(String password, String token) {
 
     public Verifiers(byte[] salt, int iterations, Scram sha256, Scram sha512, String tokenHash) {
       this(salt, iterations, sha256, sha512, tokenHash, List.of());
+    }
+
+    /** Whether these pass a test, or former ones do that still hold. Only those need the time. */
+    public boolean anyValid(Predicate<Verifiers> test, LongSupplier nowMillis) {
+      return test.test(this)
+          || former.stream()
+              .anyMatch(one -> test.test(one.verifiers) && nowMillis.getAsLong() < one.untilMillis);
     }
 
     /** These, and then the former ones that hold at that time. */

@@ -2,10 +2,12 @@ package io.shredlog.cluster.access;
 
 import static io.shredlog.env.Nothing.NOTHING;
 
+import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -20,12 +22,14 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.RequestScope;
 import io.shredlog.env.Words;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -44,6 +48,7 @@ public final class UserAdmin {
 
   private final Env env;
   private final Metadata metadata;
+  private final AgreedTime time;
   private final Enforcer enforcer;
 
   /** Whose request this is, as they were when it came. */
@@ -56,15 +61,16 @@ public final class UserAdmin {
     CompletableFuture<Void> endOlderRights(String user);
   }
 
-  private UserAdmin(Env env, Metadata metadata, Enforcer enforcer, String principal) {
-    this.caller = metadata.image().get(User.TABLE, principal);
+  private UserAdmin(NodeContext node, Enforcer enforcer, String principal) {
+    this.caller = node.metadata().image().get(User.TABLE, principal);
     this.enforcer = enforcer;
-    this.env = env;
-    this.metadata = metadata;
+    this.env = node.env();
+    this.metadata = node.metadata();
+    this.time = node.time();
   }
 
-  public static void serve(AdminApi api, Env env, Metadata metadata, Enforcer enforcer) {
-    Function<String, UserAdmin> users = by -> new UserAdmin(env, metadata, enforcer, by);
+  public static void serve(AdminApi api, NodeContext node, Enforcer enforcer) {
+    Function<String, UserAdmin> users = by -> new UserAdmin(node, enforcer, by);
     api.serve(UserRoutes.ADD, (by, wanted) -> users.apply(by).add(wanted));
     api.serve(UserRoutes.RESET, (by, wanted) -> users.apply(by).reset(wanted));
     api.serve(UserRoutes.REMOVE, (by, named) -> users.apply(by).remove(named.user()));
@@ -103,8 +109,20 @@ public final class UserAdmin {
    * The new secrets are given even if the old may linger, or an administrator could be shut out.
    */
   private CompletableFuture<Issued> reset(Wanted wanted) {
-    String name = wanted.user();
     var secrets = new NewSecrets(env, metadata.image(), wanted);
+    return wanted.overlapMillis() == null
+        ? reset(wanted.user(), secrets, (_, fresh) -> fresh)
+        : time.awaitKnown()
+            .thenCompose(
+                now ->
+                    reset(
+                        wanted.user(),
+                        secrets,
+                        (old, fresh) -> secrets.overlapping(old, fresh, now)));
+  }
+
+  private CompletableFuture<Issued> reset(
+      String name, NewSecrets secrets, BinaryOperator<Secrets.Verifiers> replace) {
     String id = env.entropy().hex(8);
     return issue(
             secrets,
@@ -112,10 +130,7 @@ public final class UserAdmin {
               Revocations.record(tx, name, id);
               User user = require(tx, name);
               return new User(
-                  name,
-                  secrets.replacing(user.verifiers(), verifiers),
-                  user.rights(),
-                  user.groups());
+                  name, replace.apply(user.verifiers(), verifiers), user.rights(), user.groups());
             })
         .thenCompose(
             issued ->
@@ -232,6 +247,7 @@ public final class UserAdmin {
                   before.rights().stream().filter(held -> !anyCovers(rights, held)).toList(),
                   before.groups().stream().filter(held -> !anyMatches(groups, held)).toList());
           refuseIfStillHeld(after, rights, groups);
+          refuseIfStillUsed(after, change.group());
           Revocations.noteTaken(tx, change.user(), rights, groups);
           Shown shown = store(tx, after);
           keepAnAdministrator(tx, before);
@@ -245,6 +261,14 @@ public final class UserAdmin {
         || groups.stream().anyMatch(group -> anyMatches(user.groups(), group))) {
       throw Refusal.conflict(
           "'%s' would keep that through a pattern with *. Revoke the pattern: see `shredlog user list`."
+              .formatted(user.name()));
+    }
+  }
+
+  private static void refuseIfStillUsed(User user, @Nullable String group) {
+    if (group != null && anyMatches(user.groups(), group)) {
+      throw Refusal.conflict(
+          "'%s' may use those groups, and so would still see them. First revoke --group with no grant named."
               .formatted(user.name()));
     }
   }
@@ -271,18 +295,21 @@ public final class UserAdmin {
     if (grants.isEmpty() && change.group() == null && change.transactionalId() == null) {
       throw Refusal.invalid("Name at least one grant, or a consumer group with --group.");
     }
-    if (onlyDescribesGroups(change)) {
-      return Stream.concat(
-              Stream.ofNullable(change.stream()), Stream.of(Right.GROUPS + change.group()))
-          .map(pattern -> new Right(Grant.DESCRIBE, Right.requirePattern(pattern)))
-          .toList();
+    boolean seesGroup = names(change, Grant.DESCRIBE) && change.group() != null;
+    var rights = new ArrayList<Right>();
+    for (Grant grant : grants) {
+      if (grant != Grant.DESCRIBE || !seesGroup || change.stream() != null) {
+        rights.add(new Right(grant, scopeOf(grant, change)));
+      }
     }
-    return grants.stream().map(grant -> new Right(grant, scopeOf(grant, change))).toList();
+    if (seesGroup) {
+      rights.add(new Right(Grant.DESCRIBE, Right.requirePattern(Right.GROUPS + change.group())));
+    }
+    return rights;
   }
 
-  /** Beside {@code describe} alone, a group is to be looked at and not used. */
-  private static boolean onlyDescribesGroups(Change change) {
-    return change.group() != null && List.of(Grant.DESCRIBE).equals(change.grants());
+  private static boolean names(Change change, Grant grant) {
+    return change.grants() != null && change.grants().contains(grant);
   }
 
   private static String scopeOf(Grant grant, Change change) {
@@ -304,8 +331,9 @@ public final class UserAdmin {
     return Right.requirePattern(stream);
   }
 
+  /** Beside {@code describe}, a group is to be looked at and not used, unless to {@code read}. */
   static List<String> groupsIn(Change change) {
-    return change.group() == null || onlyDescribesGroups(change)
+    return change.group() == null || (names(change, Grant.DESCRIBE) && !names(change, Grant.READ))
         ? List.of()
         : List.of(Right.requirePattern(change.group()));
   }

@@ -7,6 +7,7 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Rows;
 import java.security.MessageDigest;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /** Answers who someone is and what they may do, from this node's copy of the metadata. */
@@ -22,7 +23,7 @@ public final class Users {
   }
 
   /** The user whose admin token this is. */
-  public static Optional<String> principalOfToken(Rows rows, String token, long nowMillis) {
+  public static Optional<String> principalOfToken(Rows rows, String token, LongSupplier nowMillis) {
     return rows.all(User.TABLE).stream()
         .filter(holding(token, nowMillis))
         .map(User::name)
@@ -30,11 +31,12 @@ public final class Users {
   }
 
   /** Tests whether a user has this admin token. */
-  private static Predicate<User> holding(String token, long nowMillis) {
+  private static Predicate<User> holding(String token, LongSupplier nowMillis) {
     byte[] hash = Secrets.hash(token).getBytes(US_ASCII);
     return user ->
         user.verifiers()
-            .validAt(nowMillis)
-            .anyMatch(valid -> MessageDigest.isEqual(hash, valid.tokenHash().getBytes(US_ASCII)));
+            .anyValid(
+                valid -> MessageDigest.isEqual(hash, valid.tokenHash().getBytes(US_ASCII)),
+                nowMillis);
   }
 }

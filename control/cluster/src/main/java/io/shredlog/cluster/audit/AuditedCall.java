@@ -36,8 +36,12 @@ public final class AuditedCall {
   /** The members that are recorded as given. It is an allow-list, since others may name people. */
   private static final Set<String> SHOWN =
       Set.of(
+          "advertise",
           "all",
+          "as_of",
           "audience",
+          "backup",
+          "basis",
           "consumer",
           "consumers",
           "contents",
@@ -45,8 +49,11 @@ public final class AuditedCall {
           "grants",
           "group",
           "groups",
+          "guid",
           "host",
           "issuer",
+          "keep_for",
+          "keep_until",
           "keeper",
           "match",
           "name",
@@ -55,23 +62,34 @@ public final class AuditedCall {
           "offset",
           "partition",
           "pattern",
+          "purpose",
           "readers",
           "reads",
           "reason",
           "ref",
           "roles",
+          "shards",
+          "skip_streams",
           "start",
           "stream",
+          "stream_id",
           "streams",
+          "subject",
           "topic",
           "topic_settings",
+          "transactional_id",
+          "type",
           "types",
           "until",
           "user",
           "user_claim",
           "users",
           "with",
+          "without",
           "zone");
+
+  /** The documents that are recorded by their hashes. */
+  private static final Set<String> HASHED = Set.of("ca", "crl", "policies", "policy", "schema");
 
   /** The rest of a longer value follows in events of its own. */
   private static final int LONGEST_DETAIL = 100_000;
@@ -102,12 +120,26 @@ public final class AuditedCall {
               || value.isBoolean()
               || (!aboutPeople && (name.equals("id") || value.isNumber()))) {
             show(name, value.isString() ? value.asString() : value.toString());
-          } else if (name.equals("policy") && value.isString()) {
-            details.put("policy_sha256", Sha256.hex(value.asString().getBytes(UTF_8)));
+          } else if (HASHED.contains(name) && !value.isNull()) {
+            show(name + "_sha256", hashesOf(value));
           } else if (value.isArray()) {
             details.put(name, value.size() + " given");
           }
         });
+  }
+
+  /** Whether the trail tells apart requests that differ in a member which has text in it. */
+  public static boolean records(String member) {
+    return SHOWN.contains(member) || HASHED.contains(member);
+  }
+
+  private static String hashesOf(JsonNode value) {
+    if (value.isString()) {
+      return Sha256.hex(value.asString().getBytes(UTF_8));
+    }
+    var byName = new TreeMap<String, String>();
+    value.forEachEntry((name, document) -> byName.put(name, hashesOf(document)));
+    return ApiMappers.JSON.writeValueAsString(byName);
   }
 
   private void show(String name, String text) {
@@ -288,7 +320,7 @@ public final class AuditedCall {
   }
 
   private AuditTrail.Event event(String request, SortedMap<String, String> shown, String outcome) {
-    String at = Words.time(node.env().clock().epochMillis());
+    String at = Words.time(node.time().stamp().orElseGet(node.time()::bestGuess));
     return new AuditTrail.Event(request, at, principal, operation, shown, outcome);
   }
 }

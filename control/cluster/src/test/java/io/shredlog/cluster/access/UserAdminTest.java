@@ -35,6 +35,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes are made on node 1, and must hold on node 2 as soon as they are answered. */
 class UserAdminTest {
@@ -44,7 +46,7 @@ class UserAdminTest {
           world,
           node -> {
             var api = new AdminApi();
-            UserAdmin.serve(api, node.env(), node.metadata(), _ -> Futures.done());
+            UserAdmin.serve(api, node, _ -> Futures.done());
             return api;
           });
 
@@ -111,6 +113,40 @@ class UserAdminTest {
 
     assertThat(ownerOf(first.token())).isEmpty();
     assertThat(ownerOf(last.token())).contains("ada");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {30, -30})
+  void aWrongClockNeitherLengthensNorShortensIt(int days) {
+    Issued first = add("ada");
+    cluster.machine(1).jumpWallClock(Duration.ofDays(days));
+    cluster.machine(2).jumpWallClock(Duration.ofDays(-days));
+    call(UserRoutes.RESET, new UserRoutes.Wanted("ada", null, 60_000L));
+    world.runFor(Duration.ofSeconds(50));
+    assertThat(ownerOf(first.token())).contains("ada");
+
+    world.runFor(Duration.ofSeconds(11));
+
+    assertThat(ownerOf(first.token())).isEmpty();
+  }
+
+  @Test
+  void aGroupBesideDescribeIsOnlySeenUnlessItIsForReading() {
+    add("ada");
+    var watch = new Change("ada", List.of(Grant.DESCRIBE, Grant.MONITOR), "s", "shop-*");
+    var read = new Change("ada", List.of(Grant.DESCRIBE, Grant.READ), "s", "shop-*");
+    var sight = new Change("ada", List.of(Grant.DESCRIBE), null, "shop-*");
+
+    assertThat(call(UserRoutes.GRANT, watch).groups()).isEmpty();
+    assertThat(cluster.context(2).metadata().image().get(User.TABLE, "ada").maySeeGroup("shop-1"))
+        .isTrue();
+    assertThat(call(UserRoutes.GRANT, read).groups()).containsExactly("shop-*");
+    assertThatThrownBy(() -> call(UserRoutes.REVOKE, sight)).hasMessageContaining("still see");
+
+    call(UserRoutes.REVOKE, new Change("ada", null, null, "shop-*"));
+    call(UserRoutes.REVOKE, sight);
+    assertThat(cluster.context(2).metadata().image().get(User.TABLE, "ada").maySeeGroup("shop-1"))
+        .isFalse();
   }
 
   @Test
@@ -236,7 +272,7 @@ class UserAdminTest {
   @Test
   void theAuditTrailSaysWhichGroupsWereGranted() {
     NodeContext node = cluster.context(1);
-    UserAdmin.serve(node.admin(), node.env(), node.metadata(), _ -> Futures.done());
+    UserAdmin.serve(node.admin(), node, _ -> Futures.done());
     add("ada");
 
     world.await(
@@ -289,9 +325,7 @@ class UserAdminTest {
 
   private Optional<String> ownerOf(String token) {
     return Users.principalOfToken(
-        cluster.context(2).metadata().image(),
-        token,
-        cluster.context(2).env().clock().epochMillis());
+        cluster.context(2).metadata().image(), token, cluster.context(2).time()::requireKnown);
   }
 
   private <Q, R> R call(Route<Q, R> route, Q request) {

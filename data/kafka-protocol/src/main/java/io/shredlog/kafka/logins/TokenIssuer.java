@@ -19,6 +19,8 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import io.shredlog.kafka.wire.Peer;
 import java.text.ParseException;
+import java.time.Instant;
+import java.util.Date;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -69,7 +71,8 @@ record TokenIssuer(
   /**
    * Gives nothing if none of its keys signed the token, and throws if one did but it is not valid.
    */
-  Optional<Peer.Vouched> vouch(SignedJWT token) throws ParseException, BadJWTException {
+  Optional<Peer.Vouched> vouch(SignedJWT token, long nowMillis)
+      throws ParseException, BadJWTException {
     var processor = new DefaultJWTProcessor<SecurityContext>();
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
@@ -79,7 +82,12 @@ record TokenIssuer(
             null));
     processor.setJWTClaimsSetVerifier(
         new DefaultJWTClaimsVerifier<>(
-            audience, new JWTClaimsSet.Builder().issuer(url).build(), Set.of("exp")));
+            audience, new JWTClaimsSet.Builder().issuer(url).build(), Set.of("exp")) {
+          @Override
+          protected Date currentTime() {
+            return Date.from(Instant.ofEpochMilli(nowMillis));
+          }
+        });
     for (var key : keys.entrySet()) {
       processor.setJWSKeySelector(
           new JWSVerificationKeySelector<>(

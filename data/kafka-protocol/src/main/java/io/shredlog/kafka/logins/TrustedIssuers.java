@@ -74,7 +74,7 @@ public final class TrustedIssuers implements Issuers {
       for (TokenIssuer issuer : node.metadata().image().all(TokenIssuer.TABLE)) {
         if (issuer.url().equals(claims.getIssuer())
             && claims.getAudience().contains(issuer.audience())) {
-          Optional<Peer.Vouched> proof = issuer.vouch(token);
+          Optional<Peer.Vouched> proof = issuer.vouch(token, node.time().bestGuess());
           if (proof.isPresent()) {
             return logIn(claims.getStringClaim(issuer.userClaim()), List.of(proof.get()));
           }
@@ -115,8 +115,13 @@ public final class TrustedIssuers implements Issuers {
     return isUpheld(proof, user);
   }
 
+  @Override
+  public long millisLeft(Peer.Vouched proof) {
+    return proof.untilMillis() - node.time().bestGuess();
+  }
+
   private boolean hasExpired(Peer.Vouched proof) {
-    return node.env().clock().epochMillis() >= proof.untilMillis();
+    return millisLeft(proof) <= 0;
   }
 
   private boolean isUpheld(Peer.Vouched proof, User user) {

@@ -22,4 +22,9 @@ public interface Issuers {
   default Optional<Peer.Login> byToken(String token) {
     return Optional.empty();
   }
+
+  /** How long a login that these gave still lasts. */
+  default long millisLeft(Peer.Vouched proof) {
+    return 0;
+  }
 }

@@ -142,7 +142,7 @@ final class LoginState {
   /** How soon the client must renew its login, or 0 for never. */
   private long lifeMillis() {
     return proven != null && proven.proof() instanceof Peer.Vouched vouched
-        ? Math.max(1, vouched.untilMillis() - System.currentTimeMillis())
+        ? Math.max(1, passwords.issuers().millisLeft(vouched))
         : 0;
   }
 

@@ -178,7 +178,7 @@ public final class MisplacedSearch {
                     isWhole(),
                     deletedBefore(),
                     hasAbortedEventsInDoubt(),
- partition.files().appliedIndex()),
+                    partition.files().appliedIndex()),
             bulk);
   }
 

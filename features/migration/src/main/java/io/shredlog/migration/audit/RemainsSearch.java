@@ -75,7 +75,8 @@ public final class RemainsSearch {
     // Until it has applied the deletion, its log may have deleted events past where a search ends.
     // And until it has applied an abort, it would pass over that transaction's events.
     appliedIndex = query.appliedIndex();
-    if (state.movedOffset() < search.endOffset() || partition.files().appliedIndex() < appliedIndex) {
+    if (state.movedOffset() < search.endOffset()
+        || partition.files().appliedIndex() < appliedIndex) {
       throw Refusal.unavailable("The replica has yet to catch up.");
     }
     policy = newest;

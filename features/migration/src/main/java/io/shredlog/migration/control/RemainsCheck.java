@@ -42,7 +42,11 @@ record RemainsCheck(
 
   /** Whether any replica has a misplaced value in what the leader could not read. */
   CompletableFuture<Boolean> run(MisplacedSearch.Answer leaders) {
-    var query = new RemainsSearch.Query(search.at(search.group(), 0, leaders.deletedBefore()), 0, leaders.aborted() ? leaders.appliedIndex() : 0);
+    var query =
+        new RemainsSearch.Query(
+            search.at(search.group(), 0, leaders.deletedBefore()),
+            0,
+            leaders.aborted() ? leaders.appliedIndex() : 0);
     var found = new CompletableFuture<Boolean>();
     var each = new ArrayList<CompletableFuture<Void>>();
     for (NodeId host : hosts()) {

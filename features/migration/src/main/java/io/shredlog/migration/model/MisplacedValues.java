@@ -100,7 +100,8 @@ public record MisplacedValues(
     MisplacedValues before = tx.get(TABLE, stream.id());
     OrderedPolicy ordered = OrderedPolicy.inForce(tx, stream);
     if (before != null && !before.found && ordered != null && ordered.amended()) {
-      awaitSearch(tx, stream, new MisplacedValues(0, before.inherited, before.coversBackups, false));
+      awaitSearch(
+          tx, stream, new MisplacedValues(0, before.inherited, before.coversBackups, false));
     }
   }
 

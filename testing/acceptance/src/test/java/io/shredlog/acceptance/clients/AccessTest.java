@@ -10,6 +10,7 @@ import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.check.DiskScan;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
+import io.shredlog.cluster.audit.AuditedCall;
 import java.io.EOFException;
 import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
@@ -21,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
 import org.apache.kafka.clients.consumer.ConsumerPartitionAssignor;
@@ -131,10 +133,52 @@ class AccessTest {
         .contains("shredlog_streams_hidden 1.0", "shredlog_nodes")
         .doesNotContain("stream=");
 
+    cluster.shredlog().run("grant", "scraper", "write,read,describe,manage", "--stream", "orders");
+    assertThat(http.get(token, "/metrics/cluster")).doesNotContain("stream=");
+
     cluster.shredlog().run("grant", "scraper", "monitor", "--stream", "*");
 
     assertThat(http.get(token, "/metrics/cluster"))
         .contains("shredlog_streams_hidden 0.0", "stream=\"orders\"");
+  }
+
+  @Test
+  void theAuditTrailHasEveryTextOfAChangeButSecretsAndPeople() throws Exception {
+    JsonNode api = http.openApi();
+    var unrecorded = new TreeSet<String>();
+    for (var operation : http.operations().entrySet()) {
+      // A restore's steps carry its backup's contents.
+      if (operation.getValue().get("x-changes").asBoolean()
+          && !operation.getKey().startsWith("/v1/restore/")) {
+        String request = operation.getValue().get("requestBody").findValue("$ref").asString();
+        api.at(request.substring(1) + "/properties")
+            .forEachEntry(
+                (name, type) -> {
+                  if (!AuditedCall.records(name)
+                      && !type.toString().matches(".*\"(boolean|integer|number)\".*")) {
+                    unrecorded.add(name);
+                  }
+                });
+      }
+    }
+
+    var secret = List.of("destination", "id", "ids", "password", "source_config");
+    var fetchedOrDerived =
+        List.of("disk", "manifest_sha256", "offsets", "parent", "references", "schemas");
+    unrecorded.removeAll(fetchedOrDerived);
+    assertThat(unrecorded).containsExactlyElementsOf(secret);
+  }
+
+  @Test
+  void aLoginInAnIssuersUrlNeverReachesIt() throws Exception {
+    String asked =
+        "{\"issuer\":\"https://team:hunter2@127.0.0.1:%d\",\"audience\":\"kafka\"}"
+            .formatted(LocalCluster.freePorts());
+
+    var answer = http.postAsAdmin("/v1/auth/add-oidc", asked);
+
+    assertThat(answer.body()).contains("no login").doesNotContain("hunter2");
+    assertThat(cluster.shredlog().json("audit", "list").toString()).doesNotContain("hunter2");
   }
 
   @Test
