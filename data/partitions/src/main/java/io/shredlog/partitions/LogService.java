@@ -148,7 +148,7 @@ public final class LogService implements Partitions {
   }
 
   @Override
-  public CompletableFuture<FoundOffset> offsetAt(PartitionId id, long timestamp) {
+  public CompletableFuture<FoundOffset> offsetAt(PartitionId id, long timestamp, boolean pastOpen) {
     LocalPartition partition = replicas.find(id);
     return partition == null
         ? CompletableFuture.completedFuture(NO_LEADER)
@@ -158,7 +158,7 @@ public final class LogService implements Partitions {
             .thenCompose(
                 awake ->
                     awake
-                        ? partition.reads().offsetAt(timestamp)
+                        ? partition.reads().offsetAt(timestamp, pastOpen)
                         : CompletableFuture.completedFuture(NO_LEADER));
   }
 

@@ -17,9 +17,6 @@ public interface Partitions {
   /** For {@link #offsetAt}: where the log ends for its readers. */
   long LATEST = -1;
 
-  /** For {@link #offsetAt}: the offset that the next event will get, past any open transactions. */
-  long APPENDED_END = Long.MIN_VALUE;
-
   /** For {@link #offsetAt}: the first offset that can be read. */
   long EARLIEST = -2;
 
@@ -59,7 +56,12 @@ public interface Partitions {
   /**
    * The first event at or after a timestamp, or one of the constants above. The future never fails.
    */
-  CompletableFuture<FoundOffset> offsetAt(PartitionId partition, long timestamp);
+  default CompletableFuture<FoundOffset> offsetAt(PartitionId partition, long timestamp) {
+    return offsetAt(partition, timestamp, false);
+  }
+
+  /** The same. With {@code pastOpen}, the log doesn't end at its first open transaction. */
+  CompletableFuture<FoundOffset> offsetAt(PartitionId partition, long timestamp, boolean pastOpen);
 
   /**
    * The lowest offset from which a consumer may fetch. With a filter, that can be below the log's

@@ -19,6 +19,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.envsim.SimMachine;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.raft.GroupId;
@@ -78,6 +79,21 @@ class TransactionTest {
     log.world.runFor(ofSeconds(1));
     log.world.await(log.replica(log.leader()).replica().transferLeadership(new NodeId(node)));
     log.world.runUntil("it leads", () -> log.leaderNow().orElse(0) == node);
+  }
+
+  @Test
+  void aSearchByTimeReachesAsFarAsTheEndThatTheSameReaderIsGiven() {
+    producer.write(0, order("ada"));
+    long later = SimMachine.TRUE_EPOCH_MILLIS + 60_000;
+    log.offer(LogWorld.batchOf(LogWorld.at(0, later, order("ben"))));
+    Partitions leader = log.partitions(log.leader());
+
+    assertThat(log.world.await(leader.offsetAt(LogWorld.ORDERS, later, true)).offset()).isOne();
+    assertThat(log.world.await(leader.offsetAt(LogWorld.ORDERS, Partitions.LATEST, true)).offset())
+        .isEqualTo(2);
+    assertThat(log.world.await(leader.offsetAt(LogWorld.ORDERS, later)).offset()).isEqualTo(-1);
+    assertThat(log.world.await(leader.offsetAt(LogWorld.ORDERS, Partitions.LATEST)).offset())
+        .isZero();
   }
 
   @Test

@@ -309,10 +309,11 @@ public final class FetchApi {
       Request<ListOffsetsRequest> request, PartitionId id, long timestamp) {
     boolean latest = timestamp == Partitions.LATEST;
     // Streams and Connect ask for the end past open transactions, and restore their state up to it.
+    // Tools go there if no event is as late as a time, so that search must reach as far.
     boolean pastOpen =
-        latest && request.body().data().isolationLevel() == IsolationLevel.READ_UNCOMMITTED.id();
+        request.body().data().isolationLevel() == IsolationLevel.READ_UNCOMMITTED.id();
     Supplier<CompletableFuture<FoundOffset>> here =
-        () -> partitions.offsetAt(id, pastOpen ? Partitions.APPENDED_END : timestamp);
+        () -> partitions.offsetAt(id, timestamp, pastOpen);
     if (!sources.feed(id.stream())) {
       return here.get();
     }

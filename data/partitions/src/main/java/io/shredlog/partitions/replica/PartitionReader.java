@@ -317,7 +317,7 @@ public final class PartitionReader implements PartitionEvents {
   }
 
   /** See {@link Partitions#offsetAt}. */
-  public CompletableFuture<FoundOffset> offsetAt(long timestamp) {
+  public CompletableFuture<FoundOffset> offsetAt(long timestamp, boolean pastOpen) {
     if (!partition.serves()) {
       return CompletableFuture.completedFuture(new FoundOffset(Outcome.NOT_LEADER, -1, -1));
     }
@@ -326,9 +326,8 @@ public final class PartitionReader implements PartitionEvents {
           new FoundOffset(Outcome.OFFSET_NOT_AVAILABLE, -1, -1));
     }
     Applied applied = applied();
-    if (timestamp == Partitions.APPENDED_END) {
-      return CompletableFuture.completedFuture(
-          new FoundOffset(Outcome.OK, applied.state().appendedEnd(), -1));
+    if (pastOpen) {
+      applied = OpenTransactions.asOf(LogCut.at(applied.state().appendedEnd()), applied);
     }
     if (timestamp == Partitions.EARLIEST || timestamp == Partitions.LATEST) {
       PartitionState state = applied.state();
