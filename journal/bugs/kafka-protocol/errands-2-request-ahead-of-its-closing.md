@@ -57,4 +57,9 @@ An idle librdkafka or Python admin client fails once if someone else has made or
 - A held reset or deletion of an empty group replaces what its members committed meanwhile, as on Kafka. No event is lost.
 - Java's client with `retries=0` fails once if it deletes a stream that took events in its silence. Clients other than Java's fail once if they trim such a partition to its end, or reset a group whose consumer uses `assign()`.
 - An open cluster has no handshake, so a new connection's first request can't be dated. It listens only on loopback, and trusts every process there.
-- An event that is appended in the moment between the check and the deletion goes with the stream.
+
+## An event between the check and the deletion
+
+That fix checked, and then acted, so an event that was appended in between went with the stream. Its author had listed this as a limit.
+
+`NewerEvents` now asks again once the stream takes no more appends, or the trim's end is fixed. That costs one more call to each partition. `NewerEventsTest` shows it.

@@ -1,6 +1,9 @@
 package io.shredlog.env;
 
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,6 +22,7 @@ public final class RequestScope {
   private volatile @Nullable Runnable requireWanted;
 
   private volatile boolean changeSent;
+  private volatile Function<List<?>, CompletableFuture<Void>> mayEmpty = _ -> Futures.done();
 
   private RequestScope(Runnable requireWanted) {
     this.requireWanted = requireWanted;
@@ -66,6 +70,20 @@ public final class RequestScope {
     if (requestScope != null) {
       requestScope.changeSent = true;
     }
+  }
+
+  /** Gives the calling task's request a check for {@link #confirmEmptying}. */
+  public static void guardEmptying(Function<List<?>, CompletableFuture<Void>> check) {
+    Objects.requireNonNull(current()).mayEmpty = check;
+  }
+
+  /**
+   * Fails if the request may not delete the events of some partitions after all. Call it once no
+   * further event can be among those.
+   */
+  public static CompletableFuture<Void> confirmEmptying(List<?> partitions) {
+    RequestScope requestScope = current();
+    return requestScope == null ? Futures.done() : requestScope.mayEmpty.apply(partitions);
   }
 
   /** Starts a step that is to be finished whether or not anyone waits for it. */

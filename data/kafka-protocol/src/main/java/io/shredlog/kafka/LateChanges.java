@@ -14,7 +14,7 @@ import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Limits;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
-import io.shredlog.partitions.LastAppends;
+import io.shredlog.partitions.NewerEvents;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
@@ -29,6 +29,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.common.message.DeleteGroupsResponseData;
 import org.apache.kafka.common.message.DeleteRecordsRequestData.DeleteRecordsPartition;
+import org.apache.kafka.common.message.DeleteTopicsResponseData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
@@ -160,18 +161,38 @@ final class LateChanges {
       Request<?> request, Supplier<CompletableFuture<Reply>> work) {
     RequestScopes.Silence silence = request.sender().silence();
     boolean isCommit = request.body() instanceof OffsetCommitRequest;
-    Supplier<CompletableFuture<Reply>> checked =
-        () ->
-            silence == null
-                ? work.get()
-                : isOvertaken(request, silence)
-                    .thenCompose(overtaken -> overtaken ? askAgain(request) : work.get());
     // Commits must keep their order, and only their shard's true leader can make one.
+    Supplier<CompletableFuture<Void>> ready = isCommit ? Futures::done : awake;
     return requestScopes
         .run(
             request.sender(),
-            isCommit ? checked : () -> awake.get().thenCompose(_ -> checked.get()))
+            () ->
+                silence == null
+                    ? ready.get().thenCompose(_ -> work.get())
+                    : afterSilence(request, silence, ready.get(), work))
         .thenApply(reply -> noteOffsets(request, reply));
+  }
+
+  private CompletableFuture<Reply> afterSilence(
+      Request<?> request,
+      RequestScopes.Silence silence,
+      CompletableFuture<Void> ready,
+      Supplier<CompletableFuture<Reply>> work) {
+    var newer = new NewerEvents(node, silence.sinceNanos());
+    return ready
+        .thenCompose(_ -> isOvertaken(request, silence, newer))
+        .thenCompose(overtaken -> overtaken ? askAgain(request) : work.get())
+        .thenApply(
+            reply -> {
+              if (newer.wereSpared()
+                  && reply instanceof Reply.Plain(DeleteTopicsResponseData deleted)) {
+                // librdkafka may report a timeout as a success.
+                deleted.responses().stream()
+                    .filter(topic -> topic.errorCode() == Errors.REQUEST_TIMED_OUT.code())
+                    .forEach(topic -> topic.setErrorCode(Errors.NOT_CONTROLLER.code()));
+              }
+              return reply;
+            });
   }
 
   /**
@@ -186,7 +207,7 @@ final class LateChanges {
   }
 
   private CompletableFuture<Boolean> isOvertaken(
-      Request<?> request, RequestScopes.Silence silence) {
+      Request<?> request, RequestScopes.Silence silence, NewerEvents newer) {
     List<? extends Subject> subjects = subjectsOf(request.body()).toList();
     if (!(request.body() instanceof DeleteTopicsRequest)
         && subjects.stream().noneMatch(Topic.class::isInstance)) {
@@ -203,7 +224,7 @@ final class LateChanges {
               noteStreams();
               return anyChanged(subjects, silence)
                   ? CompletableFuture.completedFuture(true)
-                  : anyAppended(emptiedBy(request.body(), image).toList(), silence);
+                  : newer.existIn(emptiedBy(request.body(), image).toList());
             });
   }
 
@@ -214,21 +235,6 @@ final class LateChanges {
             last ->
                 !silence.equals(last.after)
                     && last.atNanos - silence.sinceNanos() > OWN_WORK_NANOS);
-  }
-
-  /** A partition that doesn't answer may have taken events. */
-  private CompletableFuture<Boolean> anyAppended(
-      List<GroupId> partitions, RequestScopes.Silence silence) {
-    return Futures.all(
-            partitions.stream()
-                .map(
-                    partition ->
-                        LastAppends.nanosSince(node, partition)
-                            .handle(
-                                (age, error) ->
-                                    error != null || age < clock.nanos() - silence.sinceNanos()))
-                .toList())
-        .thenApply(answers -> answers.contains(true));
   }
 
   /** A trim to a given offset takes only events that its sender knew of. */

@@ -71,7 +71,10 @@ record StreamDeletion(
         .thenCompose(_ -> metadata.awaitEnforced().exceptionally(StreamDeletion::notBegun))
         .thenCompose(_ -> guard.check(stream, overrideHolds))
         .thenCompose(_ -> finalOffset.of(stream))
-        .thenCompose(end -> metadata.update(tx -> delete(tx, closing, end)))
+        .thenCompose(
+            end ->
+                RequestScope.confirmEmptying(stream.groups())
+                    .thenCompose(_ -> metadata.update(tx -> delete(tx, closing, end))))
         .exceptionallyCompose(
             error ->
                 RequestScope.regardless(() -> metadata.update(closing::lift))

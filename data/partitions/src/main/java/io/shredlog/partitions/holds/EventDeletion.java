@@ -12,6 +12,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.env.RequestScope;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.LogBounds;
 import io.shredlog.partitions.Partitions;
@@ -111,7 +112,9 @@ public final class EventDeletion {
     GroupId group = stream.group(asked.partition());
     CompletableFuture<Stretch> stretch =
         LogBounds.end(node, group)
-            .thenApply(end -> new Stretch(group, resolve(asked.offset(), end), null));
+            .thenApply(end -> new Stretch(group, resolve(asked.offset(), end), null))
+            .thenCompose(
+                doomed -> RequestScope.confirmEmptying(List.of(group)).thenApply(_ -> doomed));
     if (Boolean.TRUE.equals(asked.keepHeld()) && stream.policy() != null) {
       Releases.require(rows, Release.V0_4, "A trim that keeps held events");
       return stretch.thenCompose(doomed -> drop(PURGE, doomed)).thenApply(Trimmed::new);
