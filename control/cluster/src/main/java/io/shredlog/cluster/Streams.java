@@ -105,6 +105,11 @@ public interface Streams {
   interface DeletionGuard {
     /** Gives whether it had to look at the events, so that further ones would matter too. */
     CompletableFuture<Boolean> check(StreamInfo stream, boolean overrideHolds);
+
+    /** The same, for a change of settings by which the stream keeps less. */
+    default CompletableFuture<Boolean> checkAlteration(StreamInfo stream, boolean overrideHolds) {
+      return check(stream, overrideHolds);
+    }
   }
 
   /** Sets the guard. A node does so before it serves anyone. */

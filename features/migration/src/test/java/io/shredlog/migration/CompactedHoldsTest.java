@@ -9,6 +9,8 @@ import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.Event;
@@ -112,5 +114,16 @@ class CompactedHoldsTest {
 
     table.site.call(EventDeletion.TRIM, new EventDeletion.Trim(STREAM, 0, 4, null, true));
     assertThat(table.read()).map(Event::offset).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aRefusedAlterationNamesItsOwnCommandWhichThenWorks() {
+    var table = new Customers(7, null, "cleanup.policy=delete");
+    table.write(row(1, 0));
+    HoldsTest.hold(table.site, 7, "CASE-7");
+    assertThatThrownBy(() -> table.alter(86_400_000L))
+        .hasMessageContaining("`shredlog stream alter " + STREAM);
+    table.site.call(
+        StreamRoutes.ALTER, new Streams.Alteration(STREAM, null, 86_400_000L, null, null, true));
   }
 }

@@ -102,10 +102,11 @@ public final class StreamCatalog implements Streams {
       throw Refusal.conflict("Stream '" + stream.name() + "' exists already. Choose another name.");
     }
     StreamRule rule = ruleFor(rows, stream);
+    // A restore takes a table as it was, though an earlier release allowed more.
     StreamLimits.requireCleanup(
         rows,
         Objects.requireNonNullElse(stream.topicSettings(), Map.of()),
-        rule.policy(),
+        restoreGuard.isDrill(rows) ? null : rule.policy(),
         policies);
     return rule;
   }
@@ -159,7 +160,8 @@ public final class StreamCatalog implements Streams {
               HoldStamp stamp = HoldStamp.of(image);
               boolean endangers = before.policy() == null && StreamLimits.keepsLess(before, after);
               return (endangers
-                      ? deletionGuard.check(before, Boolean.TRUE.equals(change.overrideHolds()))
+                      ? deletionGuard.checkAlteration(
+                          before, Boolean.TRUE.equals(change.overrideHolds()))
                       : Futures.done())
                   .thenCompose(_ -> health.overview())
                   .thenCompose(
@@ -240,7 +242,8 @@ public final class StreamCatalog implements Streams {
             settings);
     StreamLimits.require(
         after.partitions(), after.retentionMillis(), after.retentionBytes(), settings);
-    StreamLimits.requireCleanup(rows, settings, after.policy(), policies);
+    StreamLimits.requireCleanup(
+        rows, settings, before.compacted() ? null : after.policy(), policies);
     if (after.compacted() && !before.compacted() && before.migrating()) {
       requireSettled(rows, before, "Have it compacted");
     }

@@ -33,8 +33,18 @@ public final class DeletionCheck implements Streams.DeletionGuard {
 
   @Override
   public CompletableFuture<Boolean> check(StreamInfo stream, boolean overrideHolds) {
+    return checkWhole(stream, overrideHolds, "stream delete");
+  }
+
+  @Override
+  public CompletableFuture<Boolean> checkAlteration(StreamInfo stream, boolean overrideHolds) {
+    return checkWhole(stream, overrideHolds, "stream alter");
+  }
+
+  private CompletableFuture<Boolean> checkWhole(
+      StreamInfo stream, boolean overrideHolds, String command) {
     return GuessedKeys.listNoted(node, stream)
-        .thenCompose(_ -> check(stream, whole(stream, null), overrideHolds, "stream delete"));
+        .thenCompose(_ -> check(stream, whole(stream, null), overrideHolds, command));
   }
 
   /** Says whether anyone is held. The command is the one that could override the holds. */
