@@ -146,6 +146,20 @@ class WatchTest {
   }
 
   @Test
+  void anAbortedEventIsMissedByNobody() {
+    var log = migrating(6);
+    var producer = SimProducer.started(log, "job", Duration.ofMinutes(1));
+    for (int round = 0; round < 10; round++) {
+      producer.write(0, event("refund", "a"));
+      producer.end(false);
+      log.append(order("a"));
+      log.read("all", 2L * round);
+      log.world.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(log.alarms()).extracting(Alarm::kind).doesNotContain("consumer-missed-type");
+  }
+
+  @Test
   void lagIsCountedByConsumerAndType() {
     var log = migrating(3);
     log.append(order("a"), event("refund", "a"));

@@ -4,14 +4,17 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.partitions.PartitionState;
+import io.shredlog.partitions.Partitions.FoundOffset;
 import io.shredlog.partitions.fetch.ConsumerProgress;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.policy.KeyRule;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds an entity type that a consumer moves past without being sent. It takes the latest event of
@@ -32,7 +35,21 @@ final class DeliveryCheck {
    */
   private record Sample(long fromOffset, Map<String, Long> offsetByType, long endOffset) {}
 
+  /** An event that a consumer was not sent, and the first that is there from its offset on. */
+  private record Suspect(
+      LocalPartition partition,
+      ConsumerInfo consumer,
+      String type,
+      long offset,
+      CompletableFuture<FoundOffset> found) {
+    Suspect readAgain() {
+      return new Suspect(
+          partition, consumer, type, offset, partition.reads().firstEventFrom(offset));
+    }
+  }
+
   private final Alarms alarms;
+  private List<Suspect> suspects = new ArrayList<>();
   private Map<Key, Sample> earlier = new HashMap<>();
   private Map<Key, Sample> samples = new HashMap<>();
 
@@ -42,6 +59,7 @@ final class DeliveryCheck {
 
   /** Forgets the consumers that the last round did not check. */
   void startRound() {
+    judgeSuspects();
     earlier = samples;
     samples = new HashMap<>();
   }
@@ -72,12 +90,36 @@ final class DeliveryCheck {
             && event.getValue() >= sample.fromOffset()
             && progress.passedUnsent(type, event.getValue())
             && !hidesErasedRows(partition)) {
-          raise(partition, consumer, type, event.getValue());
+          // An event that was aborted, or has been deleted, is sent to nobody.
+          long offset = event.getValue();
+          suspects.add(
+              new Suspect(
+                  partition, consumer, type, offset, partition.reads().firstEventFrom(offset)));
         }
       }
       sample = new Sample(sample.fromOffset(), latest, state.stableEnd());
     }
     samples.put(key, sample);
+  }
+
+  private void judgeSuspects() {
+    List<Suspect> all = suspects;
+    suspects = new ArrayList<>();
+    for (Suspect one : all) {
+      switch (one.found.state()) {
+        case RUNNING -> suspects.add(one);
+        case SUCCESS -> {
+          if (one.found.resultNow().offset() == one.offset) {
+            raise(one.partition, one.consumer, one.type, one.offset);
+          }
+        }
+        case FAILED, CANCELLED -> {
+          if (one.partition.leads()) {
+            suspects.add(one.readAgain());
+          }
+        }
+      }
+    }
   }
 
   private static boolean hidesErasedRows(LocalPartition partition) {
