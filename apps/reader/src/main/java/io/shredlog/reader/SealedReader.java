@@ -8,6 +8,7 @@ import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyBatch.Outcome;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Opening;
+import io.shredlog.sealing.RowMarks;
 import io.shredlog.sealing.UnopenableException;
 import io.shredlog.sealing.lending.Lending;
 import io.shredlog.sealing.lending.Lending.KeyReply;
@@ -115,7 +116,11 @@ public final class SealedReader implements AutoCloseable {
         Event event = opened.event(i);
         var headers = new ArrayList<>(event.headers());
         headers.addAll(given.subList(sealed.headerCount(i), given.size()));
-        result.set(positions[i], withHeaders(event, headers));
+        boolean row = headers.removeIf(header -> header.name().equals(RowMarks.ROW));
+        byte[] key = row && lacksPartOfKey(opened, i) ? null : event.key();
+        result.set(
+            positions[i],
+            new Event(event.offset(), event.timestamp(), key, event.value(), headers));
       }
       return result;
     } catch (UnopenableException e) {
@@ -126,8 +131,10 @@ public final class SealedReader implements AutoCloseable {
     }
   }
 
-  private static Event withHeaders(Event event, List<Event.Header> headers) {
-    return new Event(event.offset(), event.timestamp(), event.key(), event.value(), headers);
+  /** In a table, the rest of such a key could be another row's. */
+  private boolean lacksPartOfKey(EventBatch opened, int event) {
+    return RowMarks.isKeyBroken(opened, event)
+        || (RowMarks.isWithheld(opened, event) && opening.sealsKey(event));
   }
 
   private EventBatch openPatiently() {

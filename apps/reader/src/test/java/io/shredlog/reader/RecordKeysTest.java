@@ -20,7 +20,9 @@ import io.shredlog.sealing.lending.Lending.Renewal;
 import io.shredlog.sealing.lending.Lending.Renewed;
 import io.shredlog.sealing.schema.Schema;
 import io.shredlog.sealing.schema.Type;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -77,23 +79,50 @@ class RecordKeysTest {
     var cluster =
         new Emptied(new StreamRules(policy, hasher, hasher.quarantine("s", 0)).with(_ -> schema));
     byte[] key = HexFormat.of().parseHex("000000000100" + "0a050800120161" + second);
+    Event opened = open(cluster, sealed(cluster, key));
+
+    assertThat(opened.headerText("shredlog-erased")).contains("key:$.m");
+    assertThat(opened.key()).isEqualTo(key);
+    assertThat(opened.value()).isEqualTo(key);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theRestOfAnErasedKeyIsLeftUnlessItIsARows(boolean row) {
+    var policy =
+        Policy.parse(
+            "{version: 2, entities: {e: {clear: ['key:$.shop'], people: [{id: 'key:$.user', owns: [$]}]}}}");
+    var hasher = new PersonHasher(new byte[16]);
+    var cluster = new Emptied(new StreamRules(policy, hasher, hasher.quarantine("s", 0)));
+    Event sealed = sealed(cluster, "{\"shop\":1,\"user\":7}".getBytes(StandardCharsets.UTF_8));
+    var headers = new ArrayList<>(sealed.headers());
+    if (row) {
+      headers.add(new Event.Header("shredlog-row", "true".getBytes(StandardCharsets.UTF_8)));
+    }
+
+    Event opened = open(cluster, new Event(0, 0, sealed.key(), sealed.value(), headers));
+
+    assertThat(opened.keyText()).isEqualTo(row ? null : "{\"shop\":1,\"user\":null}");
+    assertThat(opened.headers()).map(Event.Header::name).doesNotContain("shredlog-row");
+  }
+
+  private static Event sealed(Emptied cluster, byte[] keyAndValue) {
     var plan = new SealPlan();
     var keys = new KeyBatch();
     var sealed = new EventBatch();
-    var sent = EventBatch.of(List.of(new Event(0, 0, key, key, List.of())));
+    var sent = EventBatch.of(List.of(new Event(0, 0, keyAndValue, keyAndValue, List.of())));
     plan.scan(cluster.rules, sent, Form.PRODUCED, keys);
     for (int entry = 0; entry < keys.size(); entry++) {
       keys.setLive(entry, new byte[KeyBatch.KEY_SIZE], 0);
     }
     assertThat(plan.findings()).isEmpty();
     plan.seal(new Random(1), sealed);
+    return sealed.event(0);
+  }
+
+  private static Event open(Emptied cluster, Event sealed) {
     var reader = new SealedReader(cluster, cluster, Duration.ofMillis(200), 10, false);
     reader.renewer().renew();
-
-    Event opened = reader.openEvents(sealed.events()).getFirst();
-
-    assertThat(opened.headerText("shredlog-erased")).contains("key:$.m");
-    assertThat(opened.key()).isEqualTo(key);
-    assertThat(opened.value()).isEqualTo(key);
+    return reader.openEvents(List.of(sealed)).getFirst();
   }
 }

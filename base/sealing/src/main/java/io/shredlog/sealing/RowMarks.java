@@ -3,12 +3,17 @@ package io.shredlog.sealing;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.json.JsonTape;
+import io.shredlog.sealing.policy.CompiledPolicy;
+import java.util.function.IntPredicate;
 
 /**
  * What our headers say of an event as a table's row. They mean something only in an event that has
  * been sealed, opened or masked.
  */
 public final class RowMarks {
+  /** Follows the seal of a table's record whose key is sealed in part, when it is served sealed. */
+  public static final String ROW = CompiledPolicy.RESERVED_PREFIX + "row";
+
   private RowMarks() {}
 
   /** Whether an erasure took any part of its key. */
@@ -31,10 +36,15 @@ public final class RowMarks {
     return isKeyErased(events, event) || isKeyLost(events, event);
   }
 
-  /** Appends the events, with a null for each {@linkplain #isKeyBroken broken} key. */
-  public static void copyWithoutBrokenKeys(EventBatch events, EventBatch out) {
+  /** Whether its reader was not given what is quarantined in it. */
+  public static boolean isWithheld(EventBatch events, int event) {
+    return find(events, event, OwnHeaders.QUARANTINED) >= 0;
+  }
+
+  /** Appends the events, some with a null for their key. */
+  public static void copyWithoutKeys(EventBatch events, IntPredicate keyless, EventBatch out) {
     for (int event = 0; event < events.count(); event++) {
-      if (isKeyBroken(events, event)) {
+      if (keyless.test(event)) {
         Event whole = events.event(event);
         out.add(new Event(whole.offset(), whole.timestamp(), null, whole.value(), whole.headers()));
       } else {

@@ -21,6 +21,7 @@ class KeyRuleTest {
       strings = {
         "a: {clear: [key], people: [{id: $.x, owns: [$.y]}, {id: $.z}]}, b: {clear: [key, $]}",
         "a: " + BY_KEY + ", " + TOMBSTONES,
+        "a: {anonymous: {expire: 30d}, clear: [key], people: [{id: $.user}]}",
         "a: {clear: [key], people: [{id: key:$.id, owns: [$]}]}, no_value: {clear: [key]}",
         "a: {clear: [key:$.shop], people: [{id: key:$.email, kind: email, owns: [$]}]}, no_value: {clear: [key:$.shop], people: [{id: key:$.email, kind: email}]}"
       })
@@ -45,6 +46,7 @@ class KeyRuleTest {
             + TOMBSTONES
             + "|different rules",
         "a: " + BY_KEY + ", no_value: {people: [{id: key, kind: other}]}|different rules",
+        "a: {anonymous: {expire: 30d}, people: [{id: key:$.user}]}, no_value: {anonymous: {expire: 30d}, people: [{id: key:$.user}]}|takes anonymous events",
         "a: {clear: [key, $]}, " + TOMBSTONES + "|tombstone's key is not clear"
       })
   void anyOtherIsRefusedWithTheCause(String entities, String cause) {

@@ -97,7 +97,7 @@ public final class LogService implements Partitions {
   @Override
   public CompletableFuture<List<ProducerView>> producers(PartitionId id) {
     LocalPartition partition = replicas.find(id);
-    return partition == null || !partition.serves()
+    return partition == null || !(partition.serves() || partition.follows())
         ? CompletableFuture.failedFuture(Refusal.notLeader(null))
         : partition.participant().producers();
   }

@@ -27,7 +27,8 @@ public interface Partitions {
   Transactions transactions();
 
   /**
-   * The producers that have lately written to a partition. It fails unless this node leads that.
+   * The producers that have lately written to a partition. It fails unless this node leads that, or
+   * follows its leader.
    */
   CompletableFuture<List<ProducerView>> producers(PartitionId partition);
 

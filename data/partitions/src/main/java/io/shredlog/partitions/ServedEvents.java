@@ -115,7 +115,8 @@ public final class ServedEvents {
     return masked.events();
   }
 
-  private static Event bodyAsSent(Event event) {
+  /** Its key, value and headers, with the names that the producer gave those. */
+  public static Event bodyAsSent(Event event) {
     List<Event.Header> headers =
         event.headers().stream()
             .map(h -> new Event.Header(RENAMED.matcher(h.name()).replaceFirst(""), h.value()))

@@ -544,4 +544,15 @@ class TransactionTest {
         .anyMatch(doubt -> doubt.contains("'job'"));
     assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
   }
+
+  @Test
+  void everyReplicaDescribesTheProducers() {
+    producer.write(0, order("ada"));
+    log.world.runFor(ofSeconds(2));
+    for (int node : LogWorld.NODES) {
+      assertThat(log.world.await(log.partitions(node).producers(new PartitionId("orders", 0))))
+          .map(ProducerView::openFrom)
+          .containsExactly(0L);
+    }
+  }
 }

@@ -28,6 +28,7 @@ import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
@@ -447,5 +448,38 @@ class CompactionTest {
     assertThat(table.leader().files().rewrites()).isZero();
     table.site.cluster.startAll();
     assertThat(table.awaitPass().read()).isEqualTo(table.last());
+  }
+
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = BY_KEY)
+  void kafkajssRetryIsToldFromOtherEventsThoughAPassHasCoveredItsBatch(String policy) {
+    var table = new Customers(26, policy);
+    assertThat(sendAsKafkajs(table, row(1, 0), row(1, 1)).baseOffset()).isZero();
+    table.compact().compact();
+
+    assertThat(sendAsKafkajs(table, row(1, 0), row(1, 1)).baseOffset()).isZero();
+    assertThat(sendAsKafkajs(table, row(2, 0), row(1, 1)).outcome())
+        .isEqualTo(Outcome.OUT_OF_ORDER);
+    if (policy != null) {
+      table.site.erase(ErasureState.KEY_DESTROYED, "1");
+      assertThat(sendAsKafkajs(table, row(1, 0), row(1, 1)).outcome())
+          .as("a guess at erased values")
+          .isEqualTo(Outcome.OUT_OF_ORDER);
+    }
+  }
+
+  private static Appender.Result sendAsKafkajs(Customers table, Event... events) {
+    byte[] bytes =
+        new BatchWriter(Compression.NONE)
+            .addAll(EventBatch.of(Orders.at(0, List.of(events))))
+            .producer(Appender.REUSES_SEQUENCES | 1, (short) 0, 0)
+            .toArray();
+    var batch = new Appender.Batch(new PartitionId(STREAM, 0), ByteBuffer.wrap(bytes));
+    return table
+        .site
+        .world
+        .await(table.site.partitions(table.site.leader(0)).appender().append(List.of(batch)))
+        .getFirst();
   }
 }

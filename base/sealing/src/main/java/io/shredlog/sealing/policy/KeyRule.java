@@ -38,6 +38,11 @@ public final class KeyRule {
                 .formatted(first.name()));
       }
       requireOneOwner(entity);
+      if (entity.anonymousFor() != null) {
+        throw refusal(
+            "the record key is sealed and '%s' takes anonymous events, so a tombstone could expire before the value that it deleted. List `key` as clear in every entity, or drop `anonymous` and give every key an id."
+                .formatted(entity.name()));
+      }
       if (!entity.roles().getFirst().equals(first.roles().getFirst())
           || !isAlike(entity.key(), first.key())) {
         throw refusal(

@@ -36,9 +36,20 @@ record RepeatCheck(LocalPartition partition, Submission batch, AppendPath path) 
     long base = repeat.baseOffset();
     return partition
         .largeEvents()
-        .run(path.env.threads().bulk(), limit -> sameFrom(base, base, limit))
+        .run(path.env.threads().bulk(), limit -> isSame(base, limit))
         .handle((same, error) -> error != null ? unreadable(error) : same ? repeat : Result.REUSED)
         .thenApply(result -> hasExpired(base) && !result.equals(repeat) ? GONE : result);
+  }
+
+  private CompletableFuture<Boolean> isSame(long base, int largestEventBytes) {
+    return path.env
+        .threads()
+        .bulk()
+        .compose(
+            () ->
+                partition.hadBeforeCompaction(base, batch.bytes, largestEventBytes)
+                    ? CompletableFuture.completedFuture(true)
+                    : sameFrom(base, base, largestEventBytes));
   }
 
   private boolean hasExpired(long offset) {

@@ -43,6 +43,7 @@ final class CompactionPass {
       PartitionMachine machine,
       Sequencer sequencer,
       CopyRoom room,
+      CompactedBatches batches,
       LongSupplier ledMillis) {}
 
   private final Office office;
@@ -161,6 +162,9 @@ final class CompactionPass {
     return office
         .room
         .take(() -> bulk.compose(() -> weigh(sieve, round)))
+        .thenComposeAsync(
+            _ -> office.batches.note(office.machine.producers().all(), round.through()),
+            partition.replica().loop())
         .thenComposeAsync(_ -> sieve.sift(round, this::write), bulk)
         .thenApplyAsync(_ -> endOf(sieve, round), bulk)
         .thenCompose(ended -> ifWanted(() -> office.sequencer.propose(ended)));

@@ -13,6 +13,8 @@ import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.compaction.CompactionPause;
 import io.shredlog.partitions.compaction.CompactionRoutes;
 import io.shredlog.partitions.compaction.Sieve;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.policy.KeyRule;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -37,6 +39,8 @@ final class Compactor {
   private static final long LOOK_AT_HOLDS_MILLIS = Duration.ofSeconds(5).toMillis();
   private static final String NO_MEMORY = "Other passes have all of the memory for keys.";
 
+  final CompactedBatches batches;
+
   private final Replicas host;
   private final NodeContext node;
   private final LocalPartition partition;
@@ -55,6 +59,8 @@ final class Compactor {
   private long failingSinceMillis;
   private long retryAtMillis;
   private long lookAtHoldsAtMillis;
+  private PartitionState.@Nullable AttachedPolicy checkedPolicy;
+  private boolean hasAnonymousKeys;
 
   /**
    * The first record for which another may have gone since the last pass ended. Tombstones from
@@ -76,10 +82,17 @@ final class Compactor {
     bulk = node.env().threads().bulk();
     schedule = new CompactionSchedule(host.layout.segmentBytes(), this::ledMillis);
     CompactionState inherited = machine.applied().compaction();
+    batches = new CompactedBatches(node.env(), partition);
     dirtAge = new DirtAge(partition, inherited.dirt());
     office =
         new CompactionPass.Office(
-            host, partition, machine, sequencer, new CopyRoom(host, partition), this::ledMillis);
+            host,
+            partition,
+            machine,
+            sequencer,
+            new CopyRoom(host, partition),
+            batches,
+            this::ledMillis);
     firstSuperseder = inherited.pass() == null ? Long.MAX_VALUE : inherited.mapFrom();
     electedAtNanos = node.env().clock().nanos();
     ledBeforeMillis = inherited.ledMillis();
@@ -110,6 +123,9 @@ final class Compactor {
 
   /** Does the pass that has begun or is due, if any. */
   Optional<CompletableFuture<?>> tick(StreamInfo stream, long nowMillis) {
+    if (stream.compacted()) {
+      warnOfAnonymousKeys(stream);
+    }
     if (!stream.compacted()
         || (failure != null && ledMillis() < retryAtMillis)
         || CompactionPass.standsStill(node, stream, nowMillis)) {
@@ -129,6 +145,24 @@ final class Compactor {
         beginning
             .thenComposeAsync(_ -> pass(stream, cleanup, nowMillis), loop)
             .whenCompleteAsync((_, error) -> report(stream, error), loop));
+  }
+
+  /** Release 0.4.0 let a table have such a policy. */
+  private void warnOfAnonymousKeys(StreamInfo stream) {
+    PartitionState.AttachedPolicy attached = partition.state().policy();
+    if (attached != null && !attached.equals(checkedPolicy)) {
+      Policy policy = Policy.parse(attached.text());
+      hasAnonymousKeys = !policy.anonymous().isEmpty() && KeyRule.sealsKeys(policy.compiled());
+      checkedPolicy = attached;
+    }
+    if (hasAnonymousKeys) {
+      node.alarms()
+          .raise(
+              Alarm.of(
+                      "table-anonymous",
+                      "The table has sealed keys and takes anonymous events, so a deleted row can come back when its tombstone expires. Run `shredlog stream compact`, and then migrate it to a policy with clear keys, or without `anonymous`.")
+                  .onStream(stream.name()));
+    }
   }
 
   /** Begins a pass once the holds are no longer those for which the last one kept records. */

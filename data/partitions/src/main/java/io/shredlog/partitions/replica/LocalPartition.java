@@ -27,6 +27,7 @@ import io.shredlog.partitions.View;
 import io.shredlog.partitions.ViewPage;
 import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.Replica;
+import io.shredlog.raft.Standing;
 import io.shredlog.raft.Succession;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
@@ -34,6 +35,7 @@ import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.policy.Amendment;
 import io.shredlog.segmentlog.SegmentLog;
 import io.shredlog.segmentlog.Span;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -239,6 +241,19 @@ public final class LocalPartition implements Partition {
   /** Whether this replica believes that it leads. */
   public boolean leads() {
     return leadership != null;
+  }
+
+  /** Whether this replica is sound, and knows of another that leads. */
+  public boolean follows() {
+    var status = replica().status();
+    return !leads() && status.leader() != null && status.standing() == Standing.SOUND;
+  }
+
+  /** See {@link CompactedBatches#had}. */
+  public boolean hadBeforeCompaction(long baseOffset, ByteBuffer batch, int largestEventBytes) {
+    Leadership leader = leadership;
+    return leader != null
+        && leader.trimmer.compactor.batches.had(baseOffset, batch, largestEventBytes);
   }
 
   /**

@@ -87,6 +87,8 @@ final class PageMaker {
   /** In a table's page, the rows that still have someone's values. */
   private final BitSet ownedRows = new BitSet();
 
+  private final PartialKeys partialKeys = new PartialKeys();
+
   private EventPage page = own;
   private Form form = Form.PRODUCED;
   private boolean serving;
@@ -132,7 +134,7 @@ final class PageMaker {
                   marked
                       && table
                       && IntStream.range(0, rows.count())
-                          .anyMatch(row -> RowMarks.isKeyBroken(rows, row));
+                          .anyMatch(row -> partialKeys.lacksPart(rows, row));
               if (brokenKeys) {
                 own.remove(row -> !ownedRows.get(row) && RowMarks.isKeyBroken(rows, row));
               }
@@ -140,12 +142,16 @@ final class PageMaker {
                 own.swap();
               }
               if (brokenKeys) {
-                RowMarks.copyWithoutBrokenKeys(own.events(), own.spare());
+                RowMarks.copyWithoutKeys(
+                    own.events(), row -> partialKeys.lacksPart(own.events(), row), own.spare());
                 own.swap();
               }
               if (marked && EmptiedHeaders.needed(own.events())) {
                 EmptiedHeaders.copy(own.events(), own.spare());
                 own.swap();
+              }
+              if (table && form == Form.SEALED && !marked) {
+                PartialKeys.markForLibrary(own, opening, people);
               }
               return own.encode(order.offset());
             });
@@ -160,6 +166,7 @@ final class PageMaker {
     serving = forConsumer;
     servingTable = table;
     ownedRows.clear();
+    partialKeys.clear();
 
     page = into;
     storedTypes.use(order.typing());
@@ -183,6 +190,9 @@ final class PageMaker {
               });
     }
     opening.collect(page.events(), people.clear());
+    if (table) {
+      partialKeys.noteSealed(page.events(), opening);
+    }
     return withKeys(order, Keys.Need.FIND, ticket -> open(order, ticket));
   }
 
@@ -296,8 +306,12 @@ final class PageMaker {
             page.swap();
           }
           if (order.view().masking() == View.Masking.AND_QUARANTINED) {
-            Withholding.withholdFindings(plan, page.events(), page.spare());
+            EventBatch masked = page.events();
+            Withholding.withholdFindings(plan, masked, page.spare());
             page.swap();
+            if (servingTable) {
+              partialKeys.noteWithheld(masked, page.events());
+            }
           }
           ErasureGuard both = opened == null ? ticket : new BothGuards(opened, ticket);
           return finish(plan::type, guard.apply(both));
