@@ -363,10 +363,9 @@ class Checker:
         outages = [(at, min((when for when, _ in self.rows["mended"] if when > at), default=NEVER)) for at, _, names in self.rows["fault"]
                    if any(sum(bool(re.fullmatch(rf"{role}-\d+", str(name))) for name in names) > 1 for role in ("node", "keeper"))]
         for at, began, found, output in self.rows["backup"]:
-            overtaken = [f"Stream '{op['stream']}' began a migration" for op in self.ops["migrate/readers"] if op.began < at and began < op.over and not op.refused]
             if found:
                 self.counts["backups"] += 1
-            elif BACKUP_REFUSED.search(output) or any(words in output for words in overtaken):
+            elif BACKUP_REFUSED.search(output):
                 self.counts["backups rightly refused"] += 1
             elif UNAVAILABLE.search(output) and any(start < at and began < end for start, end in outages):
                 self.counts["backups that an outage failed"] += 1

@@ -1,5 +1,6 @@
 package io.shredlog.backup;
 
+import io.shredlog.keeper.ErasureState;
 import static io.shredlog.backup.Site.POLICY;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
@@ -450,4 +451,19 @@ class BackupTest {
     assertThat(List.of(state.startOffset(), state.appendedEnd())).containsExactly(1L, 2L);
     assertThat(drill.node().metadata().image().all(StreamInfo.TABLE)).hasSize(1);
   }
+
+@Test
+void aBackupThatAMigrationOvertakesIsRevokedAndBegunAgain() {
+Site owner = Site.owner(40, null).visit("ada", "ben");
+
+BackupInfo made = owner.backUp(store, BackupRoutes.BOUNDS, () -> {
+owner.migrate(Site.POLICY, Step.READERS, Step.WRITERS);
+owner.visit("cat");
+}).backup();
+
+assertThat(made.plaintext()).isEmpty();
+assertThat(owner.backups().getFirst().state()).isEqualTo(BackupInfo.State.REVOKED);
+owner.erase("ada", ErasureState.ERASED);
+assertThat(owner.attached().restore(store).names()).containsExactly("null", "BEN", "CAT");
+}
 }

@@ -1,5 +1,6 @@
 package io.shredlog.backup;
 
+import io.shredlog.backup.api.BackupInfo;
 import static io.shredlog.backup.Site.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -209,10 +210,11 @@ class CompactedBackupTest {
   }
 
   @Test
-  void aBackupThatStallsUntilAPassOvertakesItFails() {
+  void aBackupThatStallsUntilAPassOvertakesItBeginsAgain() {
     Site owner = table(3, Site.POLICY);
-    assertThatThrownBy(() -> backUpBesideAPass(owner, Duration.ofMinutes(6)))
-        .hasMessageContaining("compacted during the backup");
+    backUpBesideAPass(owner, Duration.ofMinutes(6));
+assertThat(owner.backups()).extracting(BackupInfo::state).containsExactly(BackupInfo.State.REVOKED, BackupInfo.State.COMPLETE);
+assertThat(namesIn(owner.attached().restore(store))).containsExactly("B");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.shredlog.backup;
 
+import io.shredlog.backup.api.BackupInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -495,23 +496,10 @@ class EarlierBackupsTest {
   @Test
   void aBackupThatBeganAsSoundTakesNoGuessedKey() {
     Site owner = guessing(20);
-    var overtaken =
-        new AdminCalls() {
-          @Override
-          public <Q, R> R call(Route<Q, R> route, Q request) {
-            R reply = owner.call(route, request);
-            if (route.equals(BackupRoutes.BEGIN)) {
-              appendGuessedKey(owner);
-            }
-            return reply;
-          }
-        };
 
-    assertThatThrownBy(
-            () -> new BackupJob(overtaken, new Repository(store), owner).run(List.of(), false))
-        .hasMessageContaining("Run it again");
+    String again = owner.backUp(store, BackupRoutes.BOUNDS, () -> appendGuessedKey(owner)).backup().id();
 
-    String again = owner.backUp(store).backup().id();
+    assertThat(owner.backups().getFirst().state()).isEqualTo(BackupInfo.State.REVOKED);
     assertThat(search(owner).due()).containsExactly(again);
   }
 

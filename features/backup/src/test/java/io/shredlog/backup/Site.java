@@ -1,5 +1,6 @@
 package io.shredlog.backup;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static io.shredlog.env.Nothing.NOTHING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -408,7 +409,22 @@ final class Site implements AdminCalls, JobHost {
     return new BackupJob(this, new Repository(store), this).run(List.of(skip), false);
   }
 
-  List<BackupInfo> backups() {
+  /** Takes a backup, and does something once just before it first makes that call. */
+BackupJob.Result backUp(MemoryStore store, Route<?, ?> before, Runnable meanwhile) {
+var due = new AtomicBoolean(true);
+var calls = new AdminCalls() {
+@Override
+public <Q, R> R call(Route<Q, R> route, Q request) {
+if (route.equals(before) && due.getAndSet(false)) {
+meanwhile.run();
+}
+return Site.this.call(route, request);
+}
+};
+return new BackupJob(calls, new Repository(store), this).run(List.of(), false);
+}
+
+List<BackupInfo> backups() {
     return List.of(call(BackupRoutes.LIST, NOTHING));
   }
 
@@ -693,8 +709,12 @@ final class Site implements AdminCalls, JobHost {
   }
 
   int leader() {
-    eventually("the partition has a leader", () -> logNodes().stream().anyMatch(this::leads));
-    return logNodes().stream().filter(this::leads).findAny().orElseThrow();
+return leader(PARTITION);
+}
+
+int leader(PartitionId partition) {
+eventually("the partition has a leader", () -> logNodes().stream().anyMatch(node -> leads(node, partition)));
+return logNodes().stream().filter(node -> leads(node, partition)).findAny().orElseThrow();
   }
 
   /** Asks the partition's leader to hand over, and says whether that node leads already. */
@@ -707,8 +727,11 @@ final class Site implements AdminCalls, JobHost {
   }
 
   boolean leads(int node) {
-    return cluster.joined(node)
-        && services(node).partitions.find(PARTITION).stream()
+return leads(node, PARTITION);
+}
+
+private boolean leads(int node, PartitionId partition) {
+return cluster.joined(node) && services(node).partitions.find(partition).stream()
             .anyMatch(p -> p.replica().hasLeaderLease());
   }
 }

@@ -1,5 +1,10 @@
 package io.shredlog.backup;
 
+import io.shredlog.backup.api.BackupRoutes;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.HashMap;
+import java.util.Map;
+import io.shredlog.cluster.Streams;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -50,7 +55,7 @@ class WholeTransactionsTest {
     private final Caller caller;
     private Transactions coordinator;
     private ProducerEpoch epoch;
-    private int sequence;
+    private final Map<PartitionId, Integer> sent = new HashMap<>();
 
     Writer(Site site) {
       this(site, "job");
@@ -78,27 +83,29 @@ class WholeTransactionsTest {
     }
 
     Writer write(String value) {
+return write(Site.PARTITION, value);
+}
+
+Writer write(PartitionId partition, String value) {
       Image image = site.node().metadata().image();
       assertThat(
               site.world.await(
                   coordinator.add(
                       id,
                       epoch,
-                      Placement.of(image, StreamInfo.require(image, Site.STREAM)),
+                      Placement.of(image, StreamInfo.require(image, partition.stream())),
                       caller)))
           .isEqualTo(Verdict.OK);
       var bytes =
           new BatchWriter(Compression.NONE)
               .addAll(EventBatch.of(List.of(Event.of(0, null, value))))
-              .producer(epoch.id(), epoch.epoch(), sequence++)
+              .producer(epoch.id(), epoch.epoch(), sent.merge(partition, 1, Integer::sum) - 1)
               .buffer();
-      var batch = new Appender.Batch(new PartitionId(Site.STREAM, 0), bytes, null, id);
+      var batch = new Appender.Batch(partition, bytes, null, id);
       assertThat(
               site.world
                   .await(
-                      site.services(site.leader())
-                          .partitions()
-                          .appender()
+                      site.services(site.leader(partition)).partitions().appender()
                           .append(List.of(batch), true))
                   .getFirst()
                   .outcome())
@@ -142,7 +149,37 @@ class WholeTransactionsTest {
         .isEqualTo(next ? List.of("ADA", "BEA", "CY", "DEE") : List.of("ADA", "CY"));
   }
 
-  @Test
+  @ParameterizedTest
+@CsvSource({"visits, 2", "credits, 0"})
+void aBackupHasAllOfOneThatWroteToAPartitionMadeAsItBegan(String stream, int index) {
+Site owner = Site.owner(12, null);
+var writer = new Writer(owner);
+var added = new PartitionId(stream, index);
+
+owner.backUp(store, BackupRoutes.MOMENT, () -> {
+if (stream.equals(Site.STREAM)) {
+owner.call(StreamRoutes.ALTER, new Streams.Alteration(stream, 3, null, null, null, null));
+} else {
+owner.call(StreamRoutes.CREATE, new Streams.NewStream(stream, 1, StreamInfo.Contents.PLAINTEXT, null, 0, 0));
+}
+writer.visit("debit").write(added, "credit").end(true);
+});
+
+Site drill = owner.attached().restore(store);
+assertThat(namesIn(drill)).containsExactly("DEBIT");
+assertThat(drill.services(drill.leader(added)).partitions().find(added).orElseThrow().state().stableEnd()).isEqualTo(1);
+}
+
+@Test
+void aBackupBeginsAgainIfTheFirstOneComesMeanwhile() {
+Site owner = Site.owner(13, null).visit("ada");
+
+owner.backUp(store, BackupRoutes.EVENTS, () -> new Writer(owner).visit("bea").end(true));
+
+assertThat(namesIn(owner.attached().restore(store))).containsExactly("ADA", "BEA");
+}
+
+@Test
   void oneMaySpanTheMarkerAndAbortedPlaintextIsScrubbedThoughItIsBroken() {
     Site owner = Site.owner(2, null).visit("ada");
     Writer writer =

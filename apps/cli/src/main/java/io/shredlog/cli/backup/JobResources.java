@@ -61,7 +61,9 @@ final class JobResources implements JobHost {
       return Futures.all(results).join();
     } catch (CompletionException e) {
       throw failure.get() instanceof RuntimeException first ? first : e;
-    }
+    } finally {
+failure.set(null);
+}
   }
 
   @Override

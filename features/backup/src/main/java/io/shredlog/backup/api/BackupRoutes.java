@@ -1,5 +1,6 @@
 package io.shredlog.backup.api;
 
+import io.shredlog.env.Refusal;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.backup.api.Manifest.Outline;
 import io.shredlog.backup.api.Manifest.SavedStream;
@@ -27,7 +28,9 @@ public final class BackupRoutes {
   /** What a backup's id looks like: the time in UTC, and a few random digits. */
   public static final String ID_PATTERN = "\\d{8}-\\d{6}-[0-9a-f]{7}";
 
-  /** Asks for an id that sorts after another, the last at the destination. */
+  private static final String OVERTAKEN = " Run it again.";
+
+/** Asks for an id that sorts after another, the last at the destination. */
   public record NewId(@Nullable String after) {}
 
   /**
@@ -80,10 +83,20 @@ public final class BackupRoutes {
    *
    * @param needed false, with nothing else, if it has never had a transaction
    * @param cuts each partition, by its stream's id. A stream that has been deleted is left out.
+   * @param streams every one that a transaction may have written to by then, asked about or not
    */
   public record Moment(
-      boolean needed, Map<String, List<LogCut>> cuts, List<OffsetRoutes.Committed> offsets) {
-    public @Nullable LogCut cutOf(Place place) {
+      boolean needed, Map<String, List<LogCut>> cuts, List<OffsetRoutes.Committed> offsets, List<Shape> streams) {
+public static final Moment NOT_NEEDED = new Moment(false, Map.of(), List.of(), List.of());
+
+public record Shape(String name, String id, int partitions) {}
+
+/** Releases before 0.5.0 list no streams. */
+public Moment {
+streams = Objects.requireNonNullElse(streams, List.of());
+}
+
+public @Nullable LogCut cutOf(Place place) {
       List<LogCut> ofStream = cuts.get(place.stream().info().id());
       return ofStream == null ? null : ofStream.get(place.partition());
     }
@@ -257,4 +270,14 @@ public final class BackupRoutes {
           BackupInfo.class);
 
   private BackupRoutes() {}
+
+/** Says that the cluster has changed under a backup, in a way that a new one would not mind. */
+public static Refusal overtaken(String how) {
+return Refusal.conflict(how + OVERTAKEN);
+}
+
+/** Whether it is such a refusal, from a node of any release. */
+public static boolean isOvertaken(Refusal refusal) {
+return refusal.kind() == Refusal.Kind.CONFLICT && String.valueOf(refusal.getMessage()).endsWith(OVERTAKEN);
+}
 }

@@ -1,5 +1,7 @@
 package io.shredlog.backup.api;
 
+import java.util.stream.Collectors;
+import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
@@ -79,7 +81,7 @@ public record Manifest(
     /** With only those of its streams, and their offsets among these. */
     public Outline withOnly(List<SavedStream> kept, List<Committed> committed) {
       List<String> ids = kept.stream().map(stream -> stream.info.id()).toList();
-      List<String> names = kept.stream().map(stream -> stream.info.name()).toList();
+      Map<String, Integer> partitions = kept.stream().map(SavedStream::info).collect(Collectors.toMap(StreamInfo::name, StreamInfo::partitions));
       return new Outline(
           id,
           createdAtMillis,
@@ -89,7 +91,7 @@ public record Manifest(
           keyShards,
           kept,
           consumers.stream().filter(consumer -> ids.contains(consumer.streamId())).toList(),
-          committed.stream().filter(offset -> names.contains(offset.stream())).toList(),
+          committed.stream().filter(offset -> offset.partition() < partitions.getOrDefault(offset.stream(), 0)).toList(),
           skipped,
           recipients);
     }

@@ -1,5 +1,7 @@
 package io.shredlog.backup.client;
 
+import java.util.stream.Collectors;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
@@ -40,7 +42,7 @@ public final class BackupJob {
   static final int ROWS_PER_CHUNK = 1 << 16;
 
   private static final int SHARED_AT_ONCE = 10_000;
-  private static final Moment NO_MOMENT = new Moment(false, Map.of(), List.of());
+  private static final int MOST_TRIES = 4;
 
   /** How often a partition's end moves on, when retention overtakes its copy. */
   private static final int MOST_EXTENSIONS = 3;
@@ -59,7 +61,7 @@ public final class BackupJob {
   private final Set<String> intact = new HashSet<>();
   private final Set<String> deletedStreams = ConcurrentHashMap.newKeySet();
   private @Nullable Manifest parent;
-  private Moment moment = NO_MOMENT;
+  private Moment moment = Moment.NOT_NEEDED;
 
   public BackupJob(AdminCalls admin, Repository repository, JobHost host) {
     this.admin = admin;
@@ -69,7 +71,7 @@ public final class BackupJob {
 
   /**
    * Backs up every stream but those named. One that fails is revoked, so that no erasure waits for
-   * whatever it had written.
+   * whatever it had written. It begins again, a few times, if the cluster has changed under it.
    *
    * @param full whether to share nothing with earlier backups
    */
@@ -80,6 +82,19 @@ public final class BackupJob {
       intact.addAll(repository.intact(parent.chunks(), host));
     }
     var wanted = new BackupRoutes.NewId(earlier.isEmpty() ? null : earlier.getLast());
+for (int tries = 1; ; tries++) {
+try {
+return attempt(wanted, skipStreams);
+} catch (Refusal failure) {
+if (tries == MOST_TRIES || !BackupRoutes.isOvertaken(failure)) {
+throw failure;
+}
+}
+}
+}
+
+private Result attempt(BackupRoutes.NewId wanted, List<String> skipStreams) {
+newBytes.set(0);
     String id = admin.call(BackupRoutes.NEW_ID, wanted).backup();
     var begin =
         new BackupRoutes.Begin(
@@ -157,6 +172,7 @@ public final class BackupJob {
     List<Bounds> bounds =
         host.all(places.stream().<Supplier<Bounds>>map(place -> () -> boundsOf(place)).toList());
     moment = momentOf(outline.streams());
+requireEveryPartition(outline);
     var tasks = new ArrayList<Supplier<Run>>();
     long missing = 0;
     for (int i = 0; i < places.size(); i++) {
@@ -172,8 +188,8 @@ public final class BackupJob {
     host.stage("Copying events", missing);
     var runs = host.all(tasks).iterator();
     if (!moment.needed() && momentOf(List.of()).needed()) {
-      throw Refusal.conflict(
-          "The cluster had its first transaction during the backup. Run it again.");
+      throw BackupRoutes.overtaken(
+          "The cluster had its first transaction during the backup.");
     }
     var byStream = new ArrayList<List<Run>>();
     for (SavedStream stream : outline.streams()) {
@@ -185,15 +201,25 @@ public final class BackupJob {
     return byStream;
   }
 
-  /**
+  /** A transaction may have written to one that was made after the outline. */
+private void requireEveryPartition(Outline outline) {
+Map<String, Integer> listed = outline.streams().stream().map(SavedStream::info).collect(Collectors.toMap(StreamInfo::id, StreamInfo::partitions));
+for (Moment.Shape stream : moment.streams()) {
+if (stream.partitions() > listed.getOrDefault(stream.id(), 0) && !outline.skipped().contains(stream.name())) {
+throw BackupRoutes.overtaken("Stream '%s' was made, or given partitions, as the backup began.".formatted(stream.name()));
+}
+}
+}
+
+/**
    * A pass may have dropped a row for a record past the copy's end, or a copied row's tombstone.
    */
   private Run unlessCompacted(Place place, Bounds first, Run shared, Run copied) {
     if (copied.end() > shared.end()
         && !Objects.equals(boundsOf(place).rewrites(), first.rewrites())
         && survives(place.stream())) {
-      throw Refusal.conflict(
-          "Stream '%s' was compacted during the backup. Run it again."
+      throw BackupRoutes.overtaken(
+          "Stream '%s' was compacted during the backup."
               .formatted(place.stream().info().name()));
     }
     return copied;
@@ -214,7 +240,7 @@ public final class BackupJob {
       if (refusal.kind() != Refusal.Kind.NOT_FOUND) {
         throw refusal;
       }
-      return NO_MOMENT;
+      return Moment.NOT_NEEDED;
     }
   }
 
@@ -371,7 +397,7 @@ public final class BackupJob {
 
   private Chunk write(long from, long to, byte[] bytes) {
     if (to <= from) {
-      throw Refusal.conflict("A partition lost events during the backup. Run it again.");
+      throw BackupRoutes.overtaken("A partition lost events during the backup.");
     }
     newBytes.addAndGet(bytes.length);
     return repository.write(from, to, bytes);

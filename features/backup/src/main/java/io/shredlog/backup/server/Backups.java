@@ -120,8 +120,8 @@ final class Backups {
                 Begun begun = catalogue.require(finish.backup());
                 catalogue.requireOpen(begun.backup());
                 if (begun.epoch() != identity.epoch()) {
-                  throw Refusal.conflict(
-                      "Key shards were recovered during the backup. Run it again.");
+                  throw BackupRoutes.overtaken(
+                      "Key shards were recovered during the backup.");
                 }
               }
             })

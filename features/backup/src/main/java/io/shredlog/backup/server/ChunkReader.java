@@ -2,6 +2,7 @@ package io.shredlog.backup.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.Manifest.Assigned;
@@ -82,8 +83,8 @@ final class ChunkReader {
               if (cut != null
                   && Math.min(events.to(), partition.state().inPlaceFrom())
                       > Math.max(offset, cut.stableEnd())) {
-                throw Refusal.conflict(
-                    "Stream '%s' was retired or trimmed during the backup. Run it again."
+                throw BackupRoutes.overtaken(
+                    "Stream '%s' was retired or trimmed during the backup."
                         .formatted(stream.name()));
               }
               return events;
@@ -106,8 +107,8 @@ final class ChunkReader {
       throw Refusal.unavailable("The stream's policy is still being attached. Try again.");
     }
     if (offset < state.startOffset()) {
-      throw Refusal.conflict(
-          "Retention deleted events of '%s' before the backup reached them. Run it again."
+      throw BackupRoutes.overtaken(
+          "Retention deleted events of '%s' before the backup reached them."
               .formatted(stream.name()));
     }
     boolean stored =
@@ -192,8 +193,8 @@ final class ChunkReader {
   }
 
   static Refusal changed(StreamInfo stream) {
-    return Refusal.conflict(
-        "Stream '%s' began a migration during the backup. Run it again.".formatted(stream.name()));
+    return BackupRoutes.overtaken(
+        "Stream '%s' began a migration during the backup.".formatted(stream.name()));
   }
 
   private static Events copy(

@@ -1,5 +1,6 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
@@ -163,8 +164,8 @@ final class PartitionCalls {
         .thenAccept(
             rows -> {
               if (GuessedKeys.areInDoubt(rows, requireIn(rows, then))) {
-                throw Refusal.conflict(
-                    "Stream '%s' got its first record key that looks framed during the backup. Run it again."
+                throw BackupRoutes.overtaken(
+                    "Stream '%s' got its first record key that looks framed during the backup."
                         .formatted(then.name()));
               }
             });

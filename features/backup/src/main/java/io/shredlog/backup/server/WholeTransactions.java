@@ -1,5 +1,7 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.cluster.Rows;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shredlog.backup.api.BackupRoutes;
@@ -41,45 +43,34 @@ record WholeTransactions(NodeContext node, Partitions partitions) {
               Replica<?> replica = partition.replica();
               return replica.confirmLeadership().thenCompose(_ -> partition.cut());
             });
-    node.admin()
-        .serve(
-            BackupRoutes.MOMENT,
-            (principal, asked) ->
-                node.metadata()
-                    .latest()
-                    .thenCompose(
-                        rows ->
-                            TransactionShards.exist(rows)
-                                ? PausedCommits.during(
-                                    node,
-                                    () ->
-                                        look(
-                                            principal,
-                                            asked.streamIds().stream()
-                                                .distinct()
-                                                .flatMap(
-                                                    id ->
-                                                        Stream.ofNullable(
-                                                            StreamInfo.withId(rows, id)))
-                                                .toList()))
-                                : completedFuture(new Moment(false, Map.of(), List.of()))));
+    node.admin().serve(BackupRoutes.MOMENT, (principal, asked) -> node.metadata().latest().thenCompose(rows -> find(principal, asked, rows)));
+  }
+
+  private CompletableFuture<Moment> find(String principal, BackupRoutes.OfStreams asked, Rows rows) {
+    Set<String> ids = Set.copyOf(asked.streamIds());
+    List<StreamInfo> streams = rows.all(StreamInfo.TABLE).stream().filter(stream -> ids.contains(stream.id())).toList();
+    return TransactionShards.exist(rows)
+        ? PausedCommits.during(node, () -> look(principal, streams))
+        : completedFuture(Moment.NOT_NEEDED);
   }
 
   /** The offsets come first, since a consumer outside any transaction goes on committing. */
   private CompletableFuture<Moment> look(String principal, List<StreamInfo> streams) {
+    var rows = node.metadata().latest();
     return node.admin()
         .call(principal, OffsetRoutes.LIST, Nothing.NOTHING)
         .thenCompose(
             offsets ->
                 Futures.all(streams.stream().map(this::cutsOf).toList())
-                    .thenApply(
-                        cuts ->
-                            new Moment(
-                                true,
-                                cuts.stream()
-                                    .collect(
-                                        Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)),
-                                List.of(offsets))));
+                    .thenApply(cuts -> cuts.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)))
+                    .thenCombine(rows, (cuts, now) -> new Moment(true, cuts, List.of(offsets), writable(now))));
+  }
+
+  private List<Moment.Shape> writable(Rows rows) {
+    return rows.all(StreamInfo.TABLE).stream()
+        .filter(stream -> Backups.worthSaving(stream) && !node.streams().isMirror(rows, stream.name()))
+        .map(stream -> new Moment.Shape(stream.name(), stream.id(), stream.partitions()))
+        .toList();
   }
 
   private CompletableFuture<Map.Entry<String, List<LogCut>>> cutsOf(StreamInfo stream) {
