@@ -88,6 +88,7 @@ public final class SealPlan {
   private @Nullable StreamRules rules;
   private @Nullable Attribution attribution;
   private @Nullable IntPredicate sealedStarts;
+  private Map<Long, KeyId> daysByOffset = Map.of();
   private EventBatch events = new EventBatch();
   private KeyBatch keys = new KeyBatch();
   private Form form = Form.PRODUCED;
@@ -145,6 +146,12 @@ public final class SealPlan {
     verdicts.quarantinedUnder = keysByOffset;
     return this;
   }
+
+/** From now on, anonymous events at these offsets get these keys, in place of today's. */
+public SealPlan keepingDays(Map<Long, KeyId> keysByOffset) {
+daysByOffset = keysByOffset;
+return this;
+}
 
   /**
    * From now on, an empty value with no id is personal if it starts at one of these places, and not
@@ -264,6 +271,7 @@ public final class SealPlan {
     long offset = events.offset(event);
     List<KeyId> owners = rules().assigned().ownersAt(offset);
     found.isAssigned = !owners.isEmpty();
+found.earlierDay = daysByOffset.isEmpty() ? null : daysByOffset.get(offset);
     found.attribute(events, event, form, holes);
     types.add(found.type());
     if (owners.isEmpty() && found.drifted) {
@@ -380,7 +388,8 @@ public final class SealPlan {
       holes.truncate(editedFrom);
       Objects.requireNonNull(attribution).isAssigned =
           !rules().assigned().ownersAt(events.offset(event)).isEmpty();
-      attribution.attribute(events, event, form, holes);
+      attribution.earlierDay = daysByOffset.get(events.offset(event));
+attribution.attribute(events, event, form, holes);
       attribution.release();
       verdicts.settleOwners(event, holes, editedFrom);
       editedTo = holes.size();

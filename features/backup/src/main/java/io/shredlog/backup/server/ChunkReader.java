@@ -123,9 +123,9 @@ final class ChunkReader {
     long end =
         stored || state.generation() < generation
             ? last
-            : Math.min(last, state.boundary(generation));
-    var quarantine =
-        new StoredQuarantine(
+            : Math.min(Math.min(last, state.boundary(generation)), partition.history().rangeEnd(generation, offset));
+boolean isSealed = stored || (hasAnonymous(partition) && partition.history().sealedBy(generation, offset) > 0);
+var nobodys = new NobodysKeys(
             source, generation, quarantines.currentKey(stream.id()), largestEventBytes);
     return source
         .readPlaintext(
@@ -133,8 +133,7 @@ final class ChunkReader {
         .thenCompose(
             page -> {
               var events = new StoredEvents(page, offset, Long.MAX_VALUE, largestEventBytes);
-              return quarantine
-                  .between(offset, stored ? page.endOffset() : offset, env.threads().bulk())
+              return nobodys.between(offset, isSealed ? page.endOffset() : offset, env.threads().bulk())
                   .thenComposeAsync(
                       kept -> seal(partition, stream, offset, events, stored, kept),
                       env.threads().bulk());
@@ -176,7 +175,9 @@ final class ChunkReader {
                     Terms.recoveries(partition.replica().status().term()),
                     partition.assignedOffsets(),
                     policy == null ? "" : policy.version() + policy.text())
-            + (rewrites == 0 ? "" : " " + rewrites);
+            + (rewrites == 0 ? "" : " " + rewrites)
+// Release 0.4.0 gave some anonymous events the backup's day, so none of its chunks is shared.
++ (hasAnonymous(partition) ? " with their days" : "");
     List<Assigned> assigned =
         partition.assignedOffsets().stream()
             .map(at -> new Assigned(at, partition.assignedTo(at).stream().map(KeyId::hex).toList()))
@@ -192,7 +193,12 @@ final class ChunkReader {
         rewrites == 0 ? null : rewrites);
   }
 
-  static Refusal changed(StreamInfo stream) {
+  private static boolean hasAnonymous(Partition partition) {
+PartitionState.AttachedPolicy policy = partition.state().policy();
+return policy != null && !partition.rules(policy).policy().anonymous().isEmpty();
+}
+
+static Refusal changed(StreamInfo stream) {
     return BackupRoutes.overtaken(
         "Stream '%s' began a migration during the backup.".formatted(stream.name()));
   }
@@ -265,7 +271,7 @@ final class ChunkReader {
       long offset,
       StoredEvents source,
       boolean stored,
-      Map<Long, KeyId> quarantined) {
+      NobodysKeys.Found kept) {
     PartitionState.AttachedPolicy policy = partition.state().policy();
     if (policy == null || policy.generation() != stream.newestGeneration()) {
       throw changed(stream);
@@ -279,10 +285,10 @@ final class ChunkReader {
                 metadata.image(), keys, stream.id(), policy.generation(), partition.rules(policy));
     for (long bytes = 0; source.hasMore() && bytes < DECODED_BYTES; ) {
       var events = new EventBatch();
-      SealPlan plan = stored ? SealPlan.forWindows().refusingNothing() : SealPlan.forWindows();
+      SealPlan plan = stored ? SealPlan.forWindows().refusingNothing().keepingQuarantined(kept.quarantine()) : SealPlan.forWindows();
       var part =
           new Part(
-              events, source.decode(events, BATCH_BYTES), plan.keepingQuarantined(quarantined));
+              events, source.decode(events, BATCH_BYTES), plan.keepingDays(kept.days()));
       parts.add(part);
       sealing.scan(stream.id(), rules, part.events, part.form, part.plan);
       source.resumeAfter(part.plan);

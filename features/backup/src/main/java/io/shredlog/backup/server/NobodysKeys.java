@@ -1,5 +1,6 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.partitions.EventPage;
@@ -14,10 +15,10 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Finds the events that a partition stores wholly under a quarantine key. An amendment leaves them
- * so, and they go when that key is destroyed, so a backup must not have them without it.
+ * Finds the events that a partition stores wholly under a quarantine key, or under a day's. They go
+ * when that key is destroyed, so a backup that seals them afresh must not have them without it.
  */
-final class StoredQuarantine {
+final class NobodysKeys {
   private static final int PAGE_BYTES = 1 << 20;
 
   private final PartitionEvents partition;
@@ -25,19 +26,21 @@ final class StoredQuarantine {
   private final KeyId key;
   private final EventPage page;
   private final Opening opening = new Opening();
-  private final Map<Long, KeyId> found = new HashMap<>();
-  private long next;
+  private final Found found = new Found(new HashMap<>(), new HashMap<>());
+private long next;
+
+/** Each such key, by its event's offset. */
+record Found(Map<Long, KeyId> quarantine, Map<Long, KeyId> days) {}
 
   /** Take the key before the events are opened, since it may be destroyed meanwhile. */
-  StoredQuarantine(PartitionEvents partition, int generation, KeyId key, int largestEventBytes) {
+  NobodysKeys(PartitionEvents partition, int generation, KeyId key, int largestEventBytes) {
     this.partition = partition;
     this.view = new View(generation, false, false).masking(View.Masking.NONE);
     this.key = key;
     this.page = new EventPage(largestEventBytes);
   }
 
-  /** The key, by the offset of each such event in a range. */
-  CompletableFuture<Map<Long, KeyId>> between(long from, long to, Workers workers) {
+  CompletableFuture<Found> between(long from, long to, Workers workers) {
     next = from;
     return Repeat.on(
             workers,
@@ -55,8 +58,13 @@ final class StoredQuarantine {
       if (Opening.isQuarantined(events, event)
           && !Opening.isPartlyQuarantined(events, event)
           && opening.owners(event).contains(key)) {
-        found.put(events.offset(event), key);
-      }
+        found.quarantine.put(events.offset(event), key);
+}
+for (KeyId owner : opening.owners(event)) {
+if (AnonymousKey.is(owner)) {
+found.days.put(events.offset(event), owner);
+}
+}
     }
     next = page.endOffset();
     return true;
