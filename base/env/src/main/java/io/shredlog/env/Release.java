@@ -1,5 +1,6 @@
 package io.shredlog.env;
 
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +27,14 @@ public record Release(int level, String version) {
     return level >= other.level;
   }
 
-  /** Whether a version is from before {@link #PREVIOUS}. Release 0.1.0 names none. */
+  /** Whether a version is from before this release. Release 0.1.0 names none. */
+public boolean isAfter(@Nullable String other) {
+return other == null || Stream.of(V0_2, V0_3, V0_4).anyMatch(known -> known.version.equals(other) && !known.covers(this));
+}
+
+/** Whether a version is from before {@link #PREVIOUS}. Release 0.1.0 names none. */
   public static boolean isLeftBehind(@Nullable String version) {
-    return version == null || version.equals(V0_2.version);
+    return PREVIOUS.isAfter(version);
   }
 
   /** What a node of this release is told by peers that need a later one. */

@@ -274,4 +274,25 @@ assertThat(namesIn(owner.attached().restore(store))).containsExactly("B");
     var stored = leader.find(Site.PARTITION).orElseThrow().readStored(1, 0, 1, Integer.MAX_VALUE);
     assertThat(site.world.await(stored).batches().getFirst().baseOffset()).isZero();
   }
+
+@Test
+void aStreamThatAnEarlierReleaseSetToCompactUnderAnUnfitPolicyLosesNothing() {
+Site owner = Site.owner(30, """
+    version: 2
+    entities:
+      visit:
+        clear: [$.type, $.id]
+        people: [{id: key, owns: [key]}, {id: $.id, kind: guide, owns: [$.name]}]
+    """);
+put(owner, "ada", "A");
+put(owner, "ada", "B");
+owner.edit(tx -> tx.put(StreamInfo.TABLE, STREAM, StreamInfo.require(tx, STREAM).altered(0, 0, 0, Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "1000"))));
+
+owner.sleep(Duration.ofSeconds(75));
+
+assertThat(namesIn(owner)).containsExactly("A", "B");
+assertThat(owner.hasAlarm("compaction-overdue")).isTrue();
+alter(owner, null, "delete");
+owner.eventually("the alarm ends", () -> !owner.hasAlarm("compaction-overdue"));
+}
 }

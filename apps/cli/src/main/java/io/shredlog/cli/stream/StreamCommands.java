@@ -1,5 +1,6 @@
 package io.shredlog.cli.stream;
 
+import io.shredlog.env.Release;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
@@ -85,6 +86,11 @@ public final class StreamCommands {
         !compact ? Cleanup.DELETE : millis > 0 || bytes > 0 ? Cleanup.BOTH : Cleanup.COMPACT);
   }
 
+/** Release 0.3.0 would store the setting, with none of its checks. */
+private static Release oldestFor(boolean compact) {
+return compact ? Release.V0_4 : Release.PREVIOUS;
+}
+
   /** A command that says what a stream holds. */
   abstract static class Classifying extends ClusterCommand {
     @Option(names = "--plaintext", description = "It holds personal data in the clear.")
@@ -146,7 +152,7 @@ public final class StreamCommands {
               retentionBytes,
               false,
               compact ? cleanup(true, retention.toMillis(), retentionBytes) : null);
-      StreamView made = client().call(StreamRoutes.CREATE, wanted);
+      StreamView made = client().call(StreamRoutes.CREATE, wanted, oldestFor(compact));
       print(made, () -> describe(made));
     }
   }
@@ -227,7 +233,7 @@ public final class StreamCommands {
               .map(stream -> ofTable(stream, millis))
               .orElse(
                   new Alteration(name, partitions, millis, retentionBytes, null, overrideHolds));
-      StreamView altered = client().call(StreamRoutes.ALTER, change);
+      StreamView altered = client().call(StreamRoutes.ALTER, change, oldestFor(Boolean.TRUE.equals(compact)));
       print(altered, () -> describe(altered));
     }
 

@@ -132,6 +132,7 @@ public final class ApiHandler implements HttpHandler {
     var transit = new Transit(exchange, socket.unanswered());
     exchange.setStreams(transit, null);
     Q request = bodies.read(exchange, principal, route);
+EarlierCommands.checkRequest(exchange.getRequestHeaders(), route, context.metadata().image());
     if (route.changes()) {
       transit.requireInTime(route);
     }
@@ -162,7 +163,8 @@ public final class ApiHandler implements HttpHandler {
             .within(PATIENCE, reply, late)
             .whenComplete((_, _) -> answered.set(true))
             .join();
-    return granted && (route.changes() || admit(exchange, route))
+    EarlierCommands.checkReply(exchange.getRequestHeaders(), whole);
+return granted && (route.changes() || admit(exchange, route))
         ? whole
         : OfficerView.narrow(whole, context.admin());
   }

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.sealing.Policy;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.NodeContext;
@@ -273,7 +274,8 @@ final class Compactor {
     if (state.pass() == null) {
       return Futures.done();
     }
-    long mapFrom = mapFrom(state, cleanup);
+    requireFitPolicy(stream);
+long mapFrom = mapFrom(state, cleanup);
     long mapBytes =
         host.passMemory.mapBytes(
             state.pass().goal() - Math.max(mapFrom, partition.state().startOffset()));
@@ -302,7 +304,14 @@ final class Compactor {
         .whenComplete((_, _) -> office.room().giveBack());
   }
 
-  /** A pass drops only the tombstones that it has mapped. */
+  /** A node of release 0.3.0 may have stored the setting, with none of its checks. */
+private static void requireFitPolicy(StreamInfo stream) {
+if (stream.policy() != null) {
+Policy.parse(stream.policy()).requireCompactable();
+}
+}
+
+/** A pass drops only the tombstones that it has mapped. */
   private long mapFrom(CompactionState state, Cleanup cleanup) {
     boolean spent = state.hasTombstoneCoveredBy(ledMillis() - cleanup.tombstoneMillis());
     return mapsAll ? 0 : Math.min(state.mapFrom(), spent ? state.firstTombstone() : Long.MAX_VALUE);

@@ -1,0 +1,50 @@
+package io.shredlog.node.admin;
+
+import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.erasureapi.ReceiptHandler;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.transactions.TransactionShards;
+import com.sun.net.httpserver.Headers;
+
+/**
+ * Refuses what a command from before 0.5.0 would get wrong without noticing. Those name no release.
+ */
+final class EarlierCommands {
+  private static final int FIRST_RECEIPT_THAT_0_3_ALTERS = 3;
+
+  private EarlierCommands() {}
+
+  /** The command sees to it that a backup's transactions and tables are whole. */
+  static void checkRequest(Headers headers, Route<?, ?> route, Rows rows) {
+    if ((route.equals(BackupRoutes.BEGIN) || route.equals(BackupRoutes.FINISH))
+        && !headers.containsKey(AdminServer.RELEASE_HEADER)
+        && Releases.allows(rows, Release.V0_5)
+        && (TransactionShards.exist(rows) || rows.all(StreamInfo.TABLE).stream().anyMatch(StreamInfo::compacted))) {
+      throw tooOld("back up transactions or compacted streams whole");
+    }
+  }
+
+  /**
+   * The command drops the members that it doesn't know, which spoils the signature. Other programs
+   * name no release either, so it is told by its user agent.
+   */
+  static void checkReply(Headers headers, Object reply) {
+    if (reply instanceof ReceiptHandler.Issued issued
+        && !headers.containsKey(AdminServer.RELEASE_HEADER)
+        && String.valueOf(headers.getFirst("User-Agent")).startsWith("Java/")
+        && issued.receipts().stream().anyMatch(receipt -> receipt.statement().version() >= FIRST_RECEIPT_THAT_0_3_ALTERS)) {
+      throw tooOld("save these receipts unaltered");
+    }
+  }
+
+  private static Refusal tooOld(String job) {
+    return Refusal.conflict(
+        "This command may be too old to %s. Use that of release %s. A program of your own must send the header `%s: %2$s`."
+            .formatted(job, Release.CURRENT.version(), AdminServer.RELEASE_HEADER));
+  }
+}
