@@ -1,5 +1,10 @@
 package io.shredlog.raft;
 
+import io.shredlog.env.Codec;
+import io.shredlog.env.DiskId;
+import java.util.List;
+import io.shredlog.env.Release;
+import io.shredlog.env.StoredFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.NodeId;
@@ -317,4 +322,23 @@ class WitnessTest {
   private void threeAndNine(Consumer<SimMachine> fault) {
     IntStream.of(3, 9).mapToObj(group::machine).forEach(fault);
   }
+
+@Test
+void theFirstStartOnANewReleaseNeedsNoRoom() {
+var upgraded = TestGroup.founded(1);
+upgraded.commit("old");
+DiskId id = upgraded.host(2).diskId();
+SimDisk disk = upgraded.machine(2).disk();
+List<String> files = List.of("disk-id", "disk-id.spare");
+byte[] current = disk.contents().get(files.getFirst());
+byte[] earlier = new StoredFormat<>("SLDI", Release.PREVIOUS.level(), Codec.cbor(DiskId.class)).encode(id);
+upgraded.machine(2).kill();
+files.forEach(file -> disk.overwrite(file, earlier));
+disk.setCapacity(disk.usedBytes());
+
+upgraded.restartOn(2, disk, GroupSpec.Origin.FOUNDER);
+
+assertThat(upgraded.host(2).diskId()).isEqualTo(id);
+assertThat(files).allSatisfy(file -> assertThat(disk.contents().get(file)).isEqualTo(current));
+}
 }

@@ -1,5 +1,8 @@
 package io.shredlog.cli.migrate;
 
+import io.shredlog.env.Nothing;
+import java.util.stream.Stream;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Waiting;
 import io.shredlog.cli.policy.PolicyFolder;
@@ -104,14 +107,14 @@ final class RunCommand extends MigrationCommand.OfOneOrMany {
 
   @Override
   void runForOne() {
-    if (policy == null || policies != null) {
+    if ((policy == null && !again) || policies != null) {
       throw Refusal.invalid(
           "Give one stream its policy with --policy FILE. --policies is for --match.");
     }
     if (until == Step.NONE) {
       throw Refusal.invalid("--until takes readers, writers, backfill, cutover or retire.");
     }
-    String text = policyIn(policy);
+    String text = policy == null ? presentPolicy() : policyIn(policy);
     String last = until == Step.RETIRE ? ", and deletes its old stream" : "";
     confirmation.require("This attaches the policy to '" + stream() + "' for good" + last + ".");
     Step step = Step.NONE;
@@ -127,7 +130,15 @@ final class RunCommand extends MigrationCommand.OfOneOrMany {
     show(status());
   }
 
-  /** Beginning a step that is under way, or done, changes nothing. */
+  private String presentPolicy() {
+return Stream.of(client().callPatiently(StreamRoutes.LIST, Nothing.NOTHING))
+.filter(one -> one.name().equals(stream()))
+.flatMap(one -> Stream.ofNullable(one.policy()))
+.findAny()
+.orElseThrow(() -> Refusal.invalid("No stream '%s' has a policy. Give one with --policy FILE.".formatted(stream())));
+}
+
+/** Beginning a step that is under way, or done, changes nothing. */
   private MigrationStatus begin(Step step, String text) {
     return switch (step) {
       case NONE, READERS ->

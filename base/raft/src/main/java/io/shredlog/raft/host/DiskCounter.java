@@ -59,13 +59,6 @@ final class DiskCounter {
   /** For this long a node may have yet to open the groups that name its peers. */
   private static final Duration OPENING = Duration.ofMinutes(1);
 
-  // Twice, because no peer can give it back.
-  private static final List<String> ID_PATHS = List.of("disk-id", "disk-id.spare");
-
-  /** Its version is the level of the last release to use the folder, so no earlier one opens it. */
-  private static final StoredFormat<DiskId> ID =
-      new StoredFormat<>("SLDI", Release.CURRENT.level(), Codec.cbor(DiskId.class));
-
   private final Env env;
   private final Loop loop;
   private final Supplier<List<NodeId>> appointed;
@@ -126,7 +119,8 @@ final class DiskCounter {
     this.appointed = witnesses;
     env.disk().syncFolder("");
     files = new CountFiles(env.disk());
-    Optional<DiskId> known = readId();
+    var idFiles = new IdFiles(env.disk());
+Optional<DiskId> known = idFiles.read();
     if (known.isPresent()) {
       id = known.get();
       stored = readCount();
@@ -136,10 +130,7 @@ final class DiskCounter {
       files.forgetSpares();
       files.save(stored);
     }
-    ID_PATHS.stream()
-        .filter(
-            path -> idIn(path).isEmpty() || !Arrays.equals(env.disk().read(path), ID.encode(id)))
-        .forEach(path -> ID.write(env.disk(), path, id));
+    idFiles.save(id);
     bootNanos = env.clock().nanos();
     eraAtBoot = stored.era();
     partitionEraAtBoot = stored.eraOfPartitions();
@@ -292,22 +283,6 @@ final class DiskCounter {
               .handle((_, _) -> true)
               .thenRun(() -> {});
         });
-  }
-
-  private Optional<DiskId> readId() {
-    Optional<DiskId> found = ID_PATHS.stream().flatMap(path -> idIn(path).stream()).findFirst();
-    if (found.isEmpty() && ID_PATHS.stream().anyMatch(env.disk()::exists)) {
-      throw new DamagedException(ID_PATHS.getFirst());
-    }
-    return found;
-  }
-
-  private Optional<DiskId> idIn(String path) {
-    try {
-      return ID.read(env.disk(), path);
-    } catch (DamagedException _) {
-      return Optional.empty();
-    }
   }
 
   private StoredCount readCount() {

@@ -119,6 +119,19 @@ cluster.shredlog().run(receipts);
 }
 }
 
+@Test
+void theManualsStepAfterTheSwitchMigratesAgainWithThePresentPolicy() {
+try (var cluster = LocalCluster.start(Clusters.LAUNCHER, List.of())) {
+Path policy = Folders.write(cluster.scratch().resolve("policy.yaml"), "entities: {order: {clear: [key, $.id], people: [{id: $.id, owns: [$.name]}]}}");
+cluster.shredlog().run("stream", "create", "orders", "--policy", policy);
+
+var again = cluster.shredlog().attempt("migrate", "run", "orders", "--again", "--yes");
+
+assertThat(again.text()).contains("retire: done");
+assertThat(again.exitCode()).isZero();
+}
+}
+
 private static Shredlog through(LocalCluster cluster, int node) throws IOException {
     String profile = Files.readString(cluster.profile().file());
     String chosen = cluster.profile().adminUrls().get(node - 1);
