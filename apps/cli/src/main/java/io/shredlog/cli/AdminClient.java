@@ -82,11 +82,11 @@ public final class AdminClient {
    * shown that it is working, and may end {@code TIMED_OUT}.
    */
   public <Q, R> R call(Route<Q, R> route, Q request) {
-return call(route, request, Release.PREVIOUS);
-}
+    return call(route, request, Release.PREVIOUS);
+  }
 
-/** The same, for a request that nodes before some release would misread. */
-public <Q, R> R call(Route<Q, R> route, Q request, Release oldest) {
+  /** The same, for a request that nodes before some release would misread. */
+  public <Q, R> R call(Route<Q, R> route, Q request, Release oldest) {
     byte[] body = encoding.mapper().writeValueAsBytes(request);
     for (int tries = 1; ; tries++) {
       try {
@@ -144,9 +144,11 @@ public <Q, R> R call(Route<Q, R> route, Q request, Release oldest) {
       return send(route, body, null);
     }
     if (oldest != null && older != null && older.equals(Release.PREVIOUS.version())) {
-throw Refusal.conflict("This needs release %s, and the nodes that answer run %s. Upgrade them first.".formatted(oldest.version(), older));
-}
-if (older != null) {
+      throw Refusal.conflict(
+          "This needs release %s, and the nodes that answer run %s. Upgrade them first."
+              .formatted(oldest.version(), older));
+    }
+    if (older != null) {
       throw Refusal.conflict(
           "This command is release %s, and the nodes that answer run %s. Use their own command, or stop every node and start it from this package."
               .formatted(Release.CURRENT.version(), older));
@@ -266,7 +268,7 @@ if (older != null) {
     http.setRequestProperty("Authorization", "Bearer " + profile.token());
     http.setRequestProperty("Content-Type", encoding.mediaType);
     http.setRequestProperty(AdminServer.RELEASE_HEADER, Release.CURRENT.version());
-http.setDoOutput(true);
+    http.setDoOutput(true);
     http.getOutputStream().write(body);
     if (http.getResponseCode() != 200) {
       InputStream problem = http.getErrorStream();

@@ -28,11 +28,13 @@ public record Release(int level, String version) {
   }
 
   /** Whether a version is from before this release. Release 0.1.0 names none. */
-public boolean isAfter(@Nullable String other) {
-return other == null || Stream.of(V0_2, V0_3, V0_4).anyMatch(known -> known.version.equals(other) && !known.covers(this));
-}
+  public boolean isAfter(@Nullable String other) {
+    return other == null
+        || Stream.of(V0_2, V0_3, V0_4)
+            .anyMatch(known -> known.version.equals(other) && !known.covers(this));
+  }
 
-/** Whether a version is from before {@link #PREVIOUS}. Release 0.1.0 names none. */
+  /** Whether a version is from before {@link #PREVIOUS}. Release 0.1.0 names none. */
   public static boolean isLeftBehind(@Nullable String version) {
     return PREVIOUS.isAfter(version);
   }

@@ -1,17 +1,17 @@
 package io.shredlog.raft;
 
-import io.shredlog.env.Codec;
-import io.shredlog.env.DiskId;
-import java.util.List;
-import io.shredlog.env.Release;
-import io.shredlog.env.StoredFormat;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.env.Codec;
+import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Release;
+import io.shredlog.env.StoredFormat;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.raft.GroupSpec.Origin;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -323,22 +323,23 @@ class WitnessTest {
     IntStream.of(3, 9).mapToObj(group::machine).forEach(fault);
   }
 
-@Test
-void theFirstStartOnANewReleaseNeedsNoRoom() {
-var upgraded = TestGroup.founded(1);
-upgraded.commit("old");
-DiskId id = upgraded.host(2).diskId();
-SimDisk disk = upgraded.machine(2).disk();
-List<String> files = List.of("disk-id", "disk-id.spare");
-byte[] current = disk.contents().get(files.getFirst());
-byte[] earlier = new StoredFormat<>("SLDI", Release.PREVIOUS.level(), Codec.cbor(DiskId.class)).encode(id);
-upgraded.machine(2).kill();
-files.forEach(file -> disk.overwrite(file, earlier));
-disk.setCapacity(disk.usedBytes());
+  @Test
+  void theFirstStartOnANewReleaseNeedsNoRoom() {
+    var upgraded = TestGroup.founded(1);
+    upgraded.commit("old");
+    DiskId id = upgraded.host(2).diskId();
+    SimDisk disk = upgraded.machine(2).disk();
+    List<String> files = List.of("disk-id", "disk-id.spare");
+    byte[] current = disk.contents().get(files.getFirst());
+    byte[] earlier =
+        new StoredFormat<>("SLDI", Release.PREVIOUS.level(), Codec.cbor(DiskId.class)).encode(id);
+    upgraded.machine(2).kill();
+    files.forEach(file -> disk.overwrite(file, earlier));
+    disk.setCapacity(disk.usedBytes());
 
-upgraded.restartOn(2, disk, GroupSpec.Origin.FOUNDER);
+    upgraded.restartOn(2, disk, GroupSpec.Origin.FOUNDER);
 
-assertThat(upgraded.host(2).diskId()).isEqualTo(id);
-assertThat(files).allSatisfy(file -> assertThat(disk.contents().get(file)).isEqualTo(current));
-}
+    assertThat(upgraded.host(2).diskId()).isEqualTo(id);
+    assertThat(files).allSatisfy(file -> assertThat(disk.contents().get(file)).isEqualTo(current));
+  }
 }

@@ -65,8 +65,8 @@ final class Attribution {
   /** Whether an operator has said whose the next event is, so that it is not anonymous. */
   boolean isAssigned;
 
-/** The {@link AnonymousKey} that the next event is already stored under, if any. */
-@Nullable KeyId earlierDay;
+  /** The {@link AnonymousKey} that the next event is already stored under, if any. */
+  @Nullable KeyId earlierDay;
 
   /** The program that the last event followed, if any. */
   @Nullable EventProgram program;
@@ -497,7 +497,11 @@ final class Attribution {
         && !walk.hasUnreadId
         && !cast.hasErasedName()) {
       holes.nameFrom(
-          first, cast.people.add(earlierDay != null ? earlierDay : new AnonymousKey(rules.epochDay(), life.inSeconds()).id()));
+          first,
+          cast.people.add(
+              earlierDay != null
+                  ? earlierDay
+                  : new AnonymousKey(rules.epochDay(), life.inSeconds()).id()));
       reason = null;
       drifted = hasUndeclared && !walk.entity.roles().isEmpty();
     }

@@ -147,11 +147,11 @@ public final class SealPlan {
     return this;
   }
 
-/** From now on, anonymous events at these offsets get these keys, in place of today's. */
-public SealPlan keepingDays(Map<Long, KeyId> keysByOffset) {
-daysByOffset = keysByOffset;
-return this;
-}
+  /** From now on, anonymous events at these offsets get these keys, in place of today's. */
+  public SealPlan keepingDays(Map<Long, KeyId> keysByOffset) {
+    daysByOffset = keysByOffset;
+    return this;
+  }
 
   /**
    * From now on, an empty value with no id is personal if it starts at one of these places, and not
@@ -271,7 +271,7 @@ return this;
     long offset = events.offset(event);
     List<KeyId> owners = rules().assigned().ownersAt(offset);
     found.isAssigned = !owners.isEmpty();
-found.earlierDay = daysByOffset.isEmpty() ? null : daysByOffset.get(offset);
+    found.earlierDay = daysByOffset.isEmpty() ? null : daysByOffset.get(offset);
     found.attribute(events, event, form, holes);
     types.add(found.type());
     if (owners.isEmpty() && found.drifted) {
@@ -389,7 +389,7 @@ found.earlierDay = daysByOffset.isEmpty() ? null : daysByOffset.get(offset);
       Objects.requireNonNull(attribution).isAssigned =
           !rules().assigned().ownersAt(events.offset(event)).isEmpty();
       attribution.earlierDay = daysByOffset.get(events.offset(event));
-attribution.attribute(events, event, form, holes);
+      attribution.attribute(events, event, form, holes);
       attribution.release();
       verdicts.settleOwners(event, holes, editedFrom);
       editedTo = holes.size();

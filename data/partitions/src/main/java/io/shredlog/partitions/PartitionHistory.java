@@ -62,11 +62,11 @@ public interface PartitionHistory {
   }
 
   /** Where the range of a generation's history that has an offset ends. Any thread may ask. */
-default long rangeEnd(int generation, long offset) {
-return Long.MAX_VALUE;
-}
+  default long rangeEnd(int generation, long offset) {
+    return Long.MAX_VALUE;
+  }
 
-/** The size of the files that the notes name. Any thread may ask. */
+  /** The size of the files that the notes name. Any thread may ask. */
   default long bytes() {
     return 0;
   }

@@ -1,6 +1,5 @@
 package io.shredlog.backup;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.erasureapi.ReceiptHandler;
@@ -12,6 +11,7 @@ import io.shredlog.sealing.AnonymousKey;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Visits with an empty id are anonymous here, and their cities expire. */
@@ -120,26 +120,30 @@ class AnonymousExpiryTest {
   }
 
   @ParameterizedTest
-@CsvSource({"true, 2", "false, 2", "true, 4", "false, 4"})
-void aBackupThatSealsThemAfreshKeepsTheirDay(boolean amended, int daysLater) {
-Site owner = Site.owner(2, amended ? POLICY : null).visit("", "ada");
-if (amended) {
-owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(Site.STREAM, POLICY + "  ping: {clear: [$.type]}\n"));
-} else {
-owner.migrate(POLICY, Step.READERS, Step.BACKFILL);
-}
-pass(owner, daysLater);
-owner.visit("").backUp(store);
-Site drill = owner.attached().restore(store);
-drill.logNodes().forEach(node -> drill.cluster.machine(node).jumpWallClock(Duration.ofDays(daysLater)));
-assertThat(drill.cities()).containsExactly(daysLater < 4, true, true);
+  @CsvSource({"true, 2", "false, 2", "true, 4", "false, 4"})
+  void aBackupThatSealsThemAfreshKeepsTheirDay(boolean amended, int daysLater) {
+    Site owner = Site.owner(2, amended ? POLICY : null).visit("", "ada");
+    if (amended) {
+      owner.call(
+          MigrationRoutes.AMEND,
+          new MigrationRoutes.Amend(Site.STREAM, POLICY + "  ping: {clear: [key, $.type]}\n"));
+    } else {
+      owner.migrate(POLICY, Step.READERS, Step.BACKFILL);
+    }
+    pass(owner, daysLater);
+    owner.visit("").backUp(store);
+    Site drill = owner.attached().restore(store);
+    drill
+        .logNodes()
+        .forEach(node -> drill.cluster.machine(node).jumpWallClock(Duration.ofDays(daysLater)));
+    assertThat(drill.cities()).containsExactly(daysLater < 4, true, true);
 
-pass(owner, 2);
+    pass(owner, 2);
 
-assertThat(drill.cities()).containsExactly(false, true, true);
-}
+    assertThat(drill.cities()).containsExactly(false, true, true);
+  }
 
-private static void pass(Site site, int days) {
+  private static void pass(Site site, int days) {
     site.world.machines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(days)));
     site.sleep(Duration.ofSeconds(45));
   }

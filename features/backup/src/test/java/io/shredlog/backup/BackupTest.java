@@ -1,6 +1,5 @@
 package io.shredlog.backup;
 
-import io.shredlog.keeper.ErasureState;
 import static io.shredlog.backup.Site.POLICY;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
@@ -20,6 +19,7 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.keeper.ErasureState;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
@@ -452,18 +452,24 @@ class BackupTest {
     assertThat(drill.node().metadata().image().all(StreamInfo.TABLE)).hasSize(1);
   }
 
-@Test
-void aBackupThatAMigrationOvertakesIsRevokedAndBegunAgain() {
-Site owner = Site.owner(40, null).visit("ada", "ben");
+  @Test
+  void aBackupThatAMigrationOvertakesIsRevokedAndBegunAgain() {
+    Site owner = Site.owner(40, null).visit("ada", "ben");
 
-BackupInfo made = owner.backUp(store, BackupRoutes.BOUNDS, () -> {
-owner.migrate(Site.POLICY, Step.READERS, Step.WRITERS);
-owner.visit("cat");
-}).backup();
+    BackupInfo made =
+        owner
+            .backUp(
+                store,
+                BackupRoutes.BOUNDS,
+                () -> {
+                  owner.migrate(Site.POLICY, Step.READERS, Step.WRITERS);
+                  owner.visit("cat");
+                })
+            .backup();
 
-assertThat(made.plaintext()).isEmpty();
-assertThat(owner.backups().getFirst().state()).isEqualTo(BackupInfo.State.REVOKED);
-owner.erase("ada", ErasureState.ERASED);
-assertThat(owner.attached().restore(store).names()).containsExactly("null", "BEN", "CAT");
-}
+    assertThat(made.plaintext()).isEmpty();
+    assertThat(owner.backups().getFirst().state()).isEqualTo(BackupInfo.State.REVOKED);
+    owner.erase("ada", ErasureState.ERASED);
+    assertThat(owner.attached().restore(store).names()).containsExactly("null", "BEN", "CAT");
+  }
 }

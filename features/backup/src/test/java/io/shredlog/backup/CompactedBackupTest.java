@@ -1,10 +1,10 @@
 package io.shredlog.backup;
 
-import io.shredlog.backup.api.BackupInfo;
 import static io.shredlog.backup.Site.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.client.AdminCalls;
 import io.shredlog.backup.client.BackupJob;
@@ -213,8 +213,10 @@ class CompactedBackupTest {
   void aBackupThatStallsUntilAPassOvertakesItBeginsAgain() {
     Site owner = table(3, Site.POLICY);
     backUpBesideAPass(owner, Duration.ofMinutes(6));
-assertThat(owner.backups()).extracting(BackupInfo::state).containsExactly(BackupInfo.State.REVOKED, BackupInfo.State.COMPLETE);
-assertThat(namesIn(owner.attached().restore(store))).containsExactly("B");
+    assertThat(owner.backups())
+        .extracting(BackupInfo::state)
+        .containsExactly(BackupInfo.State.REVOKED, BackupInfo.State.COMPLETE);
+    assertThat(namesIn(owner.attached().restore(store))).containsExactly("B");
   }
 
   @Test
@@ -275,24 +277,37 @@ assertThat(namesIn(owner.attached().restore(store))).containsExactly("B");
     assertThat(site.world.await(stored).batches().getFirst().baseOffset()).isZero();
   }
 
-@Test
-void aStreamThatAnEarlierReleaseSetToCompactUnderAnUnfitPolicyLosesNothing() {
-Site owner = Site.owner(30, """
+  @Test
+  void aStreamThatAnEarlierReleaseSetToCompactUnderAnUnfitPolicyLosesNothing() {
+    Site owner =
+        Site.owner(
+            30,
+            """
     version: 2
     entities:
       visit:
         clear: [$.type, $.id]
         people: [{id: key, owns: [key]}, {id: $.id, kind: guide, owns: [$.name]}]
     """);
-put(owner, "ada", "A");
-put(owner, "ada", "B");
-owner.edit(tx -> tx.put(StreamInfo.TABLE, STREAM, StreamInfo.require(tx, STREAM).altered(0, 0, 0, Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "1000"))));
+    put(owner, "ada", "A");
+    put(owner, "ada", "B");
+    owner.edit(
+        tx ->
+            tx.put(
+                StreamInfo.TABLE,
+                STREAM,
+                StreamInfo.require(tx, STREAM)
+                    .altered(
+                        0,
+                        0,
+                        0,
+                        Map.of("cleanup.policy", "compact", "max.compaction.lag.ms", "1000"))));
 
-owner.sleep(Duration.ofSeconds(75));
+    owner.sleep(Duration.ofSeconds(75));
 
-assertThat(namesIn(owner)).containsExactly("A", "B");
-assertThat(owner.hasAlarm("compaction-overdue")).isTrue();
-alter(owner, null, "delete");
-owner.eventually("the alarm ends", () -> !owner.hasAlarm("compaction-overdue"));
-}
+    assertThat(namesIn(owner)).containsExactly("A", "B");
+    assertThat(owner.hasAlarm("compaction-overdue")).isTrue();
+    alter(owner, null, "delete");
+    owner.eventually("the alarm ends", () -> !owner.hasAlarm("compaction-overdue"));
+  }
 }

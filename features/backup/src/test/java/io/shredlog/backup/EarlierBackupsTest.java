@@ -1,9 +1,9 @@
 package io.shredlog.backup;
 
-import io.shredlog.backup.api.BackupInfo;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.Manifest;
@@ -497,7 +497,8 @@ class EarlierBackupsTest {
   void aBackupThatBeganAsSoundTakesNoGuessedKey() {
     Site owner = guessing(20);
 
-    String again = owner.backUp(store, BackupRoutes.BOUNDS, () -> appendGuessedKey(owner)).backup().id();
+    String again =
+        owner.backUp(store, BackupRoutes.BOUNDS, () -> appendGuessedKey(owner)).backup().id();
 
     assertThat(owner.backups().getFirst().state()).isEqualTo(BackupInfo.State.REVOKED);
     assertThat(search(owner).due()).containsExactly(again);

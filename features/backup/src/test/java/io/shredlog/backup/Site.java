@@ -1,6 +1,5 @@
 package io.shredlog.backup;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static io.shredlog.env.Nothing.NOTHING;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -82,6 +81,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -410,21 +410,22 @@ final class Site implements AdminCalls, JobHost {
   }
 
   /** Takes a backup, and does something once just before it first makes that call. */
-BackupJob.Result backUp(MemoryStore store, Route<?, ?> before, Runnable meanwhile) {
-var due = new AtomicBoolean(true);
-var calls = new AdminCalls() {
-@Override
-public <Q, R> R call(Route<Q, R> route, Q request) {
-if (route.equals(before) && due.getAndSet(false)) {
-meanwhile.run();
-}
-return Site.this.call(route, request);
-}
-};
-return new BackupJob(calls, new Repository(store), this).run(List.of(), false);
-}
+  BackupJob.Result backUp(MemoryStore store, Route<?, ?> before, Runnable meanwhile) {
+    var due = new AtomicBoolean(true);
+    var calls =
+        new AdminCalls() {
+          @Override
+          public <Q, R> R call(Route<Q, R> route, Q request) {
+            if (route.equals(before) && due.getAndSet(false)) {
+              meanwhile.run();
+            }
+            return Site.this.call(route, request);
+          }
+        };
+    return new BackupJob(calls, new Repository(store), this).run(List.of(), false);
+  }
 
-List<BackupInfo> backups() {
+  List<BackupInfo> backups() {
     return List.of(call(BackupRoutes.LIST, NOTHING));
   }
 
@@ -709,12 +710,14 @@ List<BackupInfo> backups() {
   }
 
   int leader() {
-return leader(PARTITION);
-}
+    return leader(PARTITION);
+  }
 
-int leader(PartitionId partition) {
-eventually("the partition has a leader", () -> logNodes().stream().anyMatch(node -> leads(node, partition)));
-return logNodes().stream().filter(node -> leads(node, partition)).findAny().orElseThrow();
+  int leader(PartitionId partition) {
+    eventually(
+        "the partition has a leader",
+        () -> logNodes().stream().anyMatch(node -> leads(node, partition)));
+    return logNodes().stream().filter(node -> leads(node, partition)).findAny().orElseThrow();
   }
 
   /** Asks the partition's leader to hand over, and says whether that node leads already. */
@@ -727,11 +730,12 @@ return logNodes().stream().filter(node -> leads(node, partition)).findAny().orEl
   }
 
   boolean leads(int node) {
-return leads(node, PARTITION);
-}
+    return leads(node, PARTITION);
+  }
 
-private boolean leads(int node, PartitionId partition) {
-return cluster.joined(node) && services(node).partitions.find(partition).stream()
+  private boolean leads(int node, PartitionId partition) {
+    return cluster.joined(node)
+        && services(node).partitions.find(partition).stream()
             .anyMatch(p -> p.replica().hasLeaderLease());
   }
 }

@@ -1,18 +1,15 @@
 package io.shredlog.backup;
 
-import io.shredlog.backup.api.BackupRoutes;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.HashMap;
-import java.util.Map;
-import io.shredlog.cluster.Streams;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
@@ -37,9 +34,13 @@ import io.shredlog.transactions.TransactionShards;
 import io.shredlog.transactions.coordinator.Transactions;
 import io.shredlog.transactions.coordinator.Verdict;
 import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions where they meet backups and migrations. */
@@ -83,10 +84,10 @@ class WholeTransactionsTest {
     }
 
     Writer write(String value) {
-return write(Site.PARTITION, value);
-}
+      return write(Site.PARTITION, value);
+    }
 
-Writer write(PartitionId partition, String value) {
+    Writer write(PartitionId partition, String value) {
       Image image = site.node().metadata().image();
       assertThat(
               site.world.await(
@@ -102,14 +103,12 @@ Writer write(PartitionId partition, String value) {
               .producer(epoch.id(), epoch.epoch(), sent.merge(partition, 1, Integer::sum) - 1)
               .buffer();
       var batch = new Appender.Batch(partition, bytes, null, id);
-      assertThat(
-              site.world
-                  .await(
-                      site.services(site.leader(partition)).partitions().appender()
-                          .append(List.of(batch), true))
-                  .getFirst()
-                  .outcome())
-          .isEqualTo(Outcome.OK);
+      Appender appender = site.services(site.leader(partition)).partitions().appender();
+      Supplier<Outcome> send =
+          () -> site.world.await(appender.append(List.of(batch), true)).getFirst().outcome();
+      // After an abort, a batch counts only once it has come twice.
+      Outcome first = send.get();
+      assertThat(first == Outcome.TRY_AGAIN ? send.get() : first).isEqualTo(Outcome.OK);
       return this;
     }
 
@@ -150,36 +149,50 @@ Writer write(PartitionId partition, String value) {
   }
 
   @ParameterizedTest
-@CsvSource({"visits, 2", "credits, 0"})
-void aBackupHasAllOfOneThatWroteToAPartitionMadeAsItBegan(String stream, int index) {
-Site owner = Site.owner(12, null);
-var writer = new Writer(owner);
-var added = new PartitionId(stream, index);
+  @CsvSource({"visits, 2", "credits, 0"})
+  void aBackupHasAllOfOneThatWroteToAPartitionMadeAsItBegan(String stream, int index) {
+    Site owner = Site.owner(12, null);
+    var writer = new Writer(owner);
+    var added = new PartitionId(stream, index);
 
-owner.backUp(store, BackupRoutes.MOMENT, () -> {
-if (stream.equals(Site.STREAM)) {
-owner.call(StreamRoutes.ALTER, new Streams.Alteration(stream, 3, null, null, null, null));
-} else {
-owner.call(StreamRoutes.CREATE, new Streams.NewStream(stream, 1, StreamInfo.Contents.PLAINTEXT, null, 0, 0));
-}
-writer.visit("debit").write(added, "credit").end(true);
-});
+    owner.backUp(
+        store,
+        BackupRoutes.MOMENT,
+        () -> {
+          if (stream.equals(Site.STREAM)) {
+            owner.call(
+                StreamRoutes.ALTER, new Streams.Alteration(stream, 3, null, null, null, null));
+          } else {
+            owner.call(
+                StreamRoutes.CREATE,
+                new Streams.NewStream(stream, 1, StreamInfo.Contents.PLAINTEXT, null, 0, 0));
+          }
+          writer.visit("debit").write(added, "credit").end(true);
+        });
 
-Site drill = owner.attached().restore(store);
-assertThat(namesIn(drill)).containsExactly("DEBIT");
-assertThat(drill.services(drill.leader(added)).partitions().find(added).orElseThrow().state().stableEnd()).isEqualTo(1);
-}
+    Site drill = owner.attached().restore(store);
+    assertThat(namesIn(drill)).containsExactly("DEBIT");
+    assertThat(
+            drill
+                .services(drill.leader(added))
+                .partitions()
+                .find(added)
+                .orElseThrow()
+                .state()
+                .stableEnd())
+        .isEqualTo(1);
+  }
 
-@Test
-void aBackupBeginsAgainIfTheFirstOneComesMeanwhile() {
-Site owner = Site.owner(13, null).visit("ada");
+  @Test
+  void aBackupBeginsAgainIfTheFirstOneComesMeanwhile() {
+    Site owner = Site.owner(13, null).visit("ada");
 
-owner.backUp(store, BackupRoutes.EVENTS, () -> new Writer(owner).visit("bea").end(true));
+    owner.backUp(store, BackupRoutes.EVENTS, () -> new Writer(owner).visit("bea").end(true));
 
-assertThat(namesIn(owner.attached().restore(store))).containsExactly("ADA", "BEA");
-}
+    assertThat(namesIn(owner.attached().restore(store))).containsExactly("ADA", "BEA");
+  }
 
-@Test
+  @Test
   void oneMaySpanTheMarkerAndAbortedPlaintextIsScrubbedThoughItIsBroken() {
     Site owner = Site.owner(2, null).visit("ada");
     Writer writer =

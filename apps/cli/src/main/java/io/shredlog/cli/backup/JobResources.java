@@ -62,8 +62,8 @@ final class JobResources implements JobHost {
     } catch (CompletionException e) {
       throw failure.get() instanceof RuntimeException first ? first : e;
     } finally {
-failure.set(null);
-}
+      failure.set(null);
+    }
   }
 
   @Override

@@ -1,13 +1,12 @@
 package io.shredlog.cli.migrate;
 
-import io.shredlog.env.Nothing;
-import java.util.stream.Stream;
-import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Waiting;
 import io.shredlog.cli.policy.PolicyFolder;
 import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Objections;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.migration.api.Estate;
 import io.shredlog.migration.api.EstateRoutes;
@@ -18,6 +17,7 @@ import io.shredlog.migration.api.Step;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -131,14 +131,18 @@ final class RunCommand extends MigrationCommand.OfOneOrMany {
   }
 
   private String presentPolicy() {
-return Stream.of(client().callPatiently(StreamRoutes.LIST, Nothing.NOTHING))
-.filter(one -> one.name().equals(stream()))
-.flatMap(one -> Stream.ofNullable(one.policy()))
-.findAny()
-.orElseThrow(() -> Refusal.invalid("No stream '%s' has a policy. Give one with --policy FILE.".formatted(stream())));
-}
+    return Stream.of(client().callPatiently(StreamRoutes.LIST, Nothing.NOTHING))
+        .filter(one -> one.name().equals(stream()))
+        .flatMap(one -> Stream.ofNullable(one.policy()))
+        .findAny()
+        .orElseThrow(
+            () ->
+                Refusal.invalid(
+                    "No stream '%s' has a policy. Give one with --policy FILE."
+                        .formatted(stream())));
+  }
 
-/** Beginning a step that is under way, or done, changes nothing. */
+  /** Beginning a step that is under way, or done, changes nothing. */
   private MigrationStatus begin(Step step, String text) {
     return switch (step) {
       case NONE, READERS ->

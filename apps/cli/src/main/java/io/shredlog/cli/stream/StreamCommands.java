@@ -1,6 +1,5 @@
 package io.shredlog.cli.stream;
 
-import io.shredlog.env.Release;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
@@ -18,6 +17,7 @@ import io.shredlog.cluster.streams.StreamRoutes.Classification;
 import io.shredlog.cluster.streams.StreamRoutes.StreamView;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.node.Documents;
 import io.shredlog.partitions.holds.EventDeletion;
 import java.nio.file.Path;
@@ -86,10 +86,10 @@ public final class StreamCommands {
         !compact ? Cleanup.DELETE : millis > 0 || bytes > 0 ? Cleanup.BOTH : Cleanup.COMPACT);
   }
 
-/** Release 0.3.0 would store the setting, with none of its checks. */
-private static Release oldestFor(boolean compact) {
-return compact ? Release.V0_4 : Release.PREVIOUS;
-}
+  /** Release 0.3.0 would store the setting, with none of its checks. */
+  private static Release oldestFor(boolean compact) {
+    return compact ? Release.V0_4 : Release.PREVIOUS;
+  }
 
   /** A command that says what a stream holds. */
   abstract static class Classifying extends ClusterCommand {
@@ -233,7 +233,8 @@ return compact ? Release.V0_4 : Release.PREVIOUS;
               .map(stream -> ofTable(stream, millis))
               .orElse(
                   new Alteration(name, partitions, millis, retentionBytes, null, overrideHolds));
-      StreamView altered = client().call(StreamRoutes.ALTER, change, oldestFor(Boolean.TRUE.equals(compact)));
+      StreamView altered =
+          client().call(StreamRoutes.ALTER, change, oldestFor(Boolean.TRUE.equals(compact)));
       print(altered, () -> describe(altered));
     }
 

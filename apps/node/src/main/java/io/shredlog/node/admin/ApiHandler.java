@@ -132,7 +132,7 @@ public final class ApiHandler implements HttpHandler {
     var transit = new Transit(exchange, socket.unanswered());
     exchange.setStreams(transit, null);
     Q request = bodies.read(exchange, principal, route);
-EarlierCommands.checkRequest(exchange.getRequestHeaders(), route, context.metadata().image());
+    EarlierCommands.checkRequest(exchange.getRequestHeaders(), route, context.metadata().image());
     if (route.changes()) {
       transit.requireInTime(route);
     }
@@ -164,7 +164,7 @@ EarlierCommands.checkRequest(exchange.getRequestHeaders(), route, context.metada
             .whenComplete((_, _) -> answered.set(true))
             .join();
     EarlierCommands.checkReply(exchange.getRequestHeaders(), whole);
-return granted && (route.changes() || admit(exchange, route))
+    return granted && (route.changes() || admit(exchange, route))
         ? whole
         : OfficerView.narrow(whole, context.admin());
   }

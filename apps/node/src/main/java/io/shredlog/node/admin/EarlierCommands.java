@@ -1,15 +1,15 @@
 package io.shredlog.node.admin;
 
+import com.sun.net.httpserver.Headers;
 import io.shredlog.backup.api.BackupRoutes;
-import io.shredlog.erasureapi.ReceiptHandler;
-import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import io.shredlog.erasureapi.ReceiptHandler;
 import io.shredlog.transactions.TransactionShards;
-import com.sun.net.httpserver.Headers;
 
 /**
  * Refuses what a command from before 0.5.0 would get wrong without noticing. Those name no release.
@@ -24,7 +24,8 @@ final class EarlierCommands {
     if ((route.equals(BackupRoutes.BEGIN) || route.equals(BackupRoutes.FINISH))
         && !headers.containsKey(AdminServer.RELEASE_HEADER)
         && Releases.allows(rows, Release.V0_5)
-        && (TransactionShards.exist(rows) || rows.all(StreamInfo.TABLE).stream().anyMatch(StreamInfo::compacted))) {
+        && (TransactionShards.exist(rows)
+            || rows.all(StreamInfo.TABLE).stream().anyMatch(StreamInfo::compacted))) {
       throw tooOld("back up transactions or compacted streams whole");
     }
   }
@@ -37,7 +38,8 @@ final class EarlierCommands {
     if (reply instanceof ReceiptHandler.Issued issued
         && !headers.containsKey(AdminServer.RELEASE_HEADER)
         && String.valueOf(headers.getFirst("User-Agent")).startsWith("Java/")
-        && issued.receipts().stream().anyMatch(receipt -> receipt.statement().version() >= FIRST_RECEIPT_THAT_0_3_ALTERS)) {
+        && issued.receipts().stream()
+            .anyMatch(receipt -> receipt.statement().version() >= FIRST_RECEIPT_THAT_0_3_ALTERS)) {
       throw tooOld("save these receipts unaltered");
     }
   }

@@ -1,19 +1,15 @@
 package io.shredlog.raft.host;
 
-import io.shredlog.env.Codec;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
-import io.shredlog.env.Release;
-import io.shredlog.env.StoredFormat;
 import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.raft.Rollback;
 import io.shredlog.raft.Standing;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -120,7 +116,7 @@ final class DiskCounter {
     env.disk().syncFolder("");
     files = new CountFiles(env.disk());
     var idFiles = new IdFiles(env.disk());
-Optional<DiskId> known = idFiles.read();
+    Optional<DiskId> known = idFiles.read();
     if (known.isPresent()) {
       id = known.get();
       stored = readCount();

@@ -1,16 +1,17 @@
 package io.shredlog.raft.host;
 
-import java.util.Arrays;
-import java.nio.ByteBuffer;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Disk;
 import io.shredlog.env.DiskFile;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.DiskId;
-import java.util.List;
-import java.util.Optional;
 import io.shredlog.env.Release;
 import io.shredlog.env.StoredFormat;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
 /** Where a disk keeps its id: twice, because no peer can give it back. Calls block. */
 record IdFiles(Disk disk) {
   private static final List<String> PATHS = List.of("disk-id", "disk-id.spare");
@@ -28,11 +29,15 @@ record IdFiles(Disk disk) {
     return found;
   }
 
-  /** Gives both files this release's version. A damaged one goes first, so that one is always whole. */
+  /**
+   * Gives both files this release's version. A damaged one goes first, so that one is always whole.
+   */
   void save(DiskId id) {
     byte[] bytes = FORMAT.encode(id);
     PATHS.stream().filter(path -> idIn(path).isEmpty()).forEach(path -> write(path, bytes));
-    PATHS.stream().filter(path -> !Arrays.equals(disk.read(path), bytes)).forEach(path -> write(path, bytes));
+    PATHS.stream()
+        .filter(path -> !Arrays.equals(disk.read(path), bytes))
+        .forEach(path -> write(path, bytes));
   }
 
   private void write(String path, byte[] bytes) {

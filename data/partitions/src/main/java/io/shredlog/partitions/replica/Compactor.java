@@ -1,6 +1,5 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.sealing.Policy;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.NodeContext;
@@ -275,7 +274,7 @@ final class Compactor {
       return Futures.done();
     }
     requireFitPolicy(stream);
-long mapFrom = mapFrom(state, cleanup);
+    long mapFrom = mapFrom(state, cleanup);
     long mapBytes =
         host.passMemory.mapBytes(
             state.pass().goal() - Math.max(mapFrom, partition.state().startOffset()));
@@ -305,13 +304,13 @@ long mapFrom = mapFrom(state, cleanup);
   }
 
   /** A node of release 0.3.0 may have stored the setting, with none of its checks. */
-private static void requireFitPolicy(StreamInfo stream) {
-if (stream.policy() != null) {
-Policy.parse(stream.policy()).requireCompactable();
-}
-}
+  private static void requireFitPolicy(StreamInfo stream) {
+    if (stream.policy() != null) {
+      Policy.parse(stream.policy()).requireCompactable();
+    }
+  }
 
-/** A pass drops only the tombstones that it has mapped. */
+  /** A pass drops only the tombstones that it has mapped. */
   private long mapFrom(CompactionState state, Cleanup cleanup) {
     boolean spent = state.hasTombstoneCoveredBy(ledMillis() - cleanup.tombstoneMillis());
     return mapsAll ? 0 : Math.min(state.mapFrom(), spent ? state.firstTombstone() : Long.MAX_VALUE);

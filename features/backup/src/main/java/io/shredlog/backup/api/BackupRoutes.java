@@ -1,6 +1,5 @@
 package io.shredlog.backup.api;
 
-import io.shredlog.env.Refusal;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.backup.api.Manifest.Outline;
 import io.shredlog.backup.api.Manifest.SavedStream;
@@ -9,6 +8,7 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.partitions.Deletions;
 import io.shredlog.partitions.LogCut;
@@ -30,7 +30,7 @@ public final class BackupRoutes {
 
   private static final String OVERTAKEN = " Run it again.";
 
-/** Asks for an id that sorts after another, the last at the destination. */
+  /** Asks for an id that sorts after another, the last at the destination. */
   public record NewId(@Nullable String after) {}
 
   /**
@@ -86,17 +86,20 @@ public final class BackupRoutes {
    * @param streams every one that a transaction may have written to by then, asked about or not
    */
   public record Moment(
-      boolean needed, Map<String, List<LogCut>> cuts, List<OffsetRoutes.Committed> offsets, List<Shape> streams) {
-public static final Moment NOT_NEEDED = new Moment(false, Map.of(), List.of(), List.of());
+      boolean needed,
+      Map<String, List<LogCut>> cuts,
+      List<OffsetRoutes.Committed> offsets,
+      List<Shape> streams) {
+    public static final Moment NOT_NEEDED = new Moment(false, Map.of(), List.of(), List.of());
 
-public record Shape(String name, String id, int partitions) {}
+    public record Shape(String name, String id, int partitions) {}
 
-/** Releases before 0.5.0 list no streams. */
-public Moment {
-streams = Objects.requireNonNullElse(streams, List.of());
-}
+    /** Releases before 0.5.0 list no streams. */
+    public Moment {
+      streams = Objects.requireNonNullElse(streams, List.of());
+    }
 
-public @Nullable LogCut cutOf(Place place) {
+    public @Nullable LogCut cutOf(Place place) {
       List<LogCut> ofStream = cuts.get(place.stream().info().id());
       return ofStream == null ? null : ofStream.get(place.partition());
     }
@@ -271,13 +274,14 @@ public @Nullable LogCut cutOf(Place place) {
 
   private BackupRoutes() {}
 
-/** Says that the cluster has changed under a backup, in a way that a new one would not mind. */
-public static Refusal overtaken(String how) {
-return Refusal.conflict(how + OVERTAKEN);
-}
+  /** Says that the cluster has changed under a backup, in a way that a new one would not mind. */
+  public static Refusal overtaken(String how) {
+    return Refusal.conflict(how + OVERTAKEN);
+  }
 
-/** Whether it is such a refusal, from a node of any release. */
-public static boolean isOvertaken(Refusal refusal) {
-return refusal.kind() == Refusal.Kind.CONFLICT && String.valueOf(refusal.getMessage()).endsWith(OVERTAKEN);
-}
+  /** Whether it is such a refusal, from a node of any release. */
+  public static boolean isOvertaken(Refusal refusal) {
+    return refusal.kind() == Refusal.Kind.CONFLICT
+        && String.valueOf(refusal.getMessage()).endsWith(OVERTAKEN);
+  }
 }

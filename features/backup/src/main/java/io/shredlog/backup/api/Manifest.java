@@ -1,7 +1,5 @@
 package io.shredlog.backup.api;
 
-import java.util.stream.Collectors;
-import java.util.Map;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
@@ -12,8 +10,10 @@ import io.shredlog.env.StoredFormat;
 import io.shredlog.partitions.Deletions;
 import io.shredlog.partitions.LogCut;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,7 +81,10 @@ public record Manifest(
     /** With only those of its streams, and their offsets among these. */
     public Outline withOnly(List<SavedStream> kept, List<Committed> committed) {
       List<String> ids = kept.stream().map(stream -> stream.info.id()).toList();
-      Map<String, Integer> partitions = kept.stream().map(SavedStream::info).collect(Collectors.toMap(StreamInfo::name, StreamInfo::partitions));
+      Map<String, Integer> partitions =
+          kept.stream()
+              .map(SavedStream::info)
+              .collect(Collectors.toMap(StreamInfo::name, StreamInfo::partitions));
       return new Outline(
           id,
           createdAtMillis,
@@ -91,7 +94,9 @@ public record Manifest(
           keyShards,
           kept,
           consumers.stream().filter(consumer -> ids.contains(consumer.streamId())).toList(),
-          committed.stream().filter(offset -> offset.partition() < partitions.getOrDefault(offset.stream(), 0)).toList(),
+          committed.stream()
+              .filter(offset -> offset.partition() < partitions.getOrDefault(offset.stream(), 0))
+              .toList(),
           skipped,
           recipients);
     }

@@ -1,7 +1,5 @@
 package io.shredlog.backup.client;
 
-import java.util.stream.Collectors;
-import io.shredlog.cluster.StreamInfo;
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
@@ -14,6 +12,7 @@ import io.shredlog.backup.api.Manifest.Chunk;
 import io.shredlog.backup.api.Manifest.Outline;
 import io.shredlog.backup.api.Manifest.Run;
 import io.shredlog.backup.api.Manifest.SavedStream;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
@@ -29,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -82,19 +82,19 @@ public final class BackupJob {
       intact.addAll(repository.intact(parent.chunks(), host));
     }
     var wanted = new BackupRoutes.NewId(earlier.isEmpty() ? null : earlier.getLast());
-for (int tries = 1; ; tries++) {
-try {
-return attempt(wanted, skipStreams);
-} catch (Refusal failure) {
-if (tries == MOST_TRIES || !BackupRoutes.isOvertaken(failure)) {
-throw failure;
-}
-}
-}
-}
+    for (int tries = 1; ; tries++) {
+      try {
+        return attempt(wanted, skipStreams);
+      } catch (Refusal failure) {
+        if (tries == MOST_TRIES || !BackupRoutes.isOvertaken(failure)) {
+          throw failure;
+        }
+      }
+    }
+  }
 
-private Result attempt(BackupRoutes.NewId wanted, List<String> skipStreams) {
-newBytes.set(0);
+  private Result attempt(BackupRoutes.NewId wanted, List<String> skipStreams) {
+    newBytes.set(0);
     String id = admin.call(BackupRoutes.NEW_ID, wanted).backup();
     var begin =
         new BackupRoutes.Begin(
@@ -172,7 +172,7 @@ newBytes.set(0);
     List<Bounds> bounds =
         host.all(places.stream().<Supplier<Bounds>>map(place -> () -> boundsOf(place)).toList());
     moment = momentOf(outline.streams());
-requireEveryPartition(outline);
+    requireEveryPartition(outline);
     var tasks = new ArrayList<Supplier<Run>>();
     long missing = 0;
     for (int i = 0; i < places.size(); i++) {
@@ -188,8 +188,7 @@ requireEveryPartition(outline);
     host.stage("Copying events", missing);
     var runs = host.all(tasks).iterator();
     if (!moment.needed() && momentOf(List.of()).needed()) {
-      throw BackupRoutes.overtaken(
-          "The cluster had its first transaction during the backup.");
+      throw BackupRoutes.overtaken("The cluster had its first transaction during the backup.");
     }
     var byStream = new ArrayList<List<Run>>();
     for (SavedStream stream : outline.streams()) {
@@ -202,16 +201,22 @@ requireEveryPartition(outline);
   }
 
   /** A transaction may have written to one that was made after the outline. */
-private void requireEveryPartition(Outline outline) {
-Map<String, Integer> listed = outline.streams().stream().map(SavedStream::info).collect(Collectors.toMap(StreamInfo::id, StreamInfo::partitions));
-for (Moment.Shape stream : moment.streams()) {
-if (stream.partitions() > listed.getOrDefault(stream.id(), 0) && !outline.skipped().contains(stream.name())) {
-throw BackupRoutes.overtaken("Stream '%s' was made, or given partitions, as the backup began.".formatted(stream.name()));
-}
-}
-}
+  private void requireEveryPartition(Outline outline) {
+    Map<String, Integer> listed =
+        outline.streams().stream()
+            .map(SavedStream::info)
+            .collect(Collectors.toMap(StreamInfo::id, StreamInfo::partitions));
+    for (Moment.Shape stream : moment.streams()) {
+      if (stream.partitions() > listed.getOrDefault(stream.id(), 0)
+          && !outline.skipped().contains(stream.name())) {
+        throw BackupRoutes.overtaken(
+            "Stream '%s' was made, or given partitions, as the backup began."
+                .formatted(stream.name()));
+      }
+    }
+  }
 
-/**
+  /**
    * A pass may have dropped a row for a record past the copy's end, or a copied row's tombstone.
    */
   private Run unlessCompacted(Place place, Bounds first, Run shared, Run copied) {
@@ -219,8 +224,7 @@ throw BackupRoutes.overtaken("Stream '%s' was made, or given partitions, as the 
         && !Objects.equals(boundsOf(place).rewrites(), first.rewrites())
         && survives(place.stream())) {
       throw BackupRoutes.overtaken(
-          "Stream '%s' was compacted during the backup."
-              .formatted(place.stream().info().name()));
+          "Stream '%s' was compacted during the backup.".formatted(place.stream().info().name()));
     }
     return copied;
   }

@@ -120,8 +120,7 @@ final class Backups {
                 Begun begun = catalogue.require(finish.backup());
                 catalogue.requireOpen(begun.backup());
                 if (begun.epoch() != identity.epoch()) {
-                  throw BackupRoutes.overtaken(
-                      "Key shards were recovered during the backup.");
+                  throw BackupRoutes.overtaken("Key shards were recovered during the backup.");
                 }
               }
             })

@@ -40,7 +40,6 @@ import io.shredlog.sealing.policy.Amendment;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -123,17 +122,21 @@ final class ChunkReader {
     long end =
         stored || state.generation() < generation
             ? last
-            : Math.min(Math.min(last, state.boundary(generation)), partition.history().rangeEnd(generation, offset));
-boolean isSealed = stored || (hasAnonymous(partition) && partition.history().sealedBy(generation, offset) > 0);
-var nobodys = new NobodysKeys(
-            source, generation, quarantines.currentKey(stream.id()), largestEventBytes);
+            : Math.min(
+                Math.min(last, state.boundary(generation)),
+                partition.history().rangeEnd(generation, offset));
+    boolean isSealed =
+        stored || (hasAnonymous(partition) && partition.history().sealedBy(generation, offset) > 0);
+    var nobodys =
+        new NobodysKeys(source, generation, quarantines.currentKey(stream.id()), largestEventBytes);
     return source
         .readPlaintext(
             stored ? generation : generation - 1, offset, end, UNSEALED_BYTES, largestEventBytes)
         .thenCompose(
             page -> {
               var events = new StoredEvents(page, offset, Long.MAX_VALUE, largestEventBytes);
-              return nobodys.between(offset, isSealed ? page.endOffset() : offset, env.threads().bulk())
+              return nobodys
+                  .between(offset, isSealed ? page.endOffset() : offset, env.threads().bulk())
                   .thenComposeAsync(
                       kept -> seal(partition, stream, offset, events, stored, kept),
                       env.threads().bulk());
@@ -176,8 +179,9 @@ var nobodys = new NobodysKeys(
                     partition.assignedOffsets(),
                     policy == null ? "" : policy.version() + policy.text())
             + (rewrites == 0 ? "" : " " + rewrites)
-// Release 0.4.0 gave some anonymous events the backup's day, so none of its chunks is shared.
-+ (hasAnonymous(partition) ? " with their days" : "");
+            // Release 0.4.0 gave some anonymous events the backup's day, so none of its chunks is
+            // shared.
+            + (hasAnonymous(partition) ? " with their days" : "");
     List<Assigned> assigned =
         partition.assignedOffsets().stream()
             .map(at -> new Assigned(at, partition.assignedTo(at).stream().map(KeyId::hex).toList()))
@@ -194,11 +198,11 @@ var nobodys = new NobodysKeys(
   }
 
   private static boolean hasAnonymous(Partition partition) {
-PartitionState.AttachedPolicy policy = partition.state().policy();
-return policy != null && !partition.rules(policy).policy().anonymous().isEmpty();
-}
+    PartitionState.AttachedPolicy policy = partition.state().policy();
+    return policy != null && !partition.rules(policy).policy().anonymous().isEmpty();
+  }
 
-static Refusal changed(StreamInfo stream) {
+  static Refusal changed(StreamInfo stream) {
     return BackupRoutes.overtaken(
         "Stream '%s' began a migration during the backup.".formatted(stream.name()));
   }
@@ -285,10 +289,12 @@ static Refusal changed(StreamInfo stream) {
                 metadata.image(), keys, stream.id(), policy.generation(), partition.rules(policy));
     for (long bytes = 0; source.hasMore() && bytes < DECODED_BYTES; ) {
       var events = new EventBatch();
-      SealPlan plan = stored ? SealPlan.forWindows().refusingNothing().keepingQuarantined(kept.quarantine()) : SealPlan.forWindows();
+      SealPlan plan =
+          stored
+              ? SealPlan.forWindows().refusingNothing().keepingQuarantined(kept.quarantine())
+              : SealPlan.forWindows();
       var part =
-          new Part(
-              events, source.decode(events, BATCH_BYTES), plan.keepingDays(kept.days()));
+          new Part(events, source.decode(events, BATCH_BYTES), plan.keepingDays(kept.days()));
       parts.add(part);
       sealing.scan(stream.id(), rules, part.events, part.form, part.plan);
       source.resumeAfter(part.plan);

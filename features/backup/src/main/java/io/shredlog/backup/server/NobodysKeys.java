@@ -1,12 +1,12 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.PartitionEvents;
 import io.shredlog.partitions.View;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Opening;
@@ -27,10 +27,10 @@ final class NobodysKeys {
   private final EventPage page;
   private final Opening opening = new Opening();
   private final Found found = new Found(new HashMap<>(), new HashMap<>());
-private long next;
+  private long next;
 
-/** Each such key, by its event's offset. */
-record Found(Map<Long, KeyId> quarantine, Map<Long, KeyId> days) {}
+  /** Each such key, by its event's offset. */
+  record Found(Map<Long, KeyId> quarantine, Map<Long, KeyId> days) {}
 
   /** Take the key before the events are opened, since it may be destroyed meanwhile. */
   NobodysKeys(PartitionEvents partition, int generation, KeyId key, int largestEventBytes) {
@@ -59,12 +59,12 @@ record Found(Map<Long, KeyId> quarantine, Map<Long, KeyId> days) {}
           && !Opening.isPartlyQuarantined(events, event)
           && opening.owners(event).contains(key)) {
         found.quarantine.put(events.offset(event), key);
-}
-for (KeyId owner : opening.owners(event)) {
-if (AnonymousKey.is(owner)) {
-found.days.put(events.offset(event), owner);
-}
-}
+      }
+      for (KeyId owner : opening.owners(event)) {
+        if (AnonymousKey.is(owner)) {
+          found.days.put(events.offset(event), owner);
+        }
+      }
     }
     next = page.endOffset();
     return true;

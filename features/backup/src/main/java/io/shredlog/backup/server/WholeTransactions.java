@@ -1,12 +1,11 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.cluster.Rows;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Moment;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.env.Futures;
@@ -21,9 +20,9 @@ import io.shredlog.transactions.TransactionShards;
 import io.shredlog.transactions.coordinator.PausedCommits;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Finds a {@link Moment} for a backup. Transactions overlap, so no choice of ends alone would keep
@@ -43,12 +42,18 @@ record WholeTransactions(NodeContext node, Partitions partitions) {
               Replica<?> replica = partition.replica();
               return replica.confirmLeadership().thenCompose(_ -> partition.cut());
             });
-    node.admin().serve(BackupRoutes.MOMENT, (principal, asked) -> node.metadata().latest().thenCompose(rows -> find(principal, asked, rows)));
+    node.admin()
+        .serve(
+            BackupRoutes.MOMENT,
+            (principal, asked) ->
+                node.metadata().latest().thenCompose(rows -> find(principal, asked, rows)));
   }
 
-  private CompletableFuture<Moment> find(String principal, BackupRoutes.OfStreams asked, Rows rows) {
+  private CompletableFuture<Moment> find(
+      String principal, BackupRoutes.OfStreams asked, Rows rows) {
     Set<String> ids = Set.copyOf(asked.streamIds());
-    List<StreamInfo> streams = rows.all(StreamInfo.TABLE).stream().filter(stream -> ids.contains(stream.id())).toList();
+    List<StreamInfo> streams =
+        rows.all(StreamInfo.TABLE).stream().filter(stream -> ids.contains(stream.id())).toList();
     return TransactionShards.exist(rows)
         ? PausedCommits.during(node, () -> look(principal, streams))
         : completedFuture(Moment.NOT_NEEDED);
@@ -62,13 +67,19 @@ record WholeTransactions(NodeContext node, Partitions partitions) {
         .thenCompose(
             offsets ->
                 Futures.all(streams.stream().map(this::cutsOf).toList())
-                    .thenApply(cuts -> cuts.stream().collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)))
-                    .thenCombine(rows, (cuts, now) -> new Moment(true, cuts, List.of(offsets), writable(now))));
+                    .thenApply(
+                        cuts ->
+                            cuts.stream()
+                                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)))
+                    .thenCombine(
+                        rows,
+                        (cuts, now) -> new Moment(true, cuts, List.of(offsets), writable(now))));
   }
 
   private List<Moment.Shape> writable(Rows rows) {
     return rows.all(StreamInfo.TABLE).stream()
-        .filter(stream -> Backups.worthSaving(stream) && !node.streams().isMirror(rows, stream.name()))
+        .filter(
+            stream -> Backups.worthSaving(stream) && !node.streams().isMirror(rows, stream.name()))
         .map(stream -> new Moment.Shape(stream.name(), stream.id(), stream.partitions()))
         .toList();
   }

@@ -303,14 +303,14 @@ public final class History implements PartitionHistory {
     return file == null ? 0 : file.policyVersion();
   }
 
-@Override
-public long rangeEnd(int generation, long offset) {
-BackfillState build = build(generation);
-if (build == null || offset >= build.boundary()) {
-return Long.MAX_VALUE;
-}
-return offset < build.start() ? build.start() : build.to(build.indexOf(offset));
-}
+  @Override
+  public long rangeEnd(int generation, long offset) {
+    BackfillState build = build(generation);
+    if (build == null || offset >= build.boundary()) {
+      return Long.MAX_VALUE;
+    }
+    return offset < build.start() ? build.start() : build.to(build.indexOf(offset));
+  }
 
   @Override
   public long bytes() {

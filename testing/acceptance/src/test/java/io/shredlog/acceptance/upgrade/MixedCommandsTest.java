@@ -1,9 +1,8 @@
 package io.shredlog.acceptance.upgrade;
 
-import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import static io.shredlog.acceptance.upgrade.Fixture.HALFWAY;
 import static io.shredlog.acceptance.upgrade.Fixture.PLAIN;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.shredlog.acceptance.Clusters;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -89,50 +89,55 @@ class MixedCommandsTest {
   }
 
   @Test
-void aNodeThatCannotCheckCompactionIsNotAskedForIt() {
-try (var cluster = LocalCluster.start(EarlierRelease.require("0.3.0").launcher(), List.of())) {
-var current = new Shredlog(Clusters.LAUNCHER, cluster.profile().file());
-current.run("stream", "create", "log", "--plaintext");
+  void aNodeThatCannotCheckCompactionIsNotAskedForIt() {
+    try (var cluster = LocalCluster.start(EarlierRelease.require("0.3.0").launcher(), List.of())) {
+      var current = new Shredlog(Clusters.LAUNCHER, cluster.profile().file());
+      current.run("stream", "create", "log", "--plaintext");
 
-assertThat(current.attempt("stream", "alter", "log", "--compact", "--yes").text()).contains("needs release 0.4.0");
-assertThat(current.attempt("stream", "create", "table", "--plaintext", "--compact").text()).contains("needs release 0.4.0");
-}
-}
+      assertThat(current.attempt("stream", "alter", "log", "--compact", "--yes").text())
+          .contains("needs release 0.4.0");
+      assertThat(current.attempt("stream", "create", "table", "--plaintext", "--compact").text())
+          .contains("needs release 0.4.0");
+    }
+  }
 
-@Test
-void anEarlierCommandIsRefusedOnlyWhatItWouldGetWrong() {
-Path launcher = EarlierRelease.require("0.3.0").launcher();
-try (var cluster = LocalCluster.start(Clusters.LAUNCHER, List.of())) {
-var old = new Shredlog(launcher, cluster.profile().file());
-Object[] backUp = {"backup", "create", cluster.scratch().resolve("backup")};
-Object[] receipts = {"erasure", "receipts", "--out", cluster.scratch().resolve("receipts")};
-cluster.shredlog().run("erase", "17", "--yes");
-old.run(backUp);
-old.run(receipts);
+  @Test
+  void anEarlierCommandIsRefusedOnlyWhatItWouldGetWrong() {
+    Path launcher = EarlierRelease.require("0.3.0").launcher();
+    try (var cluster = LocalCluster.start(Clusters.LAUNCHER, List.of())) {
+      var old = new Shredlog(launcher, cluster.profile().file());
+      Object[] backUp = {"backup", "create", cluster.scratch().resolve("backup")};
+      Object[] receipts = {"erasure", "receipts", "--out", cluster.scratch().resolve("receipts")};
+      cluster.shredlog().run("erase", "17", "--yes");
+      old.run(backUp);
+      old.run(receipts);
 
-cluster.shredlog().run("stream", "create", "prices", "--no-personal-data", "--compact");
+      cluster.shredlog().run("stream", "create", "prices", "--no-personal-data", "--compact");
 
-assertThat(old.attempt(backUp).text()).contains("too old");
-assertThat(old.attempt(receipts).text()).contains("too old");
-cluster.shredlog().run(backUp);
-cluster.shredlog().run(receipts);
-}
-}
+      assertThat(old.attempt(backUp).text()).contains("too old");
+      assertThat(old.attempt(receipts).text()).contains("too old");
+      cluster.shredlog().run(backUp);
+      cluster.shredlog().run(receipts);
+    }
+  }
 
-@Test
-void theManualsStepAfterTheSwitchMigratesAgainWithThePresentPolicy() {
-try (var cluster = LocalCluster.start(Clusters.LAUNCHER, List.of())) {
-Path policy = Folders.write(cluster.scratch().resolve("policy.yaml"), "entities: {order: {clear: [key, $.id], people: [{id: $.id, owns: [$.name]}]}}");
-cluster.shredlog().run("stream", "create", "orders", "--policy", policy);
+  @Test
+  void theManualsStepAfterTheSwitchMigratesAgainWithThePresentPolicy() {
+    try (var cluster = LocalCluster.start(Clusters.LAUNCHER, List.of())) {
+      Path policy =
+          Folders.write(
+              cluster.scratch().resolve("policy.yaml"),
+              "entities: {order: {clear: [key, $.id], people: [{id: $.id, owns: [$.name]}]}}");
+      cluster.shredlog().run("stream", "create", "orders", "--policy", policy);
 
-var again = cluster.shredlog().attempt("migrate", "run", "orders", "--again", "--yes");
+      var again = cluster.shredlog().attempt("migrate", "run", "orders", "--again", "--yes");
 
-assertThat(again.text()).contains("retire: done");
-assertThat(again.exitCode()).isZero();
-}
-}
+      assertThat(again.text()).contains("retire: done");
+      assertThat(again.exitCode()).isZero();
+    }
+  }
 
-private static Shredlog through(LocalCluster cluster, int node) throws IOException {
+  private static Shredlog through(LocalCluster cluster, int node) throws IOException {
     String profile = Files.readString(cluster.profile().file());
     String chosen = cluster.profile().adminUrls().get(node - 1);
     for (String url : cluster.profile().adminUrls()) {
