@@ -26,6 +26,7 @@ import io.shredlog.migration.model.ScrubReach;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.holds.EventDeletion;
+import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
@@ -222,6 +223,22 @@ entities:
     assertThat(served(quayside, "app"))
         .contains(Orders.secretOf(1), Orders.secretOf(4))
         .doesNotContain(Orders.secretOf(2), Orders.secretOf(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void theLibraryIsLentThatQuarantineKeyNoMore(boolean byMigration) {
+    var quayside = RemainsTest.sealed(121, WITHOUT_PHONES);
+    quayside.append(0, List.of(delivered(1, 2)));
+    var metadata = quayside.anyNode().metadata();
+    quayside.amend(WITHOUT_PHONES + "\n# a remark");
+    assertThat(Quarantines.assignedFrom(metadata.image())).isEmpty();
+
+    (byMigration ? quayside.readers(QUARANTINING) : quayside.amend(QUARANTINING))
+        .world.runFor(Duration.ofSeconds(1));
+
+    assertThat(Quarantines.assignedFrom(metadata.image()))
+        .containsExactly(Quarantines.keyOf(Quarantines.listed(metadata.image()).getFirst()));
   }
 
   @Test

@@ -163,6 +163,16 @@ public final class Quarantines {
     keys.forEach(key -> tx.put(ASSIGNED_FROM, key.hex(), key.hex()));
   }
 
+  /** The same for all of a stream's keys, since a later policy may attribute what is under them. */
+  public static void noteReattribution(MetadataEdit tx, String streamId) {
+    noteAssignment(
+        tx,
+        listed(tx).stream()
+            .filter(copy -> streamId.equals(copy.streamId()))
+            .map(Quarantines::keyOf)
+            .toList());
+  }
+
   /**
    * For a stream that has assigned events. Release 0.2.0 noted none, and nothing tells which key
    * they were under, so all that the stream has used are noted unless one is already.

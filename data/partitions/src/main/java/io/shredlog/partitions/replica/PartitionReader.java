@@ -1,6 +1,7 @@
 package io.shredlog.partitions.replica;
 
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.partitions.BatchScrubber;
@@ -13,6 +14,7 @@ import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.Partitions.FoundOffset;
+import io.shredlog.partitions.StoredEvents;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.ViewPage;
@@ -21,6 +23,7 @@ import io.shredlog.sealing.policy.Amendment;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -224,28 +227,53 @@ public final class PartitionReader implements PartitionEvents {
     Workers workers = priority.workers(env.threads());
     // Asked before the read, since a range that is sealed again only gets a newer policy.
     PageMaker.Newer newer = newerThanStored(applied.state(), view, offset);
+    BiFunction<PageMaker.@Nullable Newer, Long, PageMaker.Order> order =
+        (mask, end) ->
+            new PageMaker.Order(
+                view,
+                offset,
+                end,
+                maxBytes,
+                largestEventBytes,
+                mask,
+                typing(applied.state(), view, offset),
+                () -> newestRules(applied.state()),
+                priority,
+                workers);
+    if (newer == null || !mayHaveExpired(applied.state(), view, offset, newer.rules())) {
+      return Futures.done().thenCompose(_ -> make(applied, order.apply(newer, endOffset), making));
+    }
+    return partition
+        .history()
+        .read(1, offset, maxBytes, largestEventBytes, workers)
+        .thenComposeAsync(
+            page -> {
+              var sealed = new StoredEvents(page, offset, endOffset, largestEventBytes);
+              var day = BackfillDay.startOf(sealed, maxBytes, newer.rules());
+              var mask = new PageMaker.Newer(day.rules(), newer.sealedBy(), newer.onlyReadAnew());
+              return make(applied, order.apply(mask, day.endOffset()), making);
+            },
+            workers);
+  }
+
+  /** Whether it is plaintext that may be anonymous, and whose time its backfill has started. */
+  private boolean mayHaveExpired(PartitionState state, View view, long offset, StreamRules rules) {
+    return !rules.policy().anonymous().isEmpty()
+        && Math.max(view.generation(), state.generationAt(offset)) == 0
+        && partition.history().sealedBy(1, offset) > 0;
+  }
+
+  private <T> CompletableFuture<T> make(Applied applied, PageMaker.Order order, Making<T> making) {
     return stored(
             applied,
-            view.generation(),
-            offset,
-            endOffset,
-            maxBytes,
-            largestEventBytes,
+            order.view().generation(),
+            order.offset(),
+            order.endOffset(),
+            order.maxBytes(),
+            order.largestEventBytes(),
             Runnable::run)
         .thenCompose(
             stored -> {
-              var order =
-                  new PageMaker.Order(
-                      view,
-                      offset,
-                      endOffset,
-                      maxBytes,
-                      largestEventBytes,
-                      newer,
-                      typing(applied.state(), view, offset),
-                      () -> newestRules(applied.state()),
-                      priority,
-                      workers);
               PageMaker maker = host.pageMakers.take();
               return making
                   .apply(maker, order, stored)

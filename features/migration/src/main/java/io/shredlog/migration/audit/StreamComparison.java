@@ -10,6 +10,7 @@ import io.shredlog.sealing.Form;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealCheck;
 import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.StreamRules;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -100,7 +101,12 @@ final class StreamComparison {
             ? check.unlessErasedSince(extent.generation() == 1)
             : null;
     if (sealedEarlier != null) {
-      check.expect(new SealPlan(), old.plan().rules(), sealedEarlier, Form.MASKED, old::lookUp);
+      check.expect(
+          new SealPlan(),
+          rulesOfItsDay().orElse(old.plan().rules()),
+          sealedEarlier,
+          Form.MASKED,
+          old::lookUp);
       flaw = check.flawWithHindsight(old::lookUp);
     }
     if (flaw == null) {
@@ -115,18 +121,18 @@ final class StreamComparison {
 
   /** An anonymous event may have been sealed on another day than this. Says whether it was. */
   private boolean expectOnItsDay() {
-    Optional<AnonymousKey> key = AnonymousKey.of(fresh.page().events(), fresh.event());
-    if (key.isPresent()) {
+    Optional<StreamRules> rules = rulesOfItsDay();
+    if (rules.isPresent()) {
       var original = new EventBatch();
       original.add(old.events(), old.event());
-      check.expect(
-          new SealPlan(),
-          old.plan().rules().onDay(key.get().epochDay()),
-          original,
-          old.plan().form(),
-          old::lookUp);
+      check.expect(new SealPlan(), rules.get(), original, old.plan().form(), old::lookUp);
     }
-    return key.isPresent();
+    return rules.isPresent();
+  }
+
+  private Optional<StreamRules> rulesOfItsDay() {
+    return AnonymousKey.of(fresh.page().events(), fresh.event())
+        .map(key -> old.plan().rules().onDay(key.epochDay()));
   }
 
   /** Filters go by the type. Only a later policy, or an amendment, may rightly give another. */

@@ -154,6 +154,7 @@ final class Steps {
     } else {
       order(migrating, present.succeededBy(migrating.newestGeneration(), policy.text()));
       Recipients.countOnceSealed(tx, stream.id());
+      Quarantines.noteReattribution(tx, stream.id());
     }
     if (MisplacedValues.isInherited(tx, stream.id()) || GuessedKeys.areListed(tx, stream.id())) {
       Recipients.awaitPurgesOfOldGeneration(tx, stream);
@@ -189,6 +190,10 @@ final class Steps {
           migration.at(Stage.BACKFILLING).under(orders.redoing(orders.round() + 1)),
           "had the mismatched ranges redone");
     } else if (migration.stage() == Stage.MARKED) {
+      if (migration.generation() > 1) {
+        // The old generation may have quarantined its first event since the migration began.
+        Quarantines.noteReattribution(tx, stream.id());
+      }
       save(migration.at(Stage.BACKFILLING).under(orders), "began the backfill");
     } else if (migration.stage() == Stage.BACKFILLING && !orders.equals(migration.orders())) {
       save(migration.under(orders), "set the backfill's rate to " + orders.maxRate());
@@ -332,6 +337,9 @@ final class Steps {
             amended.text(), stream.migrating(), quarantined, ScrubReach.of(tx, stream.id()));
     PolicyMoves.noteAmendment(tx, stream, amended);
     order(stream.amended(amended.text()), next);
+    if (effect.changesReads()) {
+      Quarantines.noteReattribution(tx, stream.id());
+    }
     Migration migration = Migration.find(tx, stream.id());
     if (migration != null) {
       String what = "amended the policy to version " + next.policy().version();

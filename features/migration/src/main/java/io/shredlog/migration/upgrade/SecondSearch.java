@@ -8,7 +8,9 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Release;
 import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.PolicyMoves;
+import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.schemas.HeldSchemas;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +53,12 @@ public final class SecondSearch {
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
       if (stream.policy() == null || stream.name().startsWith(StreamInfo.OWN_PREFIX)) {
         continue;
+      }
+      OrderedPolicy ordered = OrderedPolicy.inForce(tx, stream);
+      if (TO_0_5.isDue(tx)
+          && (stream.newestGeneration() > 1 || (ordered != null && ordered.amended()))) {
+        // Earlier releases went on lending its quarantine key.
+        Quarantines.noteReattribution(tx, stream.id());
       }
       boolean fromV03 =
           TO_0_4.isDue(tx)
