@@ -105,7 +105,7 @@ public final class ClusterMember {
             env, groups, settings, cache, new KeeperDirectory(env, settings, cache::image));
     this.metadata = new MetadataClient(env, settings, cache, leaders, groups);
     Releases.answer(env.rpc());
-    groups.findHostsWith(new HostFinder(metadata)::hostsOf);
+    groups.findHostsWith(new HostFinder(metadata, settings.foundersWith(Role.KEEPER))::hostsOf);
     introduce(settings.founders());
     this.health =
         new HealthReporter(

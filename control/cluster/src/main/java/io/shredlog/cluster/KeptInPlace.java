@@ -2,7 +2,8 @@ package io.shredlog.cluster;
 
 /**
  * Marks a stream whose replicas are not moved merely to even the nodes, because copying them would
- * slow work that is more urgent. They still leave a node that is lost or draining.
+ * slow work that is more urgent. They still leave a node that is lost or draining, and a zone that
+ * has two.
  */
 public record KeptInPlace(String streamId) {
   /** By stream id. */

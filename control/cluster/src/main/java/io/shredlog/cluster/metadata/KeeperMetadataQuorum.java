@@ -213,6 +213,25 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
         .thenApply(found -> found.stream().flatMap(Optional::stream).toList());
   }
 
+  /**
+   * For a node that has no image: one that any of these keepers has. Half must say that none has.
+   */
+  CompletableFuture<Optional<StoredImage>> anyOf(List<NodeId> keepers) {
+    return stampsOf(keepers)
+        .thenCompose(
+            stamps -> {
+              for (var said : stamps.entrySet()) {
+                if (said.getValue().version() > 0) {
+                  return fetch(said.getKey());
+                }
+              }
+              if (2 * stamps.size() < keepers.size()) {
+                throw Refusal.unavailable("Half of the keepers must say that this cluster is new.");
+              }
+              return CompletableFuture.completedFuture(Optional.empty());
+            });
+  }
+
   /** One on an empty folder can tell of no change. */
   private static Map<NodeId, Stamp> requireHalfWithMetadata(
       Image image, Map<NodeId, Stamp> stamps) {

@@ -85,6 +85,21 @@ public final class MetadataClient implements Metadata {
     }
   }
 
+  /** If this node has no image yet, it takes that of the keepers which its settings name. */
+  public CompletableFuture<Void> hearFirstKeepers(List<NodeId> keepers) {
+    return image().version() > 0
+        ? Futures.done()
+        : new KeeperMetadataQuorum(env, cluster)
+            .anyOf(keepers)
+            .thenAcceptAsync(
+                theirs ->
+                    theirs.ifPresent(
+                        image ->
+                            cache.apply(
+                                new Update(image.version(), List.of(), image.whole(), false))),
+                loop);
+  }
+
   /** Names nodes to ask while this one hosts nothing, as the controller may have moved. */
   public void introduce(List<NodeId> nodes) {
     feed.introduce(nodes);

@@ -1,9 +1,10 @@
 package io.shredlog.cluster.placement;
 
 import io.shredlog.cluster.Image;
-import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.metadata.ControllerCalls;
+import io.shredlog.cluster.metadata.MetadataClient;
+import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.raft.GroupId;
 import java.util.List;
@@ -17,12 +18,14 @@ import org.jspecify.annotations.Nullable;
  * placed on a node before that node joins it, and until it has left. Call it on the Raft loop.
  */
 public final class HostFinder {
-  private final Metadata metadata;
+  private final MetadataClient metadata;
+  private final List<NodeId> firstKeepers;
 
   /** Thousands of partitions may ask together. */
   private @Nullable CompletableFuture<Image> witnessed;
 
-  public HostFinder(Metadata metadata) {
+  public HostFinder(MetadataClient metadata, List<NodeId> firstKeepers) {
+    this.firstKeepers = firstKeepers;
     this.metadata = metadata;
   }
 
@@ -30,9 +33,11 @@ public final class HostFinder {
     if (group.equals(ControllerCalls.GROUP) || group.equals(LedgerExit.LEDGER)) {
       // Neither can wait for the controller. The ledger's voters are keepers, and all are up. A
       // controller that goes back while the keepers are away takes their image when they return.
-      return metadata
-          .hearKeepers()
-          .exceptionally(_ -> List.of())
+      // But founders on empty disks can't tell a new cluster from one whose controller has moved.
+      return (group.equals(ControllerCalls.GROUP)
+              ? metadata.hearFirstKeepers(firstKeepers)
+              : Futures.done())
+          .thenCompose(_ -> metadata.hearKeepers().exceptionally(_ -> List.of()))
           .thenApply(
               forks -> hostsIn(Stream.concat(Stream.of(metadata.image()), forks.stream()), group));
     }

@@ -97,7 +97,22 @@ final class MembershipReconciler {
     if (!learners.isEmpty()) {
       // In turn, so that one that is down or behind doesn't keep the others waiting.
       NodeId learner = learners.get(Math.floorMod(promotionsTried++, learners.size()));
-      return provided(hosted.mayPromote(learner), () -> replica.promote(learner));
+      // With four voters, one zone may have half. So the removal follows at once.
+      return provided(
+          hosted.mayPromote(learner),
+          () ->
+              replica
+                  .promote(learner)
+                  .thenCompose(
+                      _ -> learners.size() == 1 ? removeSurplus(placement) : Futures.done()));
+    }
+    return removeSurplus(placement);
+  }
+
+  private CompletableFuture<Void> removeSurplus(Placement placement) {
+    Membership members = replica.status().membership();
+    if (!members.voters().containsAll(placement.replicas())) {
+      return Futures.done();
     }
     List<NodeId> surplus =
         members.all().stream().filter(node -> !placement.replicas().contains(node)).toList();

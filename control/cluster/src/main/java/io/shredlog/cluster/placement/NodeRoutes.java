@@ -8,6 +8,7 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
@@ -16,8 +17,10 @@ import io.shredlog.cluster.health.HealthReporter;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The admin operations that add nodes and take them away. Each may be repeated. */
 public final class NodeRoutes {
@@ -63,7 +66,10 @@ public final class NodeRoutes {
         LIST,
         (_, _) -> metadata.latest().thenApply(i -> i.all(NodeInfo.TABLE).toArray(NodeInfo[]::new)));
     admin.serve(ADD, (_, node) -> metadata.transact(tx -> add(tx, node)));
-    admin.serve(DRAIN, (_, drain) -> metadata.transact(tx -> drain(tx, drain)));
+    admin.serve(
+        DRAIN,
+        (_, drain) ->
+            health.overview().thenCompose(all -> metadata.transact(tx -> drain(tx, drain, all))));
     admin.serve(
         REMAINING,
         (_, named) ->
@@ -92,28 +98,52 @@ public final class NodeRoutes {
     return node;
   }
 
-  private static Remaining drain(MetadataEdit tx, Drain drain) {
+  private static Remaining drain(MetadataEdit tx, Drain drain, Overview health) {
     NodeInfo node = require(tx, drain.name());
-    tx.put(NodeInfo.TABLE, node.id().toString(), node.withDraining(!drain.cancel()));
-    List<Placement> hosted = hostedBy(tx, node);
     if (!drain.cancel()) {
-      hosted.forEach(placement -> requireRoomElsewhere(tx, node, placement));
+      requireRoomElsewhere(tx, node, health);
     }
-    return new Remaining(node.name(), hosted.size(), 0, false);
+    tx.put(NodeInfo.TABLE, node.id().toString(), node.withDraining(!drain.cancel()));
+    return new Remaining(node.name(), hostedBy(tx, node).size(), 0, false);
   }
 
-  private static void requireRoomElsewhere(Rows rows, NodeInfo node, Placement placement) {
-    if (placement.kind() == GroupKind.LEDGER && placement.replicas().contains(node.id())) {
-      throw Refusal.conflict(node.name() + " is a keeper. Use `shredlog keeper replace`.");
+  /** Even a node that holds nothing may be the room on which another's drain was allowed. */
+  private static void requireRoomElsewhere(Rows rows, NodeInfo node, Overview health) {
+    var replicas = new EnumMap<Role, Integer>(Role.class);
+    for (Placement placement : rows.all(Placement.TABLE)) {
+      if (placement.kind() != GroupKind.LEDGER) {
+        replicas.merge(placement.kind().role(), placement.replicas().size(), Math::max);
+      } else if (placement.replicas().contains(node.id())) {
+        throw Refusal.conflict(node.name() + " is a keeper. Use `shredlog keeper replace`.");
+      }
     }
-    long others =
-        NodeInfo.withRole(rows, placement.kind().role()).stream()
-            .filter(n -> !n.draining() && n.disk() != null)
-            .count();
-    if (others < Math.min(Planner.REPLICAS, placement.replicas().size())) {
+    replicas.forEach(
+        (role, most) -> {
+          if (node.has(role) && node.disk() != null) {
+            requireOthers(rows, node, role, Math.min(Planner.REPLICAS, most), isUp(node, health));
+          }
+        });
+  }
+
+  /**
+   * The zone of a node that is down may be lost for good, and then that node must be able to go.
+   */
+  private static void requireOthers(Rows rows, NodeInfo node, Role role, int needed, boolean up) {
+    List<String> zones =
+        NodeInfo.withRole(rows, role).stream()
+            .filter(
+                other -> !other.draining() && other.disk() != null && !other.id().equals(node.id()))
+            .map(NodeInfo::zone)
+            .toList();
+    if (zones.size() < needed) {
       throw Refusal.conflict(
-          "Too few other nodes could take the replicas of %s. First use `shredlog node add`, and start the new node."
+          "Too few other nodes could take the replicas of %s. First cancel any drain, or use `shredlog node add`, and start the new node."
               .formatted(node.name()));
+    }
+    if (up && !zones.contains(node.zone()) && Set.copyOf(zones).size() == Planner.REPLICAS - 1) {
+      throw Refusal.conflict(
+          "%s is the last of its kind in zone %s, and without it one zone would hold most replicas. First use `shredlog node add`, and start the new node."
+              .formatted(node.name(), node.zone()));
     }
   }
 
@@ -123,6 +153,9 @@ public final class NodeRoutes {
       Remaining left = remaining(tx, node, health);
       if (left.replicas() > 0 || left.plaintextCopies() > 0) {
         throw Refusal.conflict(name + " still holds data. First use `shredlog node drain`.");
+      }
+      if (!node.draining()) {
+        requireRoomElsewhere(tx, node, health);
       }
       tx.delete(NodeInfo.TABLE, node.id().toString());
       Releases.forget(tx, node.id());
@@ -134,7 +167,7 @@ public final class NodeRoutes {
 
   /** Only a node that is up can delete its copies, so those of one that is down aren't awaited. */
   private static Remaining remaining(Rows rows, NodeInfo node, Overview health) {
-    boolean up = health.nodes().stream().anyMatch(n -> n.node().equals(node.id()) && n.up());
+    boolean up = isUp(node, health);
     long copies =
         rows.all(PlaintextCopy.TABLE).stream()
             .filter(
@@ -142,6 +175,10 @@ public final class NodeRoutes {
                     up && copy.kind().equals(PlaintextCopy.DISK) && node.id().equals(copy.node()))
             .count();
     return new Remaining(node.name(), hostedBy(rows, node).size(), (int) copies, false);
+  }
+
+  private static boolean isUp(NodeInfo node, Overview health) {
+    return health.nodes().stream().anyMatch(n -> n.node().equals(node.id()) && n.up());
   }
 
   private static List<Placement> hostedBy(Rows rows, NodeInfo node) {

@@ -49,6 +49,7 @@ public final class Planner {
   private final Set<GroupId> leaderless;
   private final Set<String> keptInPlace = new HashSet<>();
   private final Map<NodeId, NodeInfo> nodes = new TreeMap<>();
+  private final List<NodeId> enrolled = new ArrayList<>();
   private final List<NodeId> eligible = new ArrayList<>();
   private final Set<NodeId> usable = new HashSet<>();
   // Each zone's usable nodes, those with the fewest replicas first.
@@ -61,7 +62,10 @@ public final class Planner {
   /** The most that each node may yet be sent by those moves. */
   private final Map<NodeId, Long> movingBytes = new HashMap<>();
 
-  /** {@code silent} and full nodes get nothing new, unless a new group can't do without them. */
+  /**
+   * {@code silent}, full and draining nodes get nothing new, unless a new group can't do without
+   * them.
+   */
   public Planner(Rows rows, GroupKind kind, Set<NodeId> silent, Room room) {
     this(rows, kind, silent, room, Set.of());
   }
@@ -75,7 +79,11 @@ public final class Planner {
     rows.all(KeptInPlace.TABLE).forEach(kept -> keptInPlace.add(kept.streamId()));
     rows.all(NodeInfo.TABLE).forEach(node -> nodes.put(node.id(), node));
     for (NodeInfo node : nodes.values()) {
-      if (node.has(kind.role()) && node.disk() != null && !node.draining()) {
+      if (!node.has(kind.role()) || node.disk() == null) {
+        continue;
+      }
+      enrolled.add(node.id());
+      if (!node.draining()) {
         eligible.add(node.id());
         if (!silent.contains(node.id())) {
           usable.add(node.id());
@@ -114,9 +122,12 @@ public final class Planner {
     var placed = new ArrayList<Placement>();
     while (first + placed.size() < groups) {
       var chosen = new ArrayList<NodeId>();
-      while (chosen.size() < Math.min(REPLICAS, eligible.size())) {
+      while (chosen.size() < Math.min(REPLICAS, enrolled.size())) {
         chosen.add(
-            best(chosen, emptiestBut(chosen, 0)).or(() -> best(chosen, eligible)).orElseThrow());
+            best(chosen, emptiestBut(chosen, 0))
+                .or(() -> best(chosen, eligible))
+                .or(() -> best(chosen, enrolled))
+                .orElseThrow());
       }
       placed.add(founded(streamId, first + placed.size(), ledByIdlest(streamId, chosen)));
       count(placed.getLast(), 1);
@@ -228,15 +239,17 @@ public final class Planner {
   }
 
   private Optional<Placement> even(Placement placement) {
-    if (!usable.containsAll(placement.replicas()) || keptInPlace.contains(placement.streamId())) {
+    if (!usable.containsAll(placement.replicas())) {
       return Optional.empty();
     }
+    boolean onlyForZones = keptInPlace.contains(placement.streamId());
     List<NodeId> busiestFirst =
         placement.replicas().stream()
             .sorted(Comparator.comparingInt(id -> -replicas.getOrDefault(id, 0)))
             .toList();
     for (NodeId from : busiestFirst) {
-      Comparator<NodeId> suitability = suitability(without(placement.replicas(), from));
+      List<NodeId> others = without(placement.replicas(), from);
+      Comparator<NodeId> suitability = onlyForZones ? byZone(others) : suitability(others);
       Optional<NodeId> to =
           replacement(placement, from, ROOM_TO_EVEN * room.sizeOf(placement.group()))
               .filter(other -> suitability.compare(other, from) < 0);
@@ -246,7 +259,7 @@ public final class Planner {
     }
     List<NodeId> reordered = ledByIdlest(placement.streamId(), placement.replicas());
     // A full leader stays, since its trims make room on it.
-    return reordered.equals(placement.replicas()) || !mayAllLead(placement)
+    return onlyForZones || reordered.equals(placement.replicas()) || !mayAllLead(placement)
         ? Optional.empty()
         : Optional.of(placement.movedTo(reordered));
   }
@@ -284,9 +297,12 @@ public final class Planner {
   }
 
   private Comparator<NodeId> suitability(List<NodeId> beside) {
+    return byZone(beside).thenComparingInt(id -> replicas.getOrDefault(id, 0));
+  }
+
+  private Comparator<NodeId> byZone(List<NodeId> beside) {
     List<String> taken = beside.stream().map(this::zone).toList();
-    return Comparator.<NodeId>comparingInt(id -> Collections.frequency(taken, zone(id)))
-        .thenComparingInt(id -> replicas.getOrDefault(id, 0));
+    return Comparator.comparingInt(id -> Collections.frequency(taken, zone(id)));
   }
 
   /**

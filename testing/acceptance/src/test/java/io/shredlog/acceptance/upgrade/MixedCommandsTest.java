@@ -20,7 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Once one log node is upgraded, the new command works whichever node answers it. */
 class MixedCommandsTest {
-  /** In these, N is the number of the node that is asked, HERE a scratch folder, and START what 0.4.0 demands of a filter. */
+  /**
+   * In these, N is the number of the node that is asked, HERE a scratch folder, and START what
+   * 0.4.0 demands of a filter.
+   */
   private static final List<String> COMMANDS =
       List.of(
           "cluster status",
@@ -76,7 +79,10 @@ class MixedCommandsTest {
             for (int node = 1; node <= nodes.size(); node++) {
               for (String command : COMMANDS) {
                 String line =
-                    command.replace("START", old.equals("0.3.0") ? "" : " --start earliest").replace("N", "" + node).replace("HERE", cluster.scratch().toString());
+                    command
+                        .replace("START", old.equals("0.3.0") ? "" : " --start earliest")
+                        .replace("N", "" + node)
+                        .replace("HERE", cluster.scratch().toString());
                 var result = nodes.get(node - 1).attempt((Object[]) line.split(" "));
                 softly
                     .assertThat(result.exitCode())

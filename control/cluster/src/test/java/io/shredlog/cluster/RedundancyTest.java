@@ -1,0 +1,151 @@
+package io.shredlog.cluster;
+
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.cluster.StreamInfo.Contents;
+import io.shredlog.cluster.Streams.NewStream;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.placement.NodeRoutes;
+import io.shredlog.env.NodeId;
+import io.shredlog.envsim.SimDisk;
+import io.shredlog.envsim.SimWorld;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Draining and removing nodes leaves one cluster, with three replicas in three zones. */
+class RedundancyTest {
+  private final SimWorld world = new SimWorld(1);
+  private SimCluster<Tallies> cluster;
+
+  /** Log nodes from 1 on, with a letter for each one's zone. */
+  private void start(String zones) {
+    var nodes = new ArrayList<NodeInfo>();
+    for (int id = 1; id <= zones.length(); id++) {
+      nodes.add(node(id, zones.charAt(id - 1), Role.LOG, Role.KEY_SHARD, Role.CONTROLLER));
+    }
+    IntStream.range(101, 105).forEach(id -> nodes.add(node(id, "abc".charAt(id % 3), Role.KEEPER)));
+    cluster = new SimCluster<>(world, new ClusterSettings("c", 3, 3, false, nodes), Tallies::new);
+  }
+
+  private static NodeInfo node(int id, char zone, Role... roles) {
+    return new NodeInfo(
+        new NodeId(id), "n" + id, List.of(roles), "" + zone, "h", 1, 2, 3, null, false);
+  }
+
+  private <Q, R> R call(Route<Q, R> route, Q request) {
+    return world.await(cluster.context(4).admin().call("admin", route, request));
+  }
+
+  private void drain(String... names) {
+    List.of(names).forEach(name -> call(NodeRoutes.DRAIN, new NodeRoutes.Drain(name, false)));
+    world.runFor(ofMinutes(1));
+  }
+
+  private StreamInfo create() {
+    return world.await(
+        cluster.context(4).streams().create(new NewStream("s", 2, Contents.PLAINTEXT, null, 0, 0)));
+  }
+
+  private List<Placement> placementsOf(StreamInfo stream) {
+    return Placement.of(cluster.context(4).metadata().image(), stream);
+  }
+
+  @Test
+  void emptyNodesAreNotRemovedWhileOthersAreDrainedOnTheirAccount() {
+    start("aaaaa");
+    for (int dead : List.of(1, 2)) {
+      cluster.machine(dead).kill();
+      world.runFor(ofMinutes(3));
+    }
+    drain("n3", "n5");
+
+    assertThatThrownBy(() -> call(NodeRoutes.REMOVE, new NodeRoutes.Named("n1")))
+        .hasMessageContaining("Too few other nodes");
+    call(NodeRoutes.DRAIN, new NodeRoutes.Drain("n3", true));
+    assertThat(call(NodeRoutes.REMOVE, new NodeRoutes.Named("n1")).removed()).isTrue();
+  }
+
+  @Test
+  void aNewStreamTakesDrainingNodesRatherThanFewerReplicas() {
+    start("aaaa");
+    world.await(
+        cluster
+            .context(4)
+            .metadata()
+            .update(
+                tx -> {
+                  for (int id = 1; id <= 3; id++) {
+                    NodeInfo node = NodeInfo.find(tx, new NodeId(id));
+                    tx.put(NodeInfo.TABLE, node.id().toString(), node.withDraining(true));
+                  }
+                }));
+
+    assertThat(placementsOf(create()))
+        .map(placed -> placed.replicas().size())
+        .containsExactly(3, 3);
+  }
+
+  @Test
+  void aThirdZonesLastNodeGoesOnlyOnceItIsReplacedOrLost() {
+    start("cbaa");
+    assertThatThrownBy(() -> drain("n1")).hasMessageContaining("zone c");
+
+    cluster.add(call(NodeRoutes.ADD, node(5, 'd', Role.LOG, Role.KEY_SHARD, Role.CONTROLLER)));
+    cluster.awaitJoined();
+    drain("n1");
+    assertThat(call(NodeRoutes.REMOVE, new NodeRoutes.Named("n1")).removed()).isTrue();
+
+    cluster.machine(2).kill();
+    world.runFor(ofSeconds(30));
+    drain("n2");
+    assertThat(call(NodeRoutes.REMOVE, new NodeRoutes.Named("n2")).removed()).isTrue();
+  }
+
+  @Test
+  void aStreamThatIsKeptInPlaceStillRegainsItsZones() {
+    start("cbaa");
+    StreamInfo stream = create();
+    world.await(cluster.context(4).metadata().update(tx -> KeptInPlace.set(tx, stream.id(), true)));
+    cluster.machine(1).kill();
+    world.runFor(ofMinutes(3));
+    assertThat(placementsOf(stream)).noneMatch(placed -> placed.hosts().contains(new NodeId(1)));
+
+    cluster.startAll();
+    world.runFor(ofMinutes(1));
+    assertThat(placementsOf(stream)).allMatch(placed -> placed.replicas().contains(new NodeId(1)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void drainedFoundersOnNewDisksRejoin(boolean foundersFirst) {
+    start("abc");
+    for (int id = 4; id <= 6; id++) {
+      var added = node(id, "abc".charAt(id % 3), Role.LOG, Role.KEY_SHARD, Role.CONTROLLER);
+      cluster.add(world.await(cluster.context(1).admin().call("admin", NodeRoutes.ADD, added)));
+    }
+    cluster.awaitJoined();
+    StreamInfo stream = create();
+    drain("n1", "n2", "n3");
+    List<Integer> founders = List.of(1, 2, 3);
+    cluster.ids().forEach(id -> cluster.machine(id).kill());
+    founders.forEach(id -> cluster.machine(id).replaceDisk(new SimDisk()));
+
+    cluster.ids().stream()
+        .filter(id -> founders.contains(id) == foundersFirst)
+        .forEach(cluster::start);
+    world.runFor(ofSeconds(10));
+    cluster.startAll();
+
+    for (int id : founders) {
+      assertThat(StreamInfo.require(cluster.context(id).metadata().image(), "s").id())
+          .isEqualTo(stream.id());
+    }
+  }
+}
