@@ -198,9 +198,10 @@ public final class TopicAdminApi {
     }
 
     var configs = wanted(resource, TopicConfigs.of(stream)).toList();
-    configs.stream()
-        .filter(config -> TopicConfigs.chosen(stream, config.name(), config.value()))
-        .forEach(config -> config.setConfigSource(ConfigSource.TOPIC_CONFIG.id()));
+    configs.forEach(
+        config ->
+            config.setConfigSource(
+                TopicConfigs.sourceOf(stream, config.name(), config.value()).id()));
     return result.setConfigs(configs);
   }
 

@@ -23,6 +23,7 @@ import org.apache.kafka.common.config.ConfigDef;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.message.CreateTopicsRequestData.CreatableTopic;
+import org.apache.kafka.common.requests.DescribeConfigsResponse.ConfigSource;
 import org.apache.kafka.storage.internals.log.LogConfig;
 import org.jspecify.annotations.Nullable;
 
@@ -87,9 +88,17 @@ public final class TopicConfigs {
         || (Cleanup.DEFAULTS.containsKey(name) && !name.equals(Cleanup.POLICY));
   }
 
-  /** Whether someone chose this value. */
-  static boolean chosen(StreamInfo stream, String name, String value) {
-    return stream.topicSettings().containsKey(name) || !value.equals(DEFAULTS.get(name));
+  /**
+   * Who chose this value. A mirror leaves Kafka's defaults out, and would keep for a week what a
+   * stream keeps for ever. So that default is shown as the cluster's own.
+   */
+  static ConfigSource sourceOf(StreamInfo stream, String name, String value) {
+    if (stream.topicSettings().containsKey(name) || !value.equals(DEFAULTS.get(name))) {
+      return ConfigSource.TOPIC_CONFIG;
+    }
+    return name.equals(RETENTION_MS_CONFIG)
+        ? ConfigSource.DYNAMIC_DEFAULT_BROKER_CONFIG
+        : ConfigSource.DEFAULT_CONFIG;
   }
 
   /** Whether a batch, as it was sent, is over a limit that the stream has been given. */
@@ -104,9 +113,9 @@ public final class TopicConfigs {
     topic
         .configs()
         .forEach(config -> given.put(config.name(), checked(config.name(), config.value())));
-    long retentionMillis = parseLimit(given.remove(RETENTION_MS_CONFIG));
-    long retentionBytes = parseLimit(given.remove(RETENTION_BYTES_CONFIG));
-    boolean appendTime = LOG_APPEND_TIME.name.equals(given.remove(MESSAGE_TIMESTAMP_TYPE_CONFIG));
+    long retentionMillis = parseLimit(take(given, RETENTION_MS_CONFIG));
+    long retentionBytes = parseLimit(take(given, RETENTION_BYTES_CONFIG));
+    boolean appendTime = LOG_APPEND_TIME.name.equals(take(given, MESSAGE_TIMESTAMP_TYPE_CONFIG));
     return new NewStream(
         topic.name(),
         topic.numPartitions() == -1 ? 1 : topic.numPartitions(),
@@ -122,14 +131,14 @@ public final class TopicConfigs {
   static Alteration parse(StreamInfo stream, Map<String, String> values) {
     var given = new TreeMap<String, String>();
     values.forEach((name, value) -> given.put(name, value.isEmpty() ? "" : checked(name, value)));
-    String time = given.remove(MESSAGE_TIMESTAMP_TYPE_CONFIG);
+    String time = take(given, MESSAGE_TIMESTAMP_TYPE_CONFIG);
     if (time != null && time.equals(LOG_APPEND_TIME.name) != stream.appendTime()) {
       throw new InvalidConfigurationException(
           MESSAGE_TIMESTAMP_TYPE_CONFIG
               + " describes every event of a stream, so it can't be changed.");
     }
-    String millis = given.remove(RETENTION_MS_CONFIG);
-    String bytes = given.remove(RETENTION_BYTES_CONFIG);
+    String millis = take(given, RETENTION_MS_CONFIG);
+    String bytes = take(given, RETENTION_BYTES_CONFIG);
     return new Alteration(
         stream.name(),
         null,
@@ -137,6 +146,17 @@ public final class TopicConfigs {
         bytes == null ? null : parseLimit(bytes),
         given,
         null);
+  }
+
+  /**
+   * For a setting that has a member of its own. A default stays, as the only sign that it was
+   * chosen.
+   */
+  private static @Nullable String take(Map<String, String> given, String name) {
+    String value = given.get(name);
+    return value == null || value.isEmpty() || value.equals(DEFAULTS.get(name))
+        ? value
+        : given.remove(name);
   }
 
   /** The value, trimmed, if Kafka would take it and we can honour it. */
