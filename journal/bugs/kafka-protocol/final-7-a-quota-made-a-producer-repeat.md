@@ -1,7 +1,13 @@
-# final-7: a producer under a quota stored events twice (open)
+# final-7: under a quota, the generated settings stored events twice
 
-**Found by** the last reviewer (a model), with kcat on a secure cluster at f7032a39.
+**Found by** the tester of the last checks before 0.4.0 (a model).
 
-**How it showed.** 40,000 lines became 52,870 events. `quota set` also accepted an unknown user.
+**How it showed.** kcat with the generated `librdkafka.properties` stored 40,000 lines as 52,870 events. A later script, record-2, repeated it.
 
-**Likely cause,** unconfirmed: the generated `librdkafka.properties` has `socket.timeout.ms=3000` and no idempotence, so a delayed request is sent again.
+**Cause.** The file had a time limit of 3 s and no idempotence. A delayed request timed out, and was sent again though it was stored.
+
+**Fix.** The file turns idempotence on. On a secure cluster, `quota set` also refuses an unknown user.
+
+**Test.** `GeneratedSettingsTest`.
+
+**Cost.** librdkafka refuses `acks=1` beside that setting. Copies of the old file need the line added.

@@ -85,7 +85,7 @@ public record Node(
     NoticeService.start(context, partitions);
     BackupService.start(context, keys, partitions, new SavedImports());
     GrantLease grants = GrantLease.start(context);
-    QuotaRoutes.serve(context.admin(), context.metadata());
+    QuotaRoutes.serve(context.admin(), context.metadata(), context.settings().secure());
     if (context.settings().secure()) {
       UserAdmin.serve(context.admin(), context, grants::endOlderRights);
     }

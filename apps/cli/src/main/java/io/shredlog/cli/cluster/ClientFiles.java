@@ -67,6 +67,8 @@ record ClientFiles(ClusterFolder folder, ClusterSettings settings, Secrets secre
             # A silent leader is replaced within 2 s. By default a client waits 60 s for it.
             socket.timeout.ms=3000
             socket.connection.setup.timeout.ms=5000
+            # Otherwise a request that times out, as under a quota, may be stored twice.
+            enable.idempotence=true
             """
                 .formatted(values));
   }

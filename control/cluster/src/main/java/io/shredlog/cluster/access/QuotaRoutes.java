@@ -42,7 +42,7 @@ public final class QuotaRoutes {
 
   private QuotaRoutes() {}
 
-  public static void serve(AdminApi api, Metadata metadata) {
+  public static void serve(AdminApi api, Metadata metadata, boolean secure) {
     api.serve(
         LIST,
         (_, _) ->
@@ -52,12 +52,12 @@ public final class QuotaRoutes {
         (_, change) -> {
           change.check();
           return metadata
-              .transact(tx -> set(tx, change))
+              .transact(tx -> set(tx, change, secure))
               .thenCompose(quota -> metadata.awaitSpread().thenApply(_ -> quota));
         });
   }
 
-  private static Quota set(MetadataEdit tx, Change change) {
+  private static Quota set(MetadataEdit tx, Change change, boolean secure) {
     Releases.require(tx, Release.V0_4, "A quota");
     Quota before = Objects.requireNonNullElse(tx.get(Quota.TABLE, change.user), Quota.NONE);
     var after =
@@ -68,6 +68,10 @@ public final class QuotaRoutes {
             Objects.requireNonNullElse(change.fetchBytesPerSecond, before.fetchBytesPerSecond()));
     if (after.produceBytesPerSecond() == 0 && after.fetchBytesPerSecond() == 0) {
       tx.delete(Quota.TABLE, change.user);
+    } else if (secure
+        && !change.user.equals(Quota.DEFAULT)
+        && tx.get(User.TABLE, change.user) == null) {
+      throw Refusal.notFound("There is no user '" + change.user + "'. See `shredlog user list`.");
     } else {
       tx.put(Quota.TABLE, change.user, after);
     }
