@@ -37,7 +37,7 @@ public final class Guard implements Passwords {
     this.grants = grants;
     this.metadata = node.metadata();
     this.time = node.time();
-    this.issuers = new TrustedIssuers(node);
+    this.issuers = new TrustedIssuers(node, this::isCurrent);
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CRLException;
+import java.security.cert.CRLReason;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509CRL;
@@ -60,6 +61,10 @@ final class Certificates {
     }
   }
 
+  static String keyOf(X509Certificate certificate) {
+    return Sha256.hex(certificate.getPublicKey().getEncoded());
+  }
+
   /** What a list of revocations knows a certificate by. */
   static String idOf(X509Certificate certificate) {
     return idOf(certificate.getIssuerX500Principal(), certificate.getSerialNumber());
@@ -92,8 +97,15 @@ final class Certificates {
             "No certificate in --ca signed the list of %s. Add that one at the end of the file."
                 .formatted(list.getIssuerX500Principal()));
       }
-      Objects.requireNonNullElse(list.getRevokedCertificates(), Set.<X509CRLEntry>of())
-          .forEach(entry -> ids.add(idOf(list.getIssuerX500Principal(), entry.getSerialNumber())));
+      Objects.requireNonNullElse(list.getRevokedCertificates(), Set.<X509CRLEntry>of()).stream()
+          .filter(entry -> entry.getRevocationReason() != CRLReason.REMOVE_FROM_CRL)
+          .forEach(
+              entry ->
+                  ids.add(
+                      idOf(
+                          Objects.requireNonNullElse(
+                              entry.getCertificateIssuer(), list.getIssuerX500Principal()),
+                          entry.getSerialNumber())));
     }
     return ids;
   }

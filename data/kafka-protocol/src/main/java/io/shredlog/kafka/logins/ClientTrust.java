@@ -6,22 +6,39 @@ import io.shredlog.kafka.wire.Peer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.ssl.X509TrustManager;
 
 /** Judges clients' certificates by the authorities that the metadata has now. Thread-safe. */
 final class ClientTrust implements X509TrustManager {
-  private record Parsed(CertificateIssuer issuer, X509TrustManager trust) {}
+  private record Parsed(
+      CertificateIssuer issuer,
+      List<X509Certificate> certificates,
+      Set<String> keys,
+      X509TrustManager trust) {
+    static Parsed of(CertificateIssuer issuer) {
+      List<X509Certificate> all = Certificates.parse(issuer.ca());
+      return new Parsed(
+          issuer,
+          all,
+          all.stream().map(Certificates::keyOf).collect(Collectors.toSet()),
+          Certificates.trusting(all));
+    }
+  }
 
   private record Known(long version, List<Parsed> authorities) {}
 
   private final Metadata metadata;
+  private final BooleanSupplier isCurrent;
   private volatile Known known = new Known(0, List.of());
 
-  ClientTrust(Metadata metadata) {
+  ClientTrust(Metadata metadata, BooleanSupplier isCurrent) {
+    this.isCurrent = isCurrent;
     this.metadata = metadata;
   }
 
@@ -45,33 +62,35 @@ final class ClientTrust implements X509TrustManager {
 
   private Peer.Vouched vouch(Parsed authority, X509Certificate[] chain)
       throws CertificateException {
-    authority.trust.checkClientTrusted(chain, chain[0].getPublicKey().getAlgorithm());
-    // PKIX takes a trusted certificate as given, but that too may expire or be revoked.
-    var path = new LinkedHashSet<>(List.of(chain));
-    for (int size = 0; size < path.size(); ) {
-      size = path.size();
-      var signers = path.stream().map(X509Certificate::getIssuerX500Principal).toList();
-      Stream.of(authority.trust.getAcceptedIssuers())
-          .filter(one -> signers.contains(one.getSubjectX500Principal()))
-          .forEach(path::add);
-    }
-    // An authority's file may have its certificates from both before and after a renewal.
-    var ends =
+    Image image = metadata.image();
+    long now = System.currentTimeMillis();
+    List<X509Certificate> path =
+        SignedPaths.best(
+                List.of(chain),
+                authority.certificates,
+                one ->
+                    SignedPaths.endOf(List.of(one)) > now
+                        && authority.issuer.upholds(image, List.of(Certificates.idOf(one))))
+            .orElseThrow(
+                () ->
+                    new CertificateException(
+                        "no trusted authority signed it, or it or its authority's has expired or is revoked"));
+    authority.trust.checkClientTrusted(
+        path.toArray(X509Certificate[]::new), chain[0].getPublicKey().getAlgorithm());
+    List<String> restsOn =
         path.stream()
-            .skip(1)
-            .collect(
-                Collectors.toMap(
-                    X509Certificate::getSubjectX500Principal, ClientTrust::endOf, Math::max));
-    long until = ends.values().stream().reduce(endOf(chain[0]), Math::min);
-    List<String> ids = path.stream().map(Certificates::idOf).toList();
-    if (until <= System.currentTimeMillis() || !authority.issuer.upholds(metadata.image(), ids)) {
-      throw new CertificateException("it, or its authority's, has expired or is revoked");
-    }
-    return new Peer.Vouched(authority.issuer.name(), ids, until);
+            .flatMap(one -> Stream.of(Certificates.idOf(one), Certificates.keyOf(one)))
+            .toList();
+    return new Peer.Vouched(authority.issuer.name(), restsOn, SignedPaths.endOf(path));
   }
 
-  private static long endOf(X509Certificate certificate) {
-    return certificate.getNotAfter().toInstant().toEpochMilli();
+  /** Whether an authority's file still has any of the keys that a login rests on. */
+  boolean hasKeyOf(Peer.Vouched proof) {
+    return authorities().stream()
+        .anyMatch(
+            one ->
+                one.issuer.name().equals(proof.issuer())
+                    && !Collections.disjoint(one.keys, proof.restsOn()));
   }
 
   private List<Parsed> authorities() {
@@ -81,21 +100,26 @@ final class ClientTrust implements X509TrustManager {
       last =
           new Known(
               image.versionOf(CertificateIssuer.TABLE),
-              image.all(CertificateIssuer.TABLE).stream()
-                  .map(
-                      issuer ->
-                          new Parsed(
-                              issuer, Certificates.trusting(Certificates.parse(issuer.ca()))))
-                  .toList());
+              image.all(CertificateIssuer.TABLE).stream().map(Parsed::of).toList());
       known = last;
     }
     return last.authorities;
   }
 
+  /**
+   * A failed handshake is final, and leaves no turn for SASL. So it passes a certificate that is
+   * meant for another service, or whose authority this node may have yet to hear of. Neither logs
+   * anyone in.
+   */
   @Override
   public void checkClientTrusted(X509Certificate[] chain, String authType)
       throws CertificateException {
-    vouch(chain);
+    var ours =
+        Stream.of(getAcceptedIssuers()).map(X509Certificate::getSubjectX500Principal).toList();
+    if (isCurrent.getAsBoolean()
+        && Stream.of(chain).map(X509Certificate::getIssuerX500Principal).anyMatch(ours::contains)) {
+      vouch(chain);
+    }
   }
 
   @Override

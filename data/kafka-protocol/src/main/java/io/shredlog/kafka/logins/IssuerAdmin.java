@@ -15,6 +15,7 @@ import io.shredlog.env.Sha256;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -71,6 +72,7 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
     }
     String name = nameOf("oidc", (asked.issuer() + " " + asked.audience()).getBytes(UTF_8));
     return keys.fetch(asked.issuer(), asked.ca())
+        .thenApply(published -> requireAny(published, asked.issuer(), name))
         .thenCompose(
             published ->
                 enforce(
@@ -91,6 +93,15 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
                       tx.put(TokenIssuer.TABLE, name, issuer);
                       return issuer.shown();
                     }));
+  }
+
+  /** One that is trusted already may have withdrawn them all. */
+  private SortedMap<String, String> requireAny(
+      SortedMap<String, String> published, String url, String name) {
+    if (published.isEmpty() && Issuer.find(node.metadata().image(), name) == null) {
+      throw Refusal.invalid(url + " publishes no public key. Have it sign with RSA or ECDSA.");
+    }
+    return published;
   }
 
   /** Under two names, an authority would get past one's {@code --user}, and outlast its removal. */

@@ -12,6 +12,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
+import io.shredlog.kafka.wire.Issuers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
@@ -20,22 +21,32 @@ import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.text.ParseException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the issuers' public keys in the metadata up to date: one node asks every minute, and any
- * asks when a token names a key that is new. Thread-safe.
+ * asks when none of them has signed a token. Thread-safe.
  */
 final class SigningKeys {
   private static final Duration PERIOD = Duration.ofMinutes(1);
+
+  /** Soon enough for the failures to count as one streak, and so to raise an alarm. */
+  private static final Duration RETRY = Duration.ofSeconds(10);
+
+  private static final Duration LONGEST_HOLD = Duration.ofSeconds(8);
   private static final Duration REST = Duration.ofSeconds(2);
   private static final int LIMIT_MILLIS = 3000;
   private static final int MOST_BYTES = 256 << 10;
@@ -47,8 +58,13 @@ final class SigningKeys {
   /** By issuer: its latest fetch, with the rest after it. */
   private final Map<String, CompletableFuture<?>> fetches = new HashMap<>();
 
-  /** By issuer and key id: whether a fetch that began after it was first seen has been stored. */
-  private final Map<List<String>, Boolean> doubts = new HashMap<>();
+  /** The issuers whose latest fetch failed. */
+  private final Set<String> failing = new HashSet<>();
+
+  /**
+   * By issuer and token. Each completes once a fetch that began after it was first seen is stored.
+   */
+  private final Map<List<String>, CompletableFuture<Void>> doubts = new HashMap<>();
 
   SigningKeys(NodeContext node) {
     this.node = node;
@@ -56,47 +72,79 @@ final class SigningKeys {
   }
 
   void start() {
-    LogDuty.start(
-        node,
-        loop,
-        () ->
-            loop.every(
-                PERIOD,
-                () -> node.metadata().image().all(TokenIssuer.TABLE).forEach(this::refresh)));
+    LogDuty.start(node, loop, () -> loop.every(PERIOD, () -> refreshEach(_ -> true)));
+    LogDuty.start(node, loop, () -> loop.every(RETRY, () -> refreshEach(failing::contains)));
   }
 
-  /** Refuses, retriably, until the issuer has been asked for a key that verified no token here. */
-  synchronized void requireAskedFor(TokenIssuer issuer, String keyId) {
+  /**
+   * Is undecided until these issuers, whose keys did not sign a token, have been asked for newer.
+   */
+  synchronized void requireAskedFor(List<TokenIssuer> issuers, String token) {
     if (doubts.size() >= MOST_DOUBTS) {
       doubts.clear();
     }
-    if (!doubts.computeIfAbsent(
-        List.of(issuer.name(), Sha256.hex(keyId.getBytes(StandardCharsets.UTF_8))), _ -> false)) {
-      refresh(issuer);
-      throw Refusal.unavailable("This node is asking the issuer for a token's key.");
+    String hash = Sha256.hex(token.getBytes(StandardCharsets.UTF_8));
+    var awaited = new ArrayList<CompletableFuture<Void>>();
+    for (TokenIssuer issuer : issuers) {
+      var asked =
+          doubts.computeIfAbsent(List.of(issuer.name(), hash), _ -> new CompletableFuture<>());
+      if (!asked.isDone()) {
+        awaited.add(asked);
+        refresh(issuer);
+      }
     }
+    if (!awaited.isEmpty()) {
+      throw new Issuers.Undecided(
+          loop.within(LONGEST_HOLD, Futures.all(awaited), "The issuer is slow."));
+    }
+  }
+
+  private synchronized void refreshEach(Predicate<String> names) {
+    node.metadata().image().all(TokenIssuer.TABLE).stream()
+        .filter(issuer -> names.test(issuer.name()))
+        .forEach(this::refresh);
   }
 
   private synchronized void refresh(TokenIssuer issuer) {
-    if (!fetches.getOrDefault(issuer.name(), Futures.done()).isDone()) {
+    String name = issuer.name();
+    if (!fetches.getOrDefault(name, Futures.done()).isDone()) {
       return;
     }
-    var settled =
-        doubts.keySet().stream().filter(doubt -> doubt.getFirst().equals(issuer.name())).toList();
+    var asked = openDoubts(name);
     CompletableFuture<?> stored =
         fetch(issuer.url(), issuer.ca())
             .thenCompose(keys -> store(issuer, keys))
-            .thenRun(() -> settle(settled));
-    fetches.put(
-        issuer.name(),
+            .whenComplete((_, failure) -> settle(name, asked, failure));
+    var rested =
         node.alarms()
             .watch("fetch the keys of " + issuer.url(), stored)
             .handle((_, _) -> loop.sleep(REST))
-            .thenCompose(rest -> rest));
+            .thenCompose(rest -> rest);
+    fetches.put(name, rested);
+    var _ = rested.thenRun(() -> refreshEach(other -> !openDoubts(other).isEmpty()));
   }
 
-  private synchronized void settle(List<List<String>> asked) {
-    asked.forEach(doubt -> doubts.put(doubt, true));
+  private synchronized Map<List<String>, CompletableFuture<Void>> openDoubts(String issuer) {
+    return doubts.entrySet().stream()
+        .filter(doubt -> doubt.getKey().getFirst().equals(issuer) && !doubt.getValue().isDone())
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
+  private void settle(
+      String issuer,
+      Map<List<String>, CompletableFuture<Void>> asked,
+      @Nullable Throwable failure) {
+    synchronized (this) {
+      if (failure == null) {
+        failing.remove(issuer);
+      } else {
+        failing.add(issuer);
+        doubts.keySet().removeAll(asked.keySet());
+      }
+    }
+    CompletableFuture<Void> outcome =
+        failure == null ? Futures.done() : CompletableFuture.failedFuture(failure);
+    asked.values().forEach(doubt -> Futures.forward(outcome, doubt));
   }
 
   /** Another node's fetch, if it was stored meanwhile, may be the later one. */
@@ -127,7 +175,6 @@ final class SigningKeys {
                 return download(issuer, ca);
               } catch (IOException
                   | ParseException
-                  | JOSEException
                   | GeneralSecurityException
                   | RuntimeException e) {
                 // Whatever another server sends must not stop this node.
@@ -141,7 +188,7 @@ final class SigningKeys {
   }
 
   private static SortedMap<String, String> download(String issuer, @Nullable String ca)
-      throws IOException, ParseException, JOSEException, GeneralSecurityException {
+      throws IOException, ParseException, GeneralSecurityException {
     var tls = SSLContext.getInstance("TLS");
     tls.init(
         null,
@@ -158,17 +205,29 @@ final class SigningKeys {
           "That issuer calls itself %s. Give that URL.".formatted(about.get("issuer")));
     }
     URI published = URI.create(String.valueOf(about.get("jwks_uri")));
-    var keys = new TreeMap<String, String>();
-    for (JWK key :
-        JWKSet.parse(web.retrieveResource(safe(published, discovery)).getContent())
-            .toPublicJWKSet()
-            .getKeys()) {
-      keys.put(
-          key.computeThumbprint() + "/" + key.getKeyID(),
-          JSONObjectUtils.toJSONString(new TreeMap<>(key.toJSONObject())));
+    return keysIn(web.retrieveResource(safe(published, discovery)).getContent());
+  }
+
+  /**
+   * There may be none. One that can't be read is passed over, or it would keep withdrawn ones
+   * valid.
+   */
+  private static SortedMap<String, String> keysIn(String set) throws ParseException {
+    List<Object> listed = JSONObjectUtils.getJSONArray(JSONObjectUtils.parse(set), "keys");
+    if (listed == null) {
+      throw new ParseException("it has no list of keys", 0);
     }
-    if (keys.isEmpty()) {
-      throw Refusal.invalid(issuer + " publishes no public key. Have it sign with RSA or ECDSA.");
+    var keys = new TreeMap<String, String>();
+    for (Object entry : listed) {
+      try {
+        for (JWK key : JWKSet.parse(Map.of("keys", List.of(entry))).toPublicJWKSet().getKeys()) {
+          keys.put(
+              key.computeThumbprint() + "/" + key.getKeyID(),
+              JSONObjectUtils.toJSONString(new TreeMap<>(key.toJSONObject())));
+        }
+      } catch (ParseException | JOSEException | RuntimeException _) {
+        // RFC 7517, section 5.
+      }
     }
     return keys;
   }

@@ -3,6 +3,7 @@ package io.shredlog.kafka.logins;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.source.ImmutableJWKSet;
@@ -77,6 +78,7 @@ record TokenIssuer(
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
             JOSEObjectType.JWT,
+            new JOSEObjectType("application/jwt"),
             new JOSEObjectType("at+jwt"),
             new JOSEObjectType("application/at+jwt"),
             null));
@@ -89,11 +91,21 @@ record TokenIssuer(
           }
         });
     for (var key : keys.entrySet()) {
-      processor.setJWSKeySelector(
+      var selector =
           new JWSVerificationKeySelector<>(
-              ALGORITHMS, new ImmutableJWKSet<>(new JWKSet(JWK.parse(key.getValue())))));
+              ALGORITHMS, new ImmutableJWKSet<>(new JWKSet(JWK.parse(key.getValue()))));
+      // The selector would demand of the key every hint that the header has.
+      processor.setJWSKeySelector(
+          (header, context) ->
+              selector.selectJWSKeys(
+                  new JWSHeader.Builder(header.getAlgorithm()).keyID(header.getKeyID()).build(),
+                  context));
       try {
-        long until = processor.process(token, null).getExpirationTime().toInstant().toEpochMilli();
+        var expiry = processor.process(token, null).getExpirationTime();
+        if (expiry == null) {
+          throw new BadJWTException("its expiry is null");
+        }
+        long until = expiry.toInstant().toEpochMilli();
         return Optional.of(new Peer.Vouched(name, List.of(key.getKey(), userClaim), until));
       } catch (BadJWTException wrongClaims) {
         throw wrongClaims;

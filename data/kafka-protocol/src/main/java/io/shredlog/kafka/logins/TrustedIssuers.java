@@ -12,8 +12,10 @@ import io.shredlog.kafka.wire.Peer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.text.ParseException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,9 +31,10 @@ public final class TrustedIssuers implements Issuers {
   private final ClientTrust trust;
   private final SigningKeys keys;
 
-  public TrustedIssuers(NodeContext node) {
+  /** {@code isCurrent} says whether this node is sure to have heard of every issuer. */
+  public TrustedIssuers(NodeContext node, BooleanSupplier isCurrent) {
     this.node = node;
-    this.trust = new ClientTrust(node.metadata());
+    this.trust = new ClientTrust(node.metadata(), isCurrent);
     this.keys = new SigningKeys(node);
   }
 
@@ -56,7 +59,7 @@ public final class TrustedIssuers implements Issuers {
     return node.metadata().image().sizeOf(TokenIssuer.TABLE) > 0;
   }
 
-  /** It checks the chain again, since a resumed TLS session has not. */
+  /** It checks the chain itself, since the handshake may not have. */
   @Override
   public Optional<Peer.Login> byCertificate(X509Certificate[] chain) {
     try {
@@ -71,17 +74,23 @@ public final class TrustedIssuers implements Issuers {
     try {
       SignedJWT token = SignedJWT.parse(text);
       JWTClaimsSet claims = token.getJWTClaimsSet();
+      var unsigned = new ArrayList<TokenIssuer>();
       for (TokenIssuer issuer : node.metadata().image().all(TokenIssuer.TABLE)) {
         if (issuer.url().equals(claims.getIssuer())
             && claims.getAudience().contains(issuer.audience())) {
           Optional<Peer.Vouched> proof = issuer.vouch(token, node.time().bestGuess());
-          if (proof.isPresent()) {
-            return logIn(claims.getStringClaim(issuer.userClaim()), List.of(proof.get()));
+          if (proof.isEmpty()) {
+            unsigned.add(issuer);
+            continue;
           }
-          keys.requireAskedFor(issuer, String.valueOf(token.getHeader().getKeyID()));
+          var login = logIn(claims.getStringClaim(issuer.userClaim()), List.of(proof.get()));
+          if (login.isPresent()) {
+            return login;
+          }
         }
       }
-      logFailure("no trusted issuer signed its token for this audience");
+      keys.requireAskedFor(unsigned, text);
+      logFailure("no trusted issuer vouches for its token, for this audience and user");
     } catch (ParseException _) {
       logFailure("its token is not a signed JWT with text for a user");
     } catch (BadJWTException _) {
@@ -127,7 +136,10 @@ public final class TrustedIssuers implements Issuers {
   private boolean isUpheld(Peer.Vouched proof, User user) {
     Image image = node.metadata().image();
     Issuer issuer = Issuer.find(image, proof.issuer());
-    return issuer != null && issuer.mayName(user) && issuer.upholds(image, proof.restsOn());
+    return issuer != null
+        && issuer.mayName(user)
+        && issuer.upholds(image, proof.restsOn())
+        && (issuer instanceof TokenIssuer || trust.hasKeyOf(proof));
   }
 
   static void logFailure(String why) {

@@ -2,9 +2,24 @@ package io.shredlog.kafka.wire;
 
 import java.security.cert.X509Certificate;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** Checks outside parties' certificates and tokens, from memory, on a connection's thread. */
 public interface Issuers {
+  /** A token can't be judged before its issuer has answered. */
+  final class Undecided extends RuntimeException {
+    private final transient CompletableFuture<?> answered;
+
+    public Undecided(CompletableFuture<?> answered) {
+      super("This node is asking the issuer for a token's key.", null, false, false);
+      this.answered = answered;
+    }
+
+    CompletableFuture<?> answered() {
+      return answered;
+    }
+  }
+
   default boolean takesCertificates() {
     return false;
   }
@@ -18,7 +33,7 @@ public interface Issuers {
     return Optional.empty();
   }
 
-  /** Whom a bearer token logs in, if anyone. Refuses, retriably, while it can't tell. */
+  /** Whom a bearer token logs in, if anyone. Throws {@link Undecided} while it can't tell. */
   default Optional<Peer.Login> byToken(String token) {
     return Optional.empty();
   }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
 import javax.security.sasl.SaslException;
@@ -42,7 +43,7 @@ final class LoginState {
   private final Passwords passwords;
   private String mechanism = "";
   private @Nullable Exchange exchange;
-  private Peer.@Nullable Login proven;
+  private volatile Peer.@Nullable Login proven;
   private boolean bareTokens;
   private boolean doubtful;
 
@@ -123,13 +124,31 @@ final class LoginState {
     return Reply.of(response);
   }
 
-  Reply authenticate(SaslAuthenticateRequestData request) {
+  /**
+   * The answer may wait for an issuer, since kafkajs takes a closed connection for a failed login.
+   * The connection reads no request meanwhile.
+   */
+  CompletableFuture<Reply> authenticate(SaslAuthenticateRequestData request) {
+    try {
+      return CompletableFuture.completedFuture(replyWith(judge(request.authBytes())));
+    } catch (Issuers.Undecided undecided) {
+      return undecided
+          .answered()
+          .exceptionally(
+              _ -> {
+                throw Refusal.unavailable("This node can't ask the issuer for a token's key.");
+              })
+          .thenApply(_ -> replyWith(challenge(request.authBytes())));
+    }
+  }
+
+  private Reply replyWith(Optional<byte[]> answer) {
     var response = new SaslAuthenticateResponseData();
     String wrong =
         mechanism.equals(BEARER)
             ? "The token is not accepted. The node's log says why."
             : "Wrong user name or password.";
-    return challenge(request.authBytes())
+    return answer
         .map(token -> Reply.of(response.setAuthBytes(token).setSessionLifetimeMs(lifeMillis())))
         .orElseGet(
             () ->
@@ -148,6 +167,14 @@ final class LoginState {
 
   /** The answer to a client's token, or nothing if the login has failed. */
   Optional<byte[]> challenge(byte[] token) {
+    try {
+      return judge(token);
+    } catch (Issuers.Undecided undecided) {
+      throw Refusal.unavailable(String.valueOf(undecided.getMessage()));
+    }
+  }
+
+  private Optional<byte[]> judge(byte[] token) {
     // Asked first: a node may catch up between a look-up that missed and the answer.
     doubtful |= !passwords.isCurrent();
     Optional<byte[]> answer = answer(token);

@@ -142,7 +142,7 @@ final class RequestDispatcher {
     if ((key == ApiKeys.SASL_HANDSHAKE && version <= HANDSHAKE_MAX)
         || (key == ApiKeys.SASL_AUTHENTICATE && version <= AUTHENTICATE_MAX)) {
       ApiMessage step = Messages.decode(header, frame).data();
-      return new Call(header, _ -> completedFuture(logIn(step, version)));
+      return new Call(header, _ -> logIn(step, version));
     }
     Api<?> api = apis.get(key);
     if (api == null || !api.serves(version)) {
@@ -169,16 +169,18 @@ final class RequestDispatcher {
     return reply;
   }
 
-  private Reply logIn(ApiMessage step, short version) {
+  private CompletableFuture<Reply> logIn(ApiMessage step, short version) {
     if (login != null) {
       return step instanceof SaslHandshakeRequestData handshake
-          ? login.handshake(handshake, version)
+          ? completedFuture(login.handshake(handshake, version))
           : login.authenticate((SaslAuthenticateRequestData) step);
     }
-    return step instanceof SaslHandshakeRequestData
-        ? new Reply.Last(
-            new SaslHandshakeResponseData().setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()))
-        : new Reply.HangUp();
+    return completedFuture(
+        step instanceof SaslHandshakeRequestData
+            ? new Reply.Last(
+                new SaslHandshakeResponseData()
+                    .setErrorCode(Errors.UNSUPPORTED_SASL_MECHANISM.code()))
+            : new Reply.HangUp());
   }
 
   /** A client that opens with too new a version is told ours, in the layout that all can read. */

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
+import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.errors.TimeoutException;
@@ -147,6 +148,100 @@ class CertificateLoginTest extends LoginCluster {
     assertDenied(owner);
     assertShutOut(producer(kept));
     assertShutOut(producer(issue("middle", "/CN=ada", YEAR)));
+  }
+
+  @Test
+  void noCertificateThatAClientMakesRenewsAnExpiredAuthority() throws Exception {
+    found("lapsed");
+    Path ada = issue("lapsed", "/CN=ada", YEAR);
+    certify(
+        "lapsed",
+        "lapsed",
+        "/CN=Clients",
+        "-startdate 200101000000Z -enddate 200102000000Z",
+        "expired.pem");
+    certify("other", "lapsed", "/CN=Clients", YEAR, "forged.pem");
+    cluster.shredlog().run("auth", "add", "mtls", "--ca", file("lapsed/expired.pem"));
+    shell(
+        "cat %s other/ca.pem >namesake.pem; cat %<s lapsed/forged.pem >same-key.pem"
+            .formatted(ada));
+
+    assertShutOut(producer(file("namesake.pem")));
+    assertShutOut(producer(file("same-key.pem")));
+
+    shell("cd lapsed; cat expired.pem ca.pem >renewed.pem");
+    cluster.shredlog().run("auth", "add", "mtls", "--ca", file("lapsed/renewed.pem"));
+    assertWrites(producer(ada));
+  }
+
+  @Test
+  void revokingAnIntermediateSparesItsSuccessorOfTheSameName() throws Exception {
+    List.of("top", "retired", "successor").forEach(CertificateLoginTest::found);
+    certify("top", "retired", "/CN=Issuing", YEAR, "ca.pem");
+    certify("top", "successor", "/CN=Issuing", YEAR, "ca.pem");
+    shell("cat top/ca.pem retired/ca.pem successor/ca.pem >three.pem");
+
+    cluster
+        .shredlog()
+        .run(
+            "auth",
+            "add",
+            "mtls",
+            "--ca",
+            file("three.pem"),
+            "--crl",
+            listRevoking("top", file("retired/ca.pem")));
+
+    assertWrites(producer(issue("successor", "/CN=ada", YEAR)));
+    assertShutOut(producer(issue("retired", "/CN=ada", YEAR)));
+  }
+
+  @Test
+  void anAuthorityThatIsDroppedFromAFileLosesItsOpenConnections() throws Exception {
+    found("stays");
+    found("goes");
+    shell("cat stays/ca.pem goes/ca.pem >pair.pem");
+    cluster.shredlog().run("auth", "add", "mtls", "--ca", file("pair.pem"));
+    var kept = producer(issue("stays", "/CN=ada", YEAR));
+    var dropped = producer(issue("goes", "/CN=ada", YEAR));
+    send(kept);
+    send(dropped);
+
+    cluster.shredlog().run("auth", "add", "mtls", "--ca", file("stays/ca.pem"));
+
+    assertWrites(kept);
+    assertDenied(dropped);
+  }
+
+  @Test
+  void oneThatIsMeantForAnotherServiceLogsInNobodyAndHindersNoPassword() {
+    shell("openssl req -x509 -newkey rsa:2048 -nodes -keyout host.key -out host.pem -subj /CN=ada");
+    String password = cluster.shredlog().json("user", "add", "dee").get("password").asString();
+    allowWriting("dee");
+    String identity = "ssl.certificate.location=host.pem -X ssl.key.location=host.key";
+
+    assertThat(
+            kcat(
+                "security.protocol=SASL_SSL",
+                "sasl.mechanism=SCRAM-SHA-256",
+                "sasl.username=dee",
+                "sasl.password=" + password,
+                identity))
+        .contains("notes");
+    assertThatThrownBy(() -> kcat("security.protocol=SSL -m 2", identity))
+        .hasMessageContaining("Failed to acquire metadata");
+  }
+
+  /** Has one authority sign another's key, into a file of that one's. */
+  private static void certify(
+      String signer, String authority, String subject, String dates, String name) {
+    shell(
+        """
+        cd %1$s; echo 'basicConstraints = critical,CA:true' >extensions
+        openssl req -new -key ../%2$s/ca.key -out request -subj %3$s
+        openssl ca -batch -notext -config conf -extfile extensions -in request %4$s >../%2$s/%5$s
+        """
+            .formatted(signer, authority, subject, dates, name));
   }
 
   private static void revoke(String authority, Path certificate) {

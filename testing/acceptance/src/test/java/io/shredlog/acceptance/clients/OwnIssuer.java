@@ -6,7 +6,6 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
-import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
@@ -16,12 +15,14 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.time.Instant;
+import java.util.function.UnaryOperator;
 
 /** An OIDC issuer on loopback that signs whatever a test asks it to. */
 final class OwnIssuer implements AutoCloseable {
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private volatile ECKey key;
+  private volatile UnaryOperator<String> published = "{\"keys\":[%s]}"::formatted;
 
   OwnIssuer() throws IOException, JOSEException {
     replaceKey();
@@ -35,7 +36,8 @@ final class OwnIssuer implements AutoCloseable {
             exchange
                 .getResponseBody()
                 .write(
-                    (keys ? new JWKSet(key).toString() : about).getBytes(StandardCharsets.UTF_8));
+                    (keys ? published.apply(key.toPublicJWK().toJSONString()) : about)
+                        .getBytes(StandardCharsets.UTF_8));
           }
         });
     server.start();
@@ -49,6 +51,15 @@ final class OwnIssuer implements AutoCloseable {
     key = new ECKeyGenerator(Curve.P_256).keyIDFromThumbprint(true).generate();
   }
 
+  void replaceKeyButNotItsId() throws JOSEException {
+    key = new ECKeyGenerator(Curve.P_256).keyID(key.getKeyID()).generate();
+  }
+
+  /** From now on its set of keys is what this makes of its own key. */
+  void publish(UnaryOperator<String> set) {
+    published = set;
+  }
+
   /** Valid claims, for the audience kafka. */
   JWTClaimsSet.Builder claims(String user, int seconds) {
     return new JWTClaimsSet.Builder()
@@ -59,10 +70,11 @@ final class OwnIssuer implements AutoCloseable {
   }
 
   String sign(JWTClaimsSet.Builder claims) {
-    var token =
-        new SignedJWT(
-            new JWSHeader.Builder(JWSAlgorithm.ES256).keyID(key.getKeyID()).build(),
-            claims.build());
+    return sign(new JWSHeader.Builder(JWSAlgorithm.ES256), claims);
+  }
+
+  String sign(JWSHeader.Builder header, JWTClaimsSet.Builder claims) {
+    var token = new SignedJWT(header.keyID(key.getKeyID()).build(), claims.build());
     try {
       token.sign(new ECDSASigner(key));
     } catch (JOSEException e) {

@@ -3,6 +3,9 @@ package io.shredlog.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.PlainJWT;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -133,6 +136,8 @@ class TokenLoginTest extends LoginCluster {
               forger.sign(issuer.claims("billing", HOUR)),
               forger.sign(forger.claims("billing", HOUR)),
               issuer.sign(issuer.claims("billing", -1)),
+              issuer.sign(
+                  issuer.claims("billing", HOUR).claim("exp", null).serializeNullClaims(true)),
               issuer.sign(issuer.claims("billing", HOUR).claim("exp", null)),
               issuer.sign(
                   issuer
@@ -208,6 +213,82 @@ class TokenLoginTest extends LoginCluster {
           .hasMessageContaining("https://");
     }
     assertThatThrownBy(() -> trust(url)).hasMessageContaining("can't get the keys");
+  }
+
+  @Test
+  void theLastKeyCanBeWithdrawn() throws Exception {
+    try (var issuer = new OwnIssuer()) {
+      trust(issuer.url());
+      String old = issuer.sign(issuer.claims("billing", HOUR));
+      var open = producer(() -> old);
+      send(open);
+
+      issuer.publish(_ -> "{\"keys\":[]}");
+      trust(issuer.url());
+
+      assertDenied(open);
+      assertShutOut(producer(() -> old));
+      issuer.publish("{\"keys\":[%s]}"::formatted);
+      assertWrites(producer(() -> issuer.sign(issuer.claims("billing", HOUR))));
+    }
+  }
+
+  @Test
+  void aKeyThatCannotBeReadHidesNoOther() throws Exception {
+    try (var issuer = new OwnIssuer()) {
+      issuer.publish(
+          "{\"keys\":[{\"kty\":\"EC\",\"crv\":\"BP-256\",\"x\":\"AA\",\"y\":\"AA\"},null,%s]}"
+              ::formatted);
+      trust(issuer.url());
+
+      assertWrites(producer(() -> issuer.sign(issuer.claims("billing", HOUR))));
+    }
+  }
+
+  @Test
+  void everyNewKeyOfOneIdWorksOnTheFirstConnection() throws Exception {
+    try (var issuer = new OwnIssuer()) {
+      trust(issuer.url());
+      for (int change = 0; change < 3; change++) {
+        issuer.replaceKeyButNotItsId();
+        try (var producer = producer(() -> issuer.sign(issuer.claims("billing", HOUR)))) {
+          send(producer);
+          assertThat(producer.metrics().values())
+              .filteredOn(one -> one.metricName().name().equals("connection-close-total"))
+              .extracting(one -> (double) one.metricValue())
+              .containsExactly(0.0);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aTokenMayHaveHintsThatItsKeyLacksAndSeveralAudiences() throws Exception {
+    addWriter("shipping");
+    try (var issuer = new OwnIssuer()) {
+      trust(issuer.url(), "--user", "billing");
+      cluster
+          .shredlog()
+          .run(
+              "auth",
+              "add",
+              "oidc",
+              "--issuer",
+              issuer.url(),
+              "--audience",
+              "logs",
+              "--user",
+              "shipping");
+      var hinted =
+          new JWSHeader.Builder(JWSAlgorithm.ES256)
+              .x509CertSHA256Thumbprint(Base64URL.encode(new byte[32]));
+
+      for (String user : List.of("billing", "shipping")) {
+        String token =
+            issuer.sign(hinted, issuer.claims(user, HOUR).audience(List.of("kafka", "logs")));
+        assertWrites(producer(() -> token));
+      }
+    }
   }
 
   private static String trust(String url, String... more) {
