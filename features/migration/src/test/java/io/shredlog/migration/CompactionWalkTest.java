@@ -218,8 +218,8 @@ class CompactionWalkTest {
       assertThat(Customers.fold(read)).isEqualTo(Customers.fold(living(table.written)));
       held.forEach(
           (person, from) ->
-              assertThat(table.written.subList(from, table.written.size()))
-                  .filteredOn(event -> event.keyText().equals(person) && event.value() != null)
+              assertThat(table.written.stream().skip(from).filter(event -> event.keyText().equals(person)).dropWhile(event -> event.value() == null))
+                  
                   .isSubsetOf(read));
     }
 

@@ -18,8 +18,7 @@ enum Scenario {
   RAFT,
   SYSTEM,
   TABLE,
-  TRANSFER,
-  PURPOSE,
+  TRANSFER, PAUSES, PURPOSE,
   RECOVERY;
 
   static Optional<Scenario> named(String word) {
@@ -35,7 +34,7 @@ enum Scenario {
       case RAFT -> RaftScenario.run(world, coverage);
       case SYSTEM -> SystemScenario.run(world, coverage);
       case TABLE -> TableScenario.run(world, coverage);
-      case TRANSFER -> TransferScenario.run(world, coverage);
+      case TRANSFER, PAUSES -> TransferScenario.run(world, coverage, this == PAUSES);
       case PURPOSE -> PurposeScenario.run(world, coverage);
       case RECOVERY -> RecoveryScenario.run(world, coverage);
     }
@@ -48,7 +47,7 @@ enum Scenario {
       case RAFT -> faults.toList();
       case SYSTEM -> Stream.concat(faults, SystemScenario.required()).toList();
       case TABLE -> TableScenario.required().toList();
-      case TRANSFER -> TransferScenario.required().toList();
+      case TRANSFER, PAUSES -> TransferScenario.required().toList();
       case PURPOSE -> PurposeScenario.required().toList();
       case RECOVERY -> RecoveryScenario.required().toList();
     };

@@ -53,7 +53,12 @@ class SimulationTest {
   }
 
   @Test
-  void eachPurposeGoesWhenItShouldAndNoSooner() {
+void soAreTheyWhileBackupsPauseTheirCommits() {
+  assertThat(Main.run(Scenario.PAUSES, 0, 2, coverage)).isEmpty();
+}
+
+@Test
+void eachPurposeGoesWhenItShouldAndNoSooner() {
     assertThat(Main.run(Scenario.PURPOSE, 0, 4, coverage)).isEmpty();
     assertThat(coverage.counts().keySet()).containsAll(PurposeScenario.required().toList());
   }

@@ -31,8 +31,8 @@ final class Transfers {
     private final Orders.Secret secret;
     private long offset = -1;
 
-    private Part(int number, Transfer transfer, Orders.Secret secret) {
-      partition = number % PARTITIONS.size();
+    private Part(int number, int partition, Transfer transfer, Orders.Secret secret) {
+      this.partition = partition;
       this.number = number;
       this.transfer = transfer;
       this.secret = secret;
@@ -47,22 +47,22 @@ final class Transfers {
   /** Those whose erasure may have been asked for. They get no more events. */
   final Set<Integer> doomed = new TreeSet<>();
 
-  private final Site site;
+  private final Site site; private final boolean mostlyNarrow;
   private final List<Transfer> transfers = new ArrayList<>();
   private final List<Part> parts = new ArrayList<>();
   private int orders;
 
-  Transfers(Site site) {
+  Transfers(Site site, boolean mostlyNarrow) { this.mostlyNarrow = mostlyNarrow;
     this.site = site;
   }
 
   Transfer draw() {
     var transfer = new Transfer();
-    int size = site.world().random().nextInt(2, 5);
+    int size = site.world().random().nextInt(2, 5); int width = mostlyNarrow && site.world().random().nextInt(4) > 0 ? 1 : PARTITIONS.size();
     while (transfer.parts.size() < size) {
       Orders.Secret secret = Orders.secretsOf(orders++).getFirst();
       if (!doomed.contains(secret.person())) {
-        parts.add(new Part(parts.size(), transfer, secret));
+        parts.add(new Part(parts.size(), parts.size() % width, transfer, secret));
         transfer.parts.add(parts.getLast());
       }
     }
