@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  * connection that has just been heard, and the client idles on another node, undisturbed.
  *
  * <p>It waits for a dead controller without asking who has succeeded it, but does ask on each new
- * connection. So any node closes an idle one on which it has named a former controller.
- * Thread-safe.
+ * connection. So any node closes an idle one on which it has named a former controller, and a busy
+ * one if that is gone. Thread-safe.
  */
 public final class IdleAdministrators implements IdleRule {
   private final NodeContext node;
@@ -61,6 +61,16 @@ public final class IdleAdministrators implements IdleRule {
     Optional<NodeId> controller = controllerFor(peer, image, lastSilent);
     return controller.equals(Optional.of(self))
         || (namedController != null && namedController != controller.orElse(self).value());
+  }
+
+  @Override
+  public boolean closesBusy(Peer peer, int namedController) {
+    var named = new NodeId(namedController);
+    return !named.equals(node.self().id())
+        && closes(peer, namedController)
+        && (lastSilent.contains(named)
+            || NodeInfo.withRole(node.metadata().image(), Role.LOG).stream()
+                .noneMatch(one -> one.id().equals(named)));
   }
 
   private static boolean mayAdminister(Peer peer, Image image) {

@@ -218,8 +218,11 @@ class CompactionWalkTest {
       assertThat(Customers.fold(read)).isEqualTo(Customers.fold(living(table.written)));
       held.forEach(
           (person, from) ->
-              assertThat(table.written.stream().skip(from).filter(event -> event.keyText().equals(person)).dropWhile(event -> event.value() == null))
-                  
+              assertThat(
+                      table.written.stream()
+                          .skip(from)
+                          .filter(event -> event.keyText().equals(person))
+                          .dropWhile(event -> event.value() == null))
                   .isSubsetOf(read));
     }
 

@@ -18,7 +18,9 @@ enum Scenario {
   RAFT,
   SYSTEM,
   TABLE,
-  TRANSFER, PAUSES, PURPOSE,
+  TRANSFER,
+  PAUSES,
+  PURPOSE,
   RECOVERY;
 
   static Optional<Scenario> named(String word) {

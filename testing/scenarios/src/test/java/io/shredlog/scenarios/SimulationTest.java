@@ -53,12 +53,12 @@ class SimulationTest {
   }
 
   @Test
-void soAreTheyWhileBackupsPauseTheirCommits() {
-  assertThat(Main.run(Scenario.PAUSES, 0, 2, coverage)).isEmpty();
-}
+  void soAreTheyWhileBackupsPauseTheirCommits() {
+    assertThat(Main.run(Scenario.PAUSES, 0, 2, coverage)).isEmpty();
+  }
 
-@Test
-void eachPurposeGoesWhenItShouldAndNoSooner() {
+  @Test
+  void eachPurposeGoesWhenItShouldAndNoSooner() {
     assertThat(Main.run(Scenario.PURPOSE, 0, 4, coverage)).isEmpty();
     assertThat(coverage.counts().keySet()).containsAll(PurposeScenario.required().toList());
   }

@@ -97,6 +97,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean overQuota;
 
   private boolean pausesBeforeClosing;
+  private boolean closesBetweenRequests;
   private boolean closed;
 
   Connection(
@@ -229,6 +230,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private boolean readNext() {
     Turn last = turns.peekLast();
+    if (closesBetweenRequests) {
+      if (last == null && leaving == null) {
+        close();
+      }
+      return false;
+    }
     boolean mayRead =
         last == null
             ? leaving == null
@@ -413,6 +420,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   private void enforceDeadlines() {
     silences.look();
+    if (conversation.mayNotGoOn()) {
+      closesBetweenRequests = true;
+      advance();
+    }
     if (!conversation.loggedIn() && passed(connectedAtNanos, limits.login())) {
       refuse("it did not log in in time");
     } else if (leaving != null) {

@@ -3,6 +3,7 @@ package io.shredlog.kafka.wire;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shredlog.cluster.admin.RequestScopes;
+import io.shredlog.records.BatchHeader;
 import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.EnumMap;
@@ -25,6 +26,8 @@ import org.apache.kafka.common.message.SaslHandshakeResponseData;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +66,7 @@ final class RequestDispatcher {
   private @Nullable String clientId;
   private String library = "";
   private boolean producesOrConsumes;
+  private @Nullable Boolean idempotent;
   private volatile @Nullable Integer namedController;
 
   RequestDispatcher(
@@ -105,6 +109,29 @@ final class RequestDispatcher {
   /** Whether the connection must end before it has long been silent. */
   boolean mayNotIdle() {
     return !producesOrConsumes && loggedIn() && closedWhenIdle.closes(peer(), namedController);
+  }
+
+  /**
+   * Whether it must end before its next request. A producer might then store events twice, unless
+   * it is idempotent.
+   */
+  boolean mayNotGoOn() {
+    Integer named = namedController;
+    return named != null
+        && named > 0
+        && !Boolean.FALSE.equals(idempotent)
+        && loggedIn()
+        && closedWhenIdle.closesBusy(peer(), named);
+  }
+
+  private static boolean isIdempotent(ProduceRequest produce) {
+    return produce.data().topicData().stream()
+        .flatMap(topic -> topic.partitionData().stream())
+        .allMatch(
+            one ->
+                one.records() instanceof MemoryRecords records
+                    && records.sizeInBytes() >= BatchHeader.SIZE
+                    && BatchHeader.producerId(records.buffer()) >= 0);
   }
 
   private Peer peer() {
@@ -154,6 +181,9 @@ final class RequestDispatcher {
     producesOrConsumes |= OF_PRODUCERS_AND_CONSUMERS.contains(key);
     Peer peer = peer();
     var body = Messages.decode(header, frame);
+    if (idempotent == null && body instanceof ProduceRequest produce) {
+      idempotent = isIdempotent(produce);
+    }
     return new Call(
         header,
         sender -> {

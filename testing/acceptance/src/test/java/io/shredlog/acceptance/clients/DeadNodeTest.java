@@ -9,6 +9,8 @@ import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What Kafka's tools see while a node is down. */
 class DeadNodeTest extends SharedCluster {
@@ -38,11 +40,12 @@ class DeadNodeTest extends SharedCluster {
     awaitBrokers(3);
   }
 
-  @Test
-  void librdkafkaGoesOnWithoutTheNodeThatItWasToldIsTheController() {
+  @ParameterizedTest
+  @ValueSource(strings = {"idle", "busy"})
+  void librdkafkaGoesOnWithoutTheNodeThatItWasToldIsTheController(String client) {
     var account = Account.on(cluster, "admin");
     String script = Program.CLIENTS.resolve("admin_without_controller.py").toString();
-    List<String> command = List.of("/usr/bin/python3", script, "meanwhile");
+    List<String> command = List.of("/usr/bin/python3", script, "meanwhile-" + client, client);
     var admin = new Program(account.scratch(), command, account.environment(), List.of());
     programs.add(admin);
 
@@ -51,7 +54,8 @@ class DeadNodeTest extends SharedCluster {
       admin.signal("USR1");
 
       admin.succeed();
-      assertThat(cluster.shredlog().json("stream", "list").toString()).contains("meanwhile");
+      assertThat(cluster.shredlog().json("stream", "list").toString())
+          .contains("meanwhile-" + client);
     } finally {
       cluster.restart();
       awaitBrokers(3);

@@ -1,7 +1,5 @@
 package io.shredlog.scenarios.system;
 
-import java.util.concurrent.CompletableFuture;
-import io.shredlog.transactions.coordinator.PausedCommits;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
@@ -11,9 +9,11 @@ import io.shredlog.scenarios.Coverage;
 import io.shredlog.scenarios.Fault;
 import io.shredlog.scenarios.Nemesis;
 import io.shredlog.transactions.TransactionShards;
+import io.shredlog.transactions.coordinator.PausedCommits;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
@@ -29,11 +29,13 @@ public final class TransferScenario {
         Stream.of(Season.SCRUBBED), Stream.of(Teller.Plan.values()).map(Teller.Plan::label));
   }
 
-  /** Runs one seed.
- *
- * @param pauses whether commits are paused again and again, as by backups, and most transactions use one partition, so that no next opening mends a missed end
- */
-public static void run(SimWorld world, Coverage coverage, boolean pauses) {
+  /**
+   * Runs one seed.
+   *
+   * @param pauses whether commits are paused again and again, as by backups, and most transactions
+   *     use one partition, so that no next opening mends a missed end
+   */
+  public static void run(SimWorld world, Coverage coverage, boolean pauses) {
     var site = new Site(world, Layouts.drawSound(world.random()), coverage);
     var nemesis = new Nemesis(world, new WholeSite(site), EnumSet.allOf(Fault.class), coverage);
     var book = new Transfers(site, pauses);
@@ -54,8 +56,17 @@ public static void run(SimWorld world, Coverage coverage, boolean pauses) {
     List<Teller> tellers =
         Stream.of("ada", "ben", "cy").map(name -> new Teller(site, book, name)).toList();
     tellers.forEach(teller -> site.repeat(200, teller::step));
-    if (pauses) { site.repeat(100, () -> site.ask(site.pickFor(Transfers.PARTITIONS.getFirst()), node -> PausedCommits.during(node.context(), () -> CompletableFuture.completedFuture(true)))); }
-var live = new TransferReader(site, book);
+    if (pauses) {
+      site.repeat(
+          100,
+          () ->
+              site.ask(
+                  site.pickFor(Transfers.PARTITIONS.getFirst()),
+                  node ->
+                      PausedCommits.during(
+                          node.context(), () -> CompletableFuture.completedFuture(true))));
+    }
+    var live = new TransferReader(site, book);
 
     season.weather(true, () -> tellers.forEach(Teller::demandCommit));
     season.demandCompletion();

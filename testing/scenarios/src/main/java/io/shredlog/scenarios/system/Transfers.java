@@ -47,18 +47,21 @@ final class Transfers {
   /** Those whose erasure may have been asked for. They get no more events. */
   final Set<Integer> doomed = new TreeSet<>();
 
-  private final Site site; private final boolean mostlyNarrow;
+  private final Site site;
+  private final boolean mostlyNarrow;
   private final List<Transfer> transfers = new ArrayList<>();
   private final List<Part> parts = new ArrayList<>();
   private int orders;
 
-  Transfers(Site site, boolean mostlyNarrow) { this.mostlyNarrow = mostlyNarrow;
+  Transfers(Site site, boolean mostlyNarrow) {
+    this.mostlyNarrow = mostlyNarrow;
     this.site = site;
   }
 
   Transfer draw() {
     var transfer = new Transfer();
-    int size = site.world().random().nextInt(2, 5); int width = mostlyNarrow && site.world().random().nextInt(4) > 0 ? 1 : PARTITIONS.size();
+    int size = site.world().random().nextInt(2, 5);
+    int width = mostlyNarrow && site.world().random().nextInt(4) > 0 ? 1 : PARTITIONS.size();
     while (transfer.parts.size() < size) {
       Orders.Secret secret = Orders.secretsOf(orders++).getFirst();
       if (!doomed.contains(secret.person())) {
