@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
  * The controller's duty of giving its metadata to keepers that don't follow it: those that are not
@@ -51,20 +52,27 @@ final class Depositor {
 
   Timer start() {
     Timer watch = cache.watch(loop, _ -> look());
+    // A keeper that comes back on an empty folder can't ask.
+    Timer round = loop.every(REST, () -> giveTo(_ -> true));
     return () -> {
       cancelled = true;
+      round.cancel();
       watch.cancel();
     };
   }
 
   private void look() {
+    giveTo(keeper -> !cache.stored().stamp().equals(held.get(keeper)));
+  }
+
+  private void giveTo(Predicate<NodeId> isDue) {
     StoredImage image = cache.stored();
     InheritedKeepers keepers = InheritedKeepers.find(image);
     if (cancelled || keepers == null || Lineage.of(image) == null) {
       return;
     }
     for (NodeId keeper : guests(image, keepers)) {
-      if (!image.stamp().equals(held.get(keeper)) && busy.add(keeper)) {
+      if (isDue.test(keeper) && busy.add(keeper)) {
         loop.when(give(keeper, keepers), _ -> again(keeper), error -> failed(keeper, error));
       }
     }

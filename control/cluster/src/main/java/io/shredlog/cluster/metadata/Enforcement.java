@@ -62,7 +62,7 @@ final class Enforcement {
 
   CompletableFuture<Void> await() {
     StoredImage image = cache.stored();
-    if (KeeperMetadataQuorum.keepersIn(image).isEmpty()) {
+    if (leaders.keepers().hosts().isEmpty()) {
       return metadata.awaitSpread();
     }
     List<NodeId> logNodes =
@@ -75,11 +75,14 @@ final class Enforcement {
         .thenCompose(_ -> holdersOf(image))
         .thenCompose(holders -> exceptLapsed(image, except(logNodes, holders)))
         .thenCompose(nodes -> exceptThoseWith(image, nodes))
-        .thenCompose(
-            silent ->
-                silent.isEmpty()
-                    ? Futures.done()
-                    : markAbsent(image, silent).thenCompose(this::outlast));
+        .thenCompose(silent -> silent.isEmpty() ? Futures.done() : awaitLapse(image, silent));
+  }
+
+  /** No keeper has a drill's metadata, so only the controller renews its nodes' leases. */
+  private CompletableFuture<Void> awaitLapse(StoredImage image, List<NodeId> silent) {
+    return KeeperMetadataQuorum.holdersIn(image).isEmpty()
+        ? loop.sleep(ImageFeed.LAPSES_WITHIN)
+        : markAbsent(image, silent).thenCompose(this::outlast);
   }
 
   /** In a large cluster the relays have had nearly every node's word already. */

@@ -8,7 +8,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * A keeper's copies of the metadata of clusters that have taken it over and not yet adopted it. It
- * only stores them, each in the file that it will go by once it is adopted. Thread-safe.
+ * stores each in the file that it will go by once it is adopted. Thread-safe.
  */
 final class GuestImages {
   private final Env env;
@@ -29,7 +29,11 @@ final class GuestImages {
         .thenApply(
             cache -> {
               cache.apply(deposit.update());
-              cache.heard(); // Only a controller makes deposits.
+              // Only a controller makes deposits. Its first has no version, and only asks.
+              long version = deposit.update().version();
+              if (version > 0 && cache.image().version() >= version) {
+                cache.heard();
+              }
               return cache.stored().stamp();
             });
   }

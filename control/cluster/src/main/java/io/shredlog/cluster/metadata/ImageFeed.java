@@ -23,10 +23,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +59,7 @@ final class ImageFeed {
   private final Loop loop;
   private final ImageCache cache;
   private final GuestImages guests;
+  private final Map<ImageCache, KeeperLeases> leasesGiven = new ConcurrentHashMap<>();
   private final Leaders leaders;
   private final LeaseGate leases;
   private final Watchers below;
@@ -99,7 +102,7 @@ final class ImageFeed {
 
   void start() {
     var rpc = env.rpc();
-    var given = new KeeperLeases(env.clock(), cache);
+
     rpc.serve(
         ControllerCalls.HEARSAY,
         (_, since) ->
@@ -110,16 +113,11 @@ final class ImageFeed {
         (_, asker) -> copyOf(asker.cluster()).thenApply(copy -> copy.stored().stamp()));
     rpc.serve(
         ControllerCalls.VOUCH,
-        (from, asker) ->
-            copyOf(asker.cluster())
-                .thenApply(
-                    copy -> copy.equals(cache) ? given.stampFor(from) : copy.stored().stamp()));
+        (from, asker) -> givenTo(asker.cluster()).thenApply(given -> given.stampFor(from)));
     rpc.serve(
         ControllerCalls.LAPSED,
-        (_, absentees) -> {
-          absentees.requireOf(cluster);
-          return given.lapsed(absentees);
-        });
+        (_, absentees) ->
+            givenTo(absentees.cluster()).thenCompose(given -> given.lapsed(absentees)));
     rpc.serve(
         ControllerCalls.SAVE,
         (_, wanted) ->
@@ -295,6 +293,14 @@ final class ImageFeed {
         : guests.of(whose);
   }
 
+  private CompletableFuture<KeeperLeases> givenTo(@Nullable String whose) {
+    return copyOf(whose)
+        .thenApply(
+            copy ->
+                leasesGiven.computeIfAbsent(
+                    copy, _ -> new KeeperLeases(env.clock(), copy, startedAtNanos)));
+  }
+
   /** Takes whatever another node has that is newer. */
   CompletableFuture<Void> hearFrom(NodeId peer, Duration limit) {
     Stamp own = cache.stored().stamp();
@@ -332,13 +338,13 @@ final class ImageFeed {
 
   /**
    * A change is enforced only once more than half of the keepers have it, so any half will tell.
-   * Completes only if they do.
+   * Completes only if they do, which for a drill is never.
    */
   CompletableFuture<Void> askKeepers() {
     long askedAtNanos = env.clock().nanos();
-    List<NodeId> keepers = KeeperMetadataQuorum.keepersIn(cache.image());
+    List<NodeId> keepers = KeeperMetadataQuorum.holdersIn(cache.image());
     var agreeing = new HashSet<NodeId>();
-    if (keepers.isEmpty()) {
+    if (leaders.keepers().hosts().isEmpty()) {
       informedAt(askedAtNanos);
       return Futures.done();
     }

@@ -17,10 +17,10 @@ final class KeeperLeases {
   /** The process before this one may have answered anyone until then. */
   private final long startedAtNanos;
 
-  KeeperLeases(Clock clock, ImageCache cache) {
+  KeeperLeases(Clock clock, ImageCache cache, long startedAtNanos) {
     this.clock = clock;
     this.cache = cache;
-    this.startedAtNanos = clock.nanos();
+    this.startedAtNanos = startedAtNanos;
   }
 
   /** The time is noted first, so an answer that {@link #lapsed} misses has the newer stamp. */

@@ -37,7 +37,7 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
   private static final Duration FETCH_LIMIT = Duration.ofSeconds(5);
 
   /** Borrowed keepers are not among them, as they follow another cluster's controller. */
-  static List<NodeId> keepersIn(Rows rows) {
+  private static List<NodeId> keepersIn(Rows rows) {
     Placement ledger = Placement.find(rows, GroupKind.LEDGER.group(0));
     return ledger == null ? List.of() : ledger.replicas();
   }
@@ -123,13 +123,11 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
 
   /** Whether most of an image's keepers have it: on their disks, once all can be asked to save. */
   CompletableFuture<Boolean> mostHave(StoredImage image) {
-    if (Releases.allows(image, Release.V0_4)) {
-      var wanted = new ControllerCalls.Rumour(cluster, image.version(), image.stamp().leader());
-      return mostAgree(askKeepers(image, ControllerCalls.SAVE, wanted), _ -> true);
-    }
-    return mostAgree(
-        keepersIn(image).stream().map(this::stampOf).toList(),
-        stamp -> stamp.version() >= image.version());
+    // Both ask again, since no wait for the spread covers a deposit.
+    return (Releases.allows(image, Release.V0_4)
+            ? new SavedImages(env, holdersIn(image)).await(cluster, image.stamp(), ASK_LIMIT)
+            : lodge(image, env.clock().nanos() + ASK_LIMIT.toNanos()))
+        .handle((_, error) -> error == null);
   }
 
   /** Those of the nodes that have no lease from half of the keepers, and can get no older one. */
@@ -147,7 +145,7 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
   }
 
   private <Q, R> List<CompletableFuture<R>> askKeepers(Rows rows, Method<Q, R> method, Q request) {
-    return keepersIn(rows).stream()
+    return holdersIn(rows).stream()
         .map(keeper -> env.rpc().call(keeper, method, request, ASK_LIMIT))
         .toList();
   }
@@ -196,7 +194,7 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
 
   /** Every image that this one doesn't cover, of half of the keepers or more. */
   CompletableFuture<List<StoredImage>> allBeyond(StoredImage image) {
-    if (keepersIn(image).isEmpty() && InheritedKeepers.unadopted(image) == null) {
+    if (holdersIn(image).isEmpty()) {
       return CompletableFuture.failedFuture(
           Refusal.unavailable(
               "This node of a drill reaches neither its controller nor the keepers' leader. Start either, or restore a new drill."));
