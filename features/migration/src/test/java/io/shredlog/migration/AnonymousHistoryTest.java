@@ -3,11 +3,11 @@ package io.shredlog.migration;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.ConsumerInfo;
-import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Anonymous events that expire while their stream is being migrated. */
@@ -18,7 +18,6 @@ class AnonymousHistoryTest {
       List.of(
           Event.of(0, null, "{\"id\":null,\"ip\":\"nobody's\"}"),
           Event.of(1, null, "{\"id\":7,\"ip\":\"Ada's\"}"));
-  private static final MigrationRoutes.Of STREAM = new MigrationRoutes.Of(Quayside.STREAM);
 
   @Test
   void theyGoForAConsumerThatHasYetToMoveToo() {
@@ -37,23 +36,26 @@ class AnonymousHistoryTest {
 
   @Test
   void anAuditAfterTheOldKeyHasGoneFindsNoMismatch() {
-    var site = RemainsTest.sealed(2, POLICY);
+    var site = RemainsTest.sealed(2, POLICY).declare("app", ConsumerInfo.Reads.OPEN);
     site.append(0, CLICKS);
     site.readers(POLICY + "\n# again").writers();
     pass(site, 1);
     List.of(1, 2, 3).forEach(site::slowBackfill);
-    site.beginBackfill(0).awaitStatus(status -> status.eventsSealed() > 0);
-    site.call(MigrationRoutes.PAUSE, STREAM);
-    List.of(1, 2, 3).forEach(node -> site.machine(node).kill());
-    site.cluster.startAll();
+    site.beginBackfill(0);
+    site.world.runUntil(
+        "the range is sealed",
+        () -> Stream.of(1, 2, 3).filter(node -> !site.rangeFiles(node).isEmpty()).count() > 1);
+    site.world.runFor(Duration.ofSeconds(1));
+    site.keysAreAway = true;
     pass(site, 1);
+    assertThat(site.status().eventsSealed()).isEqualTo(2);
     assertThat(site.status().eventsVerified()).isZero();
 
-    site.call(MigrationRoutes.RESUME, STREAM);
+    site.keysAreAway = false;
 
     site.await(Step.BACKFILL);
     assertThat(site.hasAlarm("mismatch")).isFalse();
-    assertThat(served(site.cutover())).contains("nobody's");
+    assertThat(served(site.cutover("app"))).contains("nobody's");
   }
 
   private static String served(Quayside site) {
