@@ -92,7 +92,7 @@ public final class MigrationService {
     loop.execute(() -> taskWorker = started);
     started.start();
     runner.start(histories);
-    lender.start(started::spareSlots, started::hasNothingToSeal);
+    lender.start(started::spareSlots, () -> started.hasNothingToSeal() && !runner.isSlow());
     var dispatcher = new TaskDispatcher(node, loop, histories, runner);
     new Reconciler(node, loop, histories, dispatcher).start();
     dispatcher.start();

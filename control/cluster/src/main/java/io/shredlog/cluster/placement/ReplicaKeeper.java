@@ -4,6 +4,7 @@ import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.ContradictedReplica;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting;
+import io.shredlog.cluster.Hosting.Hosted;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
@@ -107,6 +108,10 @@ public final class ReplicaKeeper implements Hosting {
 
   @Override
   public long lacking() {
+    // Just after a start, no pass has counted them, and their factories may be yet to come.
+    if (open.isEmpty()) {
+      return placedHere(metadata.image()).size();
+    }
     return unopened + open.values().stream().filter(each -> !each.hosted().isWhole()).count();
   }
 

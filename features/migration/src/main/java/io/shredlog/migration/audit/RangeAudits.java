@@ -96,6 +96,11 @@ public final class RangeAudits {
     node.env().rpc().serve(READ, (_, read) -> read(read));
   }
 
+  /** See {@link CoreBorrower#isSlow}. */
+  public boolean isSlow() {
+    return borrower.isSlow();
+  }
+
   /** Audits a sealed range, on any node but its sealer. */
   public CompletableFuture<Traced> audit(History history, Range range, Wanted wanted) {
     RangeRef file = Objects.requireNonNull(range.file());

@@ -79,6 +79,11 @@ public final class Sealer {
     lent.start(lender);
   }
 
+  /** See {@link CoreBorrower#isSlow}. */
+  public boolean isSlow() {
+    return borrower.isSlow();
+  }
+
   /**
    * Seals a range. The file is then synced on this replica, and on no other.
    *

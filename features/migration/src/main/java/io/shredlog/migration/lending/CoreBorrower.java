@@ -98,6 +98,11 @@ public final class CoreBorrower {
     return job.result;
   }
 
+  /** Whether the latest work that was done here took too long. Call it on the loop. */
+  public boolean isSlow() {
+    return slow;
+  }
+
   /** A loan, if the next lender in turn has room. A slow node tries them all. */
   private CompletableFuture<Optional<Loan>> borrow(String streamId, Predicate<NodeId> suitable) {
     restUntilNanos.values().removeIf(until -> env.clock().nanos() - until >= 0);

@@ -24,7 +24,10 @@ public final class CoreLender {
   public static final Method<Long, Boolean> BORROW =
       Method.of("migration.borrow", Method.Lane.LIVE, Long.class, Boolean.class);
 
-  /** The same, but granted only by a node that has none of its own history left to seal. */
+  /**
+   * The same, but granted only by a node that is not slow, and has none of its own history left to
+   * seal.
+   */
   static final Method<Long, Boolean> BORROW_IF_FINISHED =
       Method.of("migration.borrow-if-finished", Method.Lane.LIVE, Long.class, Boolean.class);
 

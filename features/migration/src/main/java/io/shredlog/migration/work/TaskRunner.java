@@ -137,6 +137,11 @@ public final class TaskRunner {
     return keyCheck.provenRanges(history, build);
   }
 
+  /** Whether this node would itself rather have its ranges done elsewhere. */
+  public boolean isSlow() {
+    return sealer.isSlow() || audits.isSlow();
+  }
+
   int keyEpoch() {
     return keys.epoch();
   }
