@@ -472,4 +472,39 @@ class BackupTest {
     owner.erase("ada", ErasureState.ERASED);
     assertThat(owner.attached().restore(store).names()).containsExactly("null", "BEN", "CAT");
   }
+
+  @Test
+  void aBackupThatItsDestinationDoesNotListFailsAndReplacesNone() {
+    Site owner = Site.owner(41, null).visit("ada");
+    owner.backUp(store);
+    owner.migrate(Site.POLICY, Step.READERS, Step.RETIRE);
+    var sink = new MemoryStore();
+    sink.afterEachPut = () -> sink.objects.clear();
+
+    assertThatThrownBy(() -> owner.backUp(sink)).hasMessageContaining("does not list them");
+
+    owner.sleep(Duration.ofSeconds(10));
+    assertThat(owner.backups().getLast().state()).isEqualTo(BackupInfo.State.REVOKED);
+    assertThat(owner.attached().restore(store).names()).containsExactly("ADA");
+  }
+
+  @Test
+  void noCommittedOffsetPointsPastABackup() {
+    Site owner = Site.owner(42, Site.POLICY).visit("ada", "ben");
+    var within = new OffsetRoutes.Committed("billing", Site.STREAM, 0, 2, "");
+    owner.offsets.add(within);
+    owner.offsets.add(new OffsetRoutes.Committed("billing", Site.STREAM, 2, 1, ""));
+
+    owner.backUp(
+        store,
+        BackupRoutes.KEYS,
+        () -> {
+          owner.visit("cat");
+          owner.offsets.set(0, new OffsetRoutes.Committed("billing", Site.STREAM, 0, 3, ""));
+        });
+
+    Site drill = owner.attached().restore(store);
+    assertThat(drill.names()).containsExactly("ADA", "BEN");
+    assertThat(drill.offsets).containsExactly(within);
+  }
 }

@@ -251,6 +251,9 @@ class SinceTheBackupTest {
     String later = POLICY + "  \"*\": {clear: [$]}\n";
     owner.migrate(later, Step.READERS, Step.READERS);
     owner.sleep(Duration.ofSeconds(2));
+    // Only a deleted stream comes back with the backup's declarations.
+    owner.world.await(owner.node().streams().delete(STREAM));
+    owner.sleep(Duration.ofSeconds(2));
     owner.loseLogNodes();
 
     Site heir = owner.attached().restore(store).restoreAndTakeOver(store);

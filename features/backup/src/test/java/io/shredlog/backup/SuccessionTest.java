@@ -9,15 +9,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.TakeoverJob;
+import io.shredlog.cluster.BegunGroups;
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.ClusterSettings;
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Readership;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.admin.OffsetRoutes;
+import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.keeper.ErasureState;
 import java.util.ArrayList;
@@ -217,6 +223,65 @@ class SuccessionTest {
 
     assertThat(stream(heir, Site.STREAM).contents()).isEqualTo(StreamInfo.Contents.PLAINTEXT);
     assertThat(heir.kindsOfCopy()).contains(PlaintextCopy.DISK);
+  }
+
+  @Test
+  void theLastDeclarationsStand() {
+    declare("archive", ConsumerInfo.Reads.OPEN);
+    declare("gone", ConsumerInfo.Reads.OPEN);
+    Site heir = drill();
+    declare("archive", ConsumerInfo.Reads.SEALED);
+    declare("later", ConsumerInfo.Reads.OPEN);
+    owner.edit(
+        tx ->
+            Recipients.remove(
+                tx, StreamInfo.require(tx, Site.STREAM), tx.all(ConsumerInfo.TABLE).get(1)));
+
+    heir.restoreAndTakeOver(store);
+
+    assertThat(heir.rows().all(ConsumerInfo.TABLE))
+        .map(one -> one.name() + " " + one.reads())
+        .containsExactly("archive SEALED", "later OPEN");
+    assertThat(Recipients.of(heir.rows())).contains("archive", "gone");
+  }
+
+  @Test
+  void aGroupThatBeganAtTheLatestSinceTheBackupGoesOnFromTheBackupsEnd() {
+    var saved = new OffsetRoutes.Committed("old", Site.STREAM, 0, 0, "");
+    owner.offsets.add(saved);
+    Site heir = drill();
+    String id = stream(owner, Site.STREAM).id();
+    owner.world.await(BegunGroups.note(owner.node(), stream(owner, Site.STREAM), "quiet"));
+    for (ConsumerInfo.Start start : ConsumerInfo.Start.values()) {
+      var consumer =
+          new ConsumerInfo(
+              start.name(),
+              id,
+              true,
+              ConsumerInfo.Reads.OPEN,
+              List.of(),
+              45_000,
+              0,
+              new ConsumerInfo.Habits(start, false, false));
+      var reader = new Readership(id, start.name(), List.of("old", start.name()), false);
+      owner.edit(tx -> tx.put(ConsumerInfo.TABLE, consumer.key(), consumer));
+      owner.edit(tx -> tx.put(Readership.TABLE, reader.key(), reader));
+    }
+
+    heir.restoreAndTakeOver(store);
+
+    assertThat(heir.offsets)
+        .filteredOn(offset -> offset.partition() == 0)
+        .containsExactly(
+            saved,
+            new OffsetRoutes.Committed("LATEST", Site.STREAM, 0, 1, ""),
+            new OffsetRoutes.Committed("quiet", Site.STREAM, 0, 1, ""));
+  }
+
+  private void declare(String consumer, ConsumerInfo.Reads reads) {
+    owner.call(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration(consumer, Site.STREAM, reads, null, null));
   }
 
   private Site drill() {

@@ -6,7 +6,10 @@ import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.backup.api.BackupInfo;
+import io.shredlog.backup.client.KeySource;
 import io.shredlog.backup.client.Repository;
+import io.shredlog.backup.client.RestoreJob;
 import io.shredlog.backup.client.TakeoverJob;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
@@ -14,8 +17,12 @@ import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Outcome;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TakeoverTest {
   private final MemoryStore store = new MemoryStore();
@@ -284,5 +291,51 @@ class TakeoverTest {
     Site second = first.attached().restoreAndTakeOver(store).visit("cat");
 
     assertThat(second.read().getLast().offset()).isGreaterThan(used);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aDamagedNewestBackupGivesWayToASoundOneOnTheOperatorsWord(boolean inManifest) {
+    Site old = Site.owner(50, POLICY).visit("ada");
+    String sound = old.backUp(store).backup().id();
+    var earlier = Set.copyOf(store.objects.keySet());
+    BackupInfo newest = old.visit("ben").backUp(store).backup();
+    store.objects.replaceAll(
+        (name, bytes) ->
+            earlier.contains(name) || name.startsWith("backups/") != inManifest
+                ? bytes
+                : Arrays.copyOf(bytes, 20));
+    Site heir = old.attached();
+    var repository = new Repository(store);
+    new RestoreJob(heir, repository, repository.manifest(sound), heir).runForTakeover(List.of());
+
+    assertThatThrownBy(() -> new KeySource(heir, repository, false).find(newest, _ -> {}))
+        .hasMessageContaining("--keys-from");
+    var job = new TakeoverJob(heir, heir);
+    job.fence(repository, new KeySource(heir, repository, true).find(newest, _ -> {}), null);
+    job.complete();
+
+    assertThat(heir.names()).containsExactly("ADA");
+  }
+
+  @Test
+  void theKeysOfABackupThatEndsJustBeforeTheFenceAreKept() {
+    Site old = Site.owner(51, POLICY).visit("ada");
+    old.backUp(store);
+    Site heir = old.attached().restore(store);
+    var repository = new Repository(store);
+    var job = new TakeoverJob(heir, heir);
+
+    job.withNewestKeys(
+        repository.newest(),
+        newest -> {
+          if (!heir.ownsKeepers()) {
+            old.visit("ben").backUp(store);
+          }
+          return job.fence(repository, repository.manifest(newest.id()), null);
+        });
+    job.complete();
+
+    assertThat(heir.attached().restore(store).names()).containsExactly("ADA", "BEN");
   }
 }

@@ -9,6 +9,7 @@ import io.shredlog.backup.api.KeyRecoveryRoutes.Loss;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
 import io.shredlog.backup.client.AdminCalls;
 import io.shredlog.backup.client.KeyRecoveryJob;
+import io.shredlog.backup.client.KeySource;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.Repository.Stored;
 import io.shredlog.backup.objectstore.ObjectStore;
@@ -70,7 +71,7 @@ public final class KeyShardRecoverCommand extends ClusterCommand {
       Stored backup =
           newest == null
               ? repository.newest()
-              : NewestKeys.in(repository, newest, keysFrom != null, this::say);
+              : new KeySource(admin, repository, keysFrom != null).find(newest, this::say);
       admin.call(BackupRoutes.CHECK, backup.claim());
       KeyRecoveryJob job = begin(admin, workshop, damage);
       job.load(repository, backup);

@@ -10,6 +10,7 @@ import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.Manifest;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
 import io.shredlog.backup.client.AdminCalls;
+import io.shredlog.backup.client.KeySource;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.Repository.Stored;
 import io.shredlog.backup.client.RestoreJob;
@@ -133,7 +134,7 @@ abstract class RestoreCommand extends ClusterCommand {
       List<String> plaintext = takeover ? job.runForTakeover(skipStreams) : job.run(skipStreams);
       var succession = new TakeoverJob(admin, workshop);
       List<Unaccounted> destroyed =
-          takeover ? takeOver(succession, repository, standing.newestKeys()) : List.of();
+          takeover ? takeOver(succession, admin, repository, backup) : List.of();
       if (!plaintext.isEmpty() && !takeover) {
         say(
             "This drill holds plaintext of %s, so erasures wait for it. Delete it when you are done, then see `shredlog copy list`."
@@ -202,20 +203,26 @@ abstract class RestoreCommand extends ClusterCommand {
     }
   }
 
-  private List<Unaccounted> takeOver(TakeoverJob job, Repository here, BackupInfo newest) {
+  private List<Unaccounted> takeOver(
+      TakeoverJob job, AdminCalls admin, Repository here, Stored backup) {
+    List<Unaccounted> lost = job.withNewestKeys(backup, newest -> fence(job, admin, here, newest));
+    if (!job.fenced().dropped().isEmpty()) {
+      say("These were set up on the drill, and are gone. Add again any that you need:");
+      job.fenced().dropped().forEach(row -> say("  " + row));
+    }
+    say(NewestKeys.describe(lost));
+    confirmation.require(
+        "These slots will be destroyed. Any key in them, and the lost events that it seals, can never be recovered.");
+    return job.complete();
+  }
+
+  private List<Unaccounted> fence(
+      TakeoverJob job, AdminCalls admin, Repository here, BackupInfo newest) {
     String location = here.ids().contains(newest.id()) ? here.location() : newest.destination();
     try (ObjectStore store = ObjectStore.at(Objects.requireNonNullElse(keysFrom, location))) {
       var repository = new Repository(store);
-      Stored keys = NewestKeys.in(repository, newest, keysFrom != null, this::say);
-      List<Unaccounted> lost = job.fence(repository, keys, survivorsOf(keys.manifest()));
-      if (!job.fenced().dropped().isEmpty()) {
-        say("These were set up on the drill, and are gone. Add again any that you need:");
-        job.fenced().dropped().forEach(row -> say("  " + row));
-      }
-      say(NewestKeys.describe(lost));
-      confirmation.require(
-          "These slots will be destroyed. Any key in them, and the lost events that it seals, can never be recovered.");
-      return job.complete();
+      Stored keys = new KeySource(admin, repository, keysFrom != null).find(newest, this::say);
+      return job.fence(repository, keys, survivorsOf(keys.manifest()));
     }
   }
 

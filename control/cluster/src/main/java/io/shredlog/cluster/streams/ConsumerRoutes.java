@@ -15,6 +15,7 @@ import io.shredlog.cluster.access.Revocations;
 import io.shredlog.cluster.access.Right;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import java.util.HashMap;
@@ -159,9 +160,26 @@ public final class ConsumerRoutes {
   }
 
   private CompletableFuture<ConsumerView[]> apply(List<Declaration> declarations) {
+    // A takeover that lost the change would serve by the earlier declaration.
+    boolean replacesAny = declarations.stream().anyMatch(this::isDeclared);
     return metadata
         .transact(tx -> declareAll(tx, declarations))
-        .thenCompose(views -> metadata.awaitEnforced().thenApply(_ -> views));
+        .thenCompose(
+            views ->
+                metadata
+                    .awaitEnforced()
+                    .thenCompose(_ -> replacesAny ? metadata.awaitSavedByKeepers() : Futures.done())
+                    .thenApply(_ -> views));
+  }
+
+  private boolean isDeclared(Declaration wanted) {
+    Rows rows = metadata.image();
+    StreamInfo stream = rows.get(StreamInfo.TABLE, wanted.stream());
+    ConsumerInfo row =
+        stream == null
+            ? null
+            : rows.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), wanted.name()));
+    return row != null && row.declared();
   }
 
   private ConsumerView[] declareAll(MetadataEdit tx, List<Declaration> declarations) {

@@ -1,6 +1,7 @@
 package io.shredlog.kafka.groups;
 
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.BegunGroups;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.ConsumerInfo.Start;
 import io.shredlog.cluster.Image;
@@ -75,6 +76,8 @@ final class GroupStarts {
     return Futures.all(
             lacking.values().stream().map(one -> first(group, stream, one, start)).toList())
         .thenCompose(firsts -> storeIfAbsent(group, stream, firsts))
+        .thenCompose(
+            _ -> start == Start.LATEST ? BegunGroups.note(node, stream, group) : Futures.done())
         .thenCompose(
             _ -> coordinator.positions(group, stream, List.copyOf(lacking.keySet()), false))
         .thenAccept(

@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -76,7 +77,7 @@ public final class BackupJob {
    * @param full whether to share nothing with earlier backups
    */
   public Result run(List<String> skipStreams, boolean full) {
-    List<String> earlier = full ? idsIfListable() : repository.ids();
+    List<String> earlier = full ? idsIfListable().orElse(List.of()) : repository.ids();
     if (!full && !earlier.isEmpty()) {
       parent = newestThere();
       intact.addAll(repository.intact(parent.chunks(), host));
@@ -115,12 +116,22 @@ public final class BackupJob {
               List.of(admin.call(BackupRoutes.COPIES, Nothing.NOTHING)),
               copySchemas());
       String digest = repository.write(manifest).claim().manifestSha256();
+      requireListed(id);
       long keyRows = manifest.keys().stream().mapToLong(Run::end).sum();
       finish = new BackupRoutes.Finish(outline.id(), digest, manifest.bytes(), keyRows);
     } catch (Refusal failure) {
       throw abandon(id, failure);
     }
     return new Result(register(finish), newBytes.get());
+  }
+
+  /** A finished backup may have earlier ones revoked, so a restore must be able to find it. */
+  private void requireListed(String id) {
+    if (idsIfListable().filter(ids -> !ids.contains(id)).isPresent()) {
+      throw Refusal.invalid(
+          "%s took the backup's files, but does not list them. Check its spelling, or choose another place."
+              .formatted(repository.location()));
+    }
   }
 
   /** A backup that may be registered is never abandoned: it may have replaced earlier ones. */
@@ -138,11 +149,11 @@ public final class BackupJob {
   }
 
   /** A full backup needs only to write, so it goes by the clock where it can't list. */
-  private List<String> idsIfListable() {
+  private Optional<List<String>> idsIfListable() {
     try {
-      return repository.ids();
+      return Optional.of(repository.ids());
     } catch (Refusal _) {
-      return List.of();
+      return Optional.empty();
     }
   }
 

@@ -70,11 +70,34 @@ public final class Repository {
     String name = MANIFESTS + "/" + id;
     byte[] bytes = store.get(name).orElseThrow(() -> broken(name, "missing"));
     try {
-      return stored(Manifest.FORMAT.decode(location() + "/" + name, bytes), bytes);
+      return decode(id, bytes);
     } catch (StoredFormat.DamagedException _) {
       throw broken(name, "damaged");
+    }
+  }
+
+  private Stored decode(String id, byte[] bytes) {
+    try {
+      return stored(Manifest.FORMAT.decode(location() + "/" + MANIFESTS + "/" + id, bytes), bytes);
     } catch (StoredFormat.NewerFormatException e) {
       throw Refusal.invalid(String.valueOf(e.getMessage()));
+    }
+  }
+
+  /** A backup, unless its manifest, keys or schemas are missing or damaged. */
+  Optional<Stored> withSoundKeys(String id) {
+    try {
+      return store
+          .get(MANIFESTS + "/" + id)
+          .map(bytes -> decode(id, bytes))
+          .filter(
+              backup ->
+                  backup.manifest().keys().stream()
+                      .flatMap(run -> run.chunks().stream())
+                      .allMatch(this::isIntact))
+          .filter(backup -> backup.manifest().schemaChunks().stream().allMatch(this::isIntact));
+    } catch (StoredFormat.DamagedException _) {
+      return Optional.empty();
     }
   }
 

@@ -2,12 +2,14 @@ package io.shredlog.backup.client;
 
 import static io.shredlog.env.Nothing.NOTHING;
 
+import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Standing;
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
 import io.shredlog.backup.client.Repository.Stored;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a drill into the keepers' owner, in two steps with the operator's word between them. */
@@ -46,6 +48,15 @@ public final class TakeoverJob {
       }
     }
     return List.of(admin.call(RestoreRoutes.UNACCOUNTED, NOTHING));
+  }
+
+  /** Fences with the newest keys, and again if the old cluster finished a backup meanwhile. */
+  public List<Unaccounted> withNewestKeys(
+      Stored restored, Function<BackupInfo, List<Unaccounted>> fence) {
+    BackupInfo before = admin.call(BackupRoutes.CHECK, restored.claim()).newestKeys();
+    List<Unaccounted> lost = fence.apply(before);
+    BackupInfo after = admin.call(BackupRoutes.CHECK, restored.claim()).newestKeys();
+    return after.id().equals(before.id()) ? lost : fence.apply(after);
   }
 
   /** What the cluster said at the fence. */

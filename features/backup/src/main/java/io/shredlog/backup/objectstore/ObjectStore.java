@@ -1,5 +1,6 @@
 package io.shredlog.backup.objectstore;
 
+import io.shredlog.env.Refusal;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -11,9 +12,15 @@ import java.util.Optional;
 public interface ObjectStore extends AutoCloseable {
   /** The store at {@code s3://BUCKET/PREFIX}, or else in a folder. Nothing is touched yet. */
   static ObjectStore at(String location) {
-    return location.startsWith(S3Store.SCHEME)
-        ? new S3Store(location, System.getenv())
-        : new FolderStore(Path.of(location));
+    if (location.startsWith(S3Store.SCHEME)) {
+      return new S3Store(location, System.getenv());
+    }
+    if (location.isBlank() || location.strip().matches("(?is)([a-z][a-z0-9+.-]*:/|s3:|s3//).*")) {
+      throw Refusal.invalid(
+          "'%s' is neither a folder nor s3://BUCKET/PREFIX. If it is a folder, start it with ./"
+              .formatted(location));
+    }
+    return new FolderStore(Path.of(location));
   }
 
   /** Where it is, in a form that {@link #at} takes from any working folder. */

@@ -2,10 +2,12 @@ package io.shredlog.backup.server;
 
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.ClusterSettings;
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
@@ -29,8 +31,9 @@ record Succession(List<String> dropped) {
   private static final String KEY = "cluster";
 
   /**
-   * Puts the old cluster's rules, quotas and logins in place of what was tried on the drill. That
-   * happens once, so that a repeated takeover undoes nothing that was done since the fence.
+   * Puts the old cluster's rules, quotas, logins and declarations in place of what was tried on the
+   * drill. That happens once, so that a repeated takeover undoes nothing that was done since the
+   * fence.
    *
    * @param principal who takes over. They stay a user, as does the first administrator.
    */
@@ -50,9 +53,25 @@ record Succession(List<String> dropped) {
     }
     // Release 0.4.0 took an override on a drill, where no real hold could end it.
     tx.all(StreamInfo.TABLE).forEach(stream -> HoldStamp.forgetOverride(tx, stream.id()));
+    tx.all(StreamInfo.TABLE).forEach(stream -> replaceDeclarations(tx, from.old(), stream));
     var succession = new Succession(dropped);
     tx.put(TABLE, KEY, succession);
     return succession;
+  }
+
+  /** A stream that has been deleted since keeps the backup's. */
+  private static void replaceDeclarations(MetadataEdit tx, Rows old, StreamInfo stream) {
+    StreamInfo last = old.get(StreamInfo.TABLE, stream.name());
+    if (last == null || !last.id().equals(stream.id())) {
+      return;
+    }
+    ConsumerInfo.of(tx, stream).stream()
+        .filter(saved -> old.get(ConsumerInfo.TABLE, saved.key()) == null)
+        .forEach(removed -> Recipients.remove(tx, stream, removed));
+    for (ConsumerInfo consumer : ConsumerInfo.of(old, stream)) {
+      Recipients.redeclare(tx, stream, consumer.movedTo(0));
+      tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.movedTo(0));
+    }
   }
 
   /** Whether those are the rows of a drill that has yet to get the old cluster's. */

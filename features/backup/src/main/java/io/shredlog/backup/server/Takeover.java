@@ -277,6 +277,13 @@ final class Takeover {
         .thenCompose(
             lost ->
                 succeed(principal)
+                    .thenCompose(
+                        _ ->
+                            inheriting(
+                                from ->
+                                    LaterGroups.seatsIn(
+                                        from.old(), from.tx().all(StreamInfo.TABLE))))
+                    .thenCompose(new LaterGroups(node, principal)::place)
                     .thenCompose(_ -> Catalogue.read(ledger))
                     .thenCompose(catalogue -> prepareStreams(catalogue, identity))
                     .thenCompose(_ -> destroy(identity, lost)));

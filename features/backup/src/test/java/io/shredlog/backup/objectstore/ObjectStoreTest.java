@@ -15,6 +15,8 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ObjectStoreTest {
   @TempDir Path scratch;
@@ -99,5 +101,13 @@ class ObjectStoreTest {
     }
 
     assertThat(digests).containsExactly("kAFQmDzST7DWlj99KOF/cg==");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"S3://b/a", "s3a://b/a", "s3:/b/a", "s3:b", "s3//b", " s3://b", "gs://b", ""})
+  void aMisspeltUrlIsNotTakenForAFolder(String location) {
+    assertThatThrownBy(() -> ObjectStore.at(location)).hasMessageContaining("neither a folder");
+    assertThat(ObjectStore.at("./" + location)).isInstanceOf(FolderStore.class);
   }
 }

@@ -1,0 +1,94 @@
+package io.shredlog.backup.server;
+
+import io.shredlog.cluster.BegunGroups;
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Readership;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.admin.OffsetRoutes;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Nothing;
+import io.shredlog.partitions.LogBounds;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Gives a position to each group that began at the {@code latest} after the backup. With none it
+ * would begin afresh, and skip what was appended between the takeover and its return.
+ */
+record LaterGroups(NodeContext node, String principal) {
+  /** A group in one partition. */
+  record Seat(String group, StreamInfo stream, int partition) {
+    OffsetRoutes.Committed at(long offset) {
+      return new OffsetRoutes.Committed(group, stream.name(), partition, offset, "");
+    }
+  }
+
+  /** Those of the groups that had begun so on the old cluster. */
+  static List<Seat> seatsIn(Rows old, List<StreamInfo> restored) {
+    var seats = new ArrayList<Seat>();
+    for (StreamInfo stream : restored) {
+      for (String group : groupsOf(old, stream)) {
+        IntStream.range(0, stream.partitions())
+            .forEach(partition -> seats.add(new Seat(group, stream, partition)));
+      }
+    }
+    return seats;
+  }
+
+  /** Before release 0.5.0, and without the controller, only a later commit shows a group. */
+  private static Set<String> groupsOf(Rows old, StreamInfo stream) {
+    var groups = new TreeSet<>(BegunGroups.of(old, stream.id()));
+    for (Readership reader : Readership.of(old, stream.id())) {
+      ConsumerInfo consumer = old.get(ConsumerInfo.TABLE, reader.key());
+      if (consumer != null && consumer.habits().start() == ConsumerInfo.Start.LATEST) {
+        groups.addAll(reader.groups());
+      }
+    }
+    return groups;
+  }
+
+  /** Puts those that have no position at the backup's end. Call it before any append. */
+  CompletableFuture<Void> place(List<Seat> seats) {
+    if (seats.isEmpty()) {
+      return Futures.done();
+    }
+    return node.admin()
+        .call(principal, OffsetRoutes.LIST, Nothing.NOTHING)
+        .thenApply(
+            offsets ->
+                Stream.of(offsets)
+                    .map(OffsetRoutes.Committed::withdrawn)
+                    .collect(Collectors.toSet()))
+        .thenCompose(
+            taken ->
+                Futures.all(
+                    seats.stream()
+                        .filter(seat -> !taken.contains(seat.at(0).withdrawn()))
+                        .map(
+                            seat ->
+                                LogBounds.end(node, seat.stream.group(seat.partition))
+                                    .thenApply(seat::at))
+                        .toList()))
+        .thenCompose(ends -> ends.isEmpty() ? Futures.done() : set(ends));
+  }
+
+  /**
+   * Another call may have finished the takeover, and then these ends are no longer the backup's.
+   */
+  private CompletableFuture<Void> set(List<OffsetRoutes.Committed> ends) {
+    return node.metadata()
+        .latest()
+        .thenAccept(Drills::requireLoaded)
+        .thenCompose(
+            _ -> node.admin().call(principal, OffsetRoutes.SET, new OffsetRoutes.Offsets(ends)))
+        .thenAccept(_ -> {});
+  }
+}
