@@ -10,6 +10,7 @@ import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
 import java.util.ArrayList;
@@ -120,6 +121,25 @@ class RedundancyTest {
     cluster.startAll();
     world.runFor(ofMinutes(1));
     assertThat(placementsOf(stream)).allMatch(placed -> placed.replicas().contains(new NodeId(1)));
+  }
+
+  @Test
+  @KnownBug("lenders-5")
+  void aGroupOutlivesTheZoneWithinWhichItsReplicaIsMoving() {
+    start("aabc");
+    Placement placed = placementsOf(create()).getFirst();
+    var survivor = cluster.context(4).groups().find(placed.group()).orElseThrow();
+    String moving = placed.replicas().contains(new NodeId(1)) ? "n1" : "n2";
+    call(NodeRoutes.DRAIN, new NodeRoutes.Drain(moving, false));
+    world.runUntil(
+        "the new voter",
+        () -> !placed.replicas().containsAll(survivor.status().membership().voters()));
+    List.of(1, 2).forEach(id -> cluster.machine(id).kill());
+    world.runFor(ofSeconds(30));
+
+    assertThat(List.of(3, 4))
+        .anyMatch(
+            id -> cluster.context(id).groups().find(placed.group()).orElseThrow().hasLeaderLease());
   }
 
   @ParameterizedTest
