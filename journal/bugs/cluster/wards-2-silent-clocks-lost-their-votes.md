@@ -11,3 +11,5 @@
 **Test.** `AgreedTimeTest.norWhileAnotherZoneIsDown` and `noMinorityDoesWhicheverNodesStopOrStart`.
 
 **Cost.** Retention and compaction wait while most nodes are down. After its start, a node dates nothing until most clocks agree to within five minutes.
+
+**What failed.** At first a majority always had to agree to within five minutes. The simulation scatters most clocks by more, and erasures and passes were then refused for good. Now a vote of every seat counts as it is, and neither a pass nor an erasure that keeps nothing needs agreement.

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,15 +42,17 @@ public final class AgreedTime {
   /**
    * What the clocks said at a steady time. A majority had reached the earliest, and a majority had
    * not passed the latest. So the true time lay between them, unless a majority was wrong.
+   *
+   * @param isWhole whether every seat was heard, so that no minority can have moved it
    */
-  private record Vote(long earliest, long median, long latest, long atNanos) {
+  private record Vote(long earliest, long median, long latest, boolean isWhole, long atNanos) {
     boolean isSound() {
-      return latest - earliest <= MOST_SKEW.toMillis();
+      return isWhole || latest - earliest <= MOST_SKEW.toMillis();
     }
 
     Vote at(long nanos) {
       long since = millisOf(nanos - atNanos);
-      return new Vote(earliest + since, median + since, latest + since, nanos);
+      return new Vote(earliest + since, median + since, latest + since, isWhole, nanos);
     }
   }
 
@@ -92,6 +95,16 @@ public final class AgreedTime {
     return known().orElseThrow(() -> Refusal.unavailable(UNKNOWN));
   }
 
+  /**
+   * Where a late date does little harm: the {@link #known} time, or one that a majority has not
+   * passed.
+   */
+  public OptionalLong knownOrLater() {
+    OptionalLong known = known();
+    Vote vote = voteSince(env.clock().nanos() - TRUSTED_NANOS);
+    return known.isPresent() || vote == null ? known : OptionalLong.of(vote.latest);
+  }
+
   /** For stamping an event: the {@link #known} time, or this node's if that is a little later. */
   public OptionalLong stamp() {
     OptionalLong known = known();
@@ -111,12 +124,12 @@ public final class AgreedTime {
 
   /** The same, asking for so long. */
   public CompletableFuture<Long> awaitKnown(Duration patience) {
-    return awaitSound(patience).thenApply(Vote::latest);
+    return await(Vote::isSound, patience).thenApply(Vote::latest);
   }
 
-  /** As {@link #awaitKnown}, for deleting. */
+  /** For deleting. As {@link #awaitKnown}, but the majority need not agree. */
   public CompletableFuture<Long> awaitReached() {
-    return awaitSound(USUAL_PATIENCE).thenApply(Vote::earliest);
+    return await(_ -> true, USUAL_PATIENCE).thenApply(Vote::earliest);
   }
 
   /** Where a wrong time does no harm: the {@link #known} time, or the median of those heard. */
@@ -124,23 +137,25 @@ public final class AgreedTime {
     return known().orElseGet(this::medianHeard);
   }
 
-  private CompletableFuture<Vote> awaitSound(Duration patience) {
+  private CompletableFuture<Vote> await(Predicate<Vote> suffices, Duration patience) {
     Vote vote = sound();
     return vote != null && !isSkewed(vote.median)
         ? CompletableFuture.completedFuture(vote)
-        : awaitSoundSince(env.clock().nanos(), patience.dividedBy(URGENTLY_ASK_EVERY));
+        : awaitSince(suffices, env.clock().nanos(), patience.dividedBy(URGENTLY_ASK_EVERY));
   }
 
-  private CompletableFuture<Vote> awaitSoundSince(long sinceNanos, long tries) {
+  private CompletableFuture<Vote> awaitSince(
+      Predicate<Vote> suffices, long sinceNanos, long tries) {
     Vote vote = voteSince(sinceNanos);
-    if (vote != null && vote.isSound()) {
+    if (vote != null && suffices.test(vote)) {
       return CompletableFuture.completedFuture(vote);
     } else if (tries == 0) {
       return CompletableFuture.failedFuture(Refusal.unavailable(UNKNOWN));
     }
     Loop loop = env.threads().controlLoop();
     loop.execute(this::ask);
-    return loop.sleep(URGENTLY_ASK_EVERY).thenCompose(_ -> awaitSoundSince(sinceNanos, tries - 1));
+    return loop.sleep(URGENTLY_ASK_EVERY)
+        .thenCompose(_ -> awaitSince(suffices, sinceNanos, tries - 1));
   }
 
   private @Nullable Vote sound() {
@@ -161,7 +176,12 @@ public final class AgreedTime {
     int majority = seats.size() / 2 + 1;
     return times.length < majority
         ? null
-        : new Vote(times[times.length - majority], median(times), times[majority - 1], now);
+        : new Vote(
+            times[times.length - majority],
+            median(times),
+            times[majority - 1],
+            times.length == seats.size(),
+            now);
   }
 
   /** This node's clock and those of the others that were heard since then, in order. */

@@ -96,6 +96,23 @@ class AgreedTimeTest {
     assertEveryNodeHasATime();
   }
 
+  @Test
+  void clocksThatAllDifferStopNeitherDatingNorDeleting() {
+    start(1, "abcd", "abcd");
+    cluster.ids().forEach(id -> cluster.machine(id).jumpWallClock(Duration.ofHours(id)));
+    cluster.machine(1).kill();
+    cluster.startAll();
+    world.runFor(Duration.ofSeconds(6));
+    assertThat(cluster.context(1).time().known()).isPresent();
+
+    List.of(1, 2).forEach(id -> cluster.machine(id).kill());
+    cluster.start(1);
+    cluster.awaitJoined();
+
+    AgreedTime time = cluster.context(1).time();
+    assertThat(world.await(time.awaitReached())).isLessThan(time.knownOrLater().orElseThrow());
+  }
+
   /** Each letter is a node in that zone. */
   private void start(long seed, String logZones, String keeperZones) {
     var nodes = new ArrayList<NodeInfo>();

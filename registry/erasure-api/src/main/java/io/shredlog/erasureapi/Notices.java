@@ -121,7 +121,7 @@ public final class Notices {
 
   /** A time that is in doubt may date a notice, but not the end of what is kept. */
   private CompletableFuture<Long> lastKnownUnlessAnyIsKept(Throwable doubt) {
-    OptionalLong last = node.time().known();
+    OptionalLong last = node.time().knownOrLater();
     if (last.isEmpty()) {
       throw Refusal.of(doubt);
     }
