@@ -70,6 +70,16 @@ final class HttpLender implements Lender {
     return post(Lending.BLANK_PATH, stored, Blank.class, KEYS_TIMEOUT);
   }
 
+  @Override
+  public boolean isUnsealed(String stream) {
+    return post(
+            Lending.SOURCE_PATH,
+            new Lending.Source(stream),
+            Lending.SourceReply.class,
+            KEYS_TIMEOUT)
+        .unsealed();
+  }
+
   private <R> R post(String path, Object body, Class<R> reply, Duration timeout) {
     int asked = node.get();
     String url = settings.admin().get(asked);

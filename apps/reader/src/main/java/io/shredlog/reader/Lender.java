@@ -14,6 +14,9 @@ interface Lender extends AutoCloseable {
 
   Blank blank(Blank stored);
 
+  /** Whether a stream is known to have no policy. */
+  boolean isUnsealed(String stream);
+
   @Override
   default void close() {}
 }

@@ -12,6 +12,7 @@ import org.apache.kafka.common.config.ConfigDef.Importance;
 import org.apache.kafka.common.config.ConfigException;
 import org.apache.kafka.common.errors.SerializationException;
 import org.apache.kafka.common.header.Headers;
+import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.Deserializer;
 import org.jspecify.annotations.Nullable;
@@ -32,6 +33,9 @@ public final class OpeningDeserializer<T> implements Deserializer<T> {
   /** Off by default: see {@link ReaderSettings#trustingTheClock}. */
   public static final String TRUST_CLOCK = "shredlog.trust.clock";
 
+  /** For a consumer that doesn't use record keys, which may then have sealed fields. */
+  public static final String IGNORE_KEYS = "shredlog.ignore.keys";
+
   private static final ConfigDef SETTINGS =
       new ConfigDef()
           .define(
@@ -49,6 +53,12 @@ public final class OpeningDeserializer<T> implements Deserializer<T> {
               Importance.LOW,
               "How long to wait for an unreachable cluster.")
           .define(
+              IGNORE_KEYS,
+              ConfigDef.Type.BOOLEAN,
+              false,
+              Importance.MEDIUM,
+              "Takes records whose keys have sealed fields, which stay null.")
+          .define(
               TRUST_CLOCK,
               ConfigDef.Type.BOOLEAN,
               false,
@@ -57,6 +67,7 @@ public final class OpeningDeserializer<T> implements Deserializer<T> {
 
   private @Nullable SealedReader reader;
   private @Nullable Deserializer<T> delegate;
+  private boolean ignoresKeys;
 
   /** For Kafka to make and configure. */
   public OpeningDeserializer() {}
@@ -74,6 +85,9 @@ public final class OpeningDeserializer<T> implements Deserializer<T> {
       throw new ConfigException(
           "OpeningDeserializer opens values. Use SealedReader for sealed keys.");
     }
+    ignoresKeys =
+        Boolean.TRUE.equals(
+            ConfigDef.parseType(IGNORE_KEYS, settings.get(IGNORE_KEYS), ConfigDef.Type.BOOLEAN));
     if (reader == null) {
       var config = new AbstractConfig(SETTINGS, settings, false);
       delegate = config.getConfiguredInstance(DELEGATE, Deserializer.class);
@@ -96,9 +110,13 @@ public final class OpeningDeserializer<T> implements Deserializer<T> {
   public T deserialize(String topic, Headers headers, byte[] value) {
     GivenEvent event = KafkaRecords.given(-1, 0, null, value, headers);
     Event opened =
-        Objects.requireNonNull(reader, "not configured").openGiven(List.of(event)).getFirst();
-    return Objects.requireNonNull(delegate)
-        .deserialize(topic, KafkaRecords.replace(headers, opened.headers()), opened.value());
+        Objects.requireNonNull(reader, "not configured").openWithoutKey(topic, event, !ignoresKeys);
+    // If the delegate throws, Kafka hands the application these headers with the sealed value.
+    Headers shown = KafkaRecords.replace(new RecordHeaders(), opened.headers());
+    T read = Objects.requireNonNull(delegate).deserialize(topic, shown, opened.value());
+    KafkaRecords.replace(headers, List.of());
+    shown.forEach(headers::add);
+    return read;
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -85,7 +86,10 @@ public final class SealedReader implements AutoCloseable {
       Iterable<ConsumerRecord<byte[], byte[]>> records) {
     var originals = new ArrayList<ConsumerRecord<byte[], byte[]>>();
     records.forEach(originals::add);
-    List<Event> opened = openGiven(originals.stream().map(KafkaRecords::given).toList());
+    List<Event> opened =
+        openFetched(
+            originals.stream().map(ConsumerRecord::topic).toList(),
+            originals.stream().map(KafkaRecords::given).toList());
     return IntStream.range(0, opened.size())
         .mapToObj(i -> KafkaRecords.withContent(originals.get(i), opened.get(i)))
         .toList();
@@ -96,7 +100,45 @@ public final class SealedReader implements AutoCloseable {
     return openGiven(events.stream().map(GivenEvent::of).toList());
   }
 
-  synchronized List<Event> openGiven(List<GivenEvent> givenEvents) {
+  /**
+   * As {@link #open(Iterable)}, for a record whose key has been handed on as it was served.
+   *
+   * @param keyMatters whether to refuse it if that key has blanks in it
+   */
+  synchronized Event openWithoutKey(String stream, GivenEvent given, boolean keyMatters) {
+    Event opened = openFetched(List.of(stream), List.of(given)).getFirst();
+    if (keyMatters && !opened.equals(given.event()) && opening.sealsPartOfKey(0)) {
+      throw new ReaderException(
+          "Part of the record's key is sealed, and a deserializer can't open it. Use SealedReader, or set %s=true if you don't use the keys."
+              .formatted(OpeningDeserializer.IGNORE_KEYS),
+          false,
+          null);
+    }
+    return opened;
+  }
+
+  /**
+   * In a stream with no policy, envelopes that don't open are headers that a producer forwarded
+   * from another record. Whole copies of sealed records still open.
+   */
+  private List<Event> openFetched(List<String> streams, List<GivenEvent> given) {
+    try {
+      return openGiven(given);
+    } catch (ReaderException e) {
+      if (!(e.getCause() instanceof UnopenableException)) {
+        throw e;
+      } else if (given.size() > 1) {
+        return IntStream.range(0, given.size())
+            .mapToObj(n -> openFetched(List.of(streams.get(n)), List.of(given.get(n))).getFirst())
+            .toList();
+      } else if (!patiently(() -> lender.isUnsealed(streams.getFirst()))) {
+        throw e;
+      }
+      return List.of(given.getFirst().event());
+    }
+  }
+
+  private synchronized List<Event> openGiven(List<GivenEvent> givenEvents) {
     List<Event> events = givenEvents.stream().map(GivenEvent::event).toList();
     var all = new EventBatch();
     givenEvents.forEach(event -> event.addAsServed(all));
@@ -138,10 +180,14 @@ public final class SealedReader implements AutoCloseable {
   }
 
   private EventBatch openPatiently() {
+    return patiently(() -> blanks.mend(openOnce(), opening::type));
+  }
+
+  private <T> T patiently(Supplier<T> attempt) {
     long deadline = clock.nanos() + patience.toNanos();
     while (true) {
       try {
-        return blanks.mend(openOnce(), opening::type);
+        return attempt.get();
       } catch (ReaderException e) {
         if (!e.retriable()
             || clock.nanos() - deadline >= 0

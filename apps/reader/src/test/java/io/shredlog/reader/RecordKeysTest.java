@@ -47,6 +47,11 @@ class RecordKeysTest {
     }
 
     @Override
+    public boolean isUnsealed(String stream) {
+      return false;
+    }
+
+    @Override
     public Blank blank(Blank stored) {
       return ErasedBranches.mend(rules, stored);
     }

@@ -31,11 +31,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.serialization.LongDeserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -116,6 +118,11 @@ class SealedReaderTest {
               erasureEntries.size(),
               rekeyed.isEmpty() ? null : true,
               request.askFirstKeys() == null ? null : first));
+    }
+
+    @Override
+    public boolean isUnsealed(String stream) {
+      return stream.equals("plain");
     }
 
     @Override
@@ -536,6 +543,57 @@ class SealedReaderTest {
     assertThat(KafkaRecords.given(0, 0, null, null, headers).event().headers())
         .containsExactly(new Event.Header("ip", "10.0.0.1".getBytes(UTF_8)));
     assertThatThrownBy(() -> open(sealed)).hasMessageContaining("closed");
+  }
+
+  @Test
+  void aRecordThatItsDelegateRejectsIsLeftAsItWasServed() {
+    Event sealed = seal(note("a"));
+    var headers = KafkaRecords.replace(new RecordHeaders(), sealed.headers());
+    var deserializer = new OpeningDeserializer<>(reader, new LongDeserializer());
+
+    assertThatThrownBy(() -> deserializer.deserialize("s", headers, sealed.value()))
+        .hasMessageContaining("LongDeserializer");
+
+    assertThat(KafkaRecords.given(0, 0, null, null, headers).event().headers())
+        .isEqualTo(sealed.headers());
+  }
+
+  @Test
+  void itRefusesARecordWhoseKeyHasBlanksUnlessKeysAreIgnored() {
+    var policy =
+        Policy.parse(
+            "{entities: {e: {clear: ['key:$.shop'], people: [{id: 'key:$.by', owns: [$.n]}]}}}");
+    Event cart = Event.of(0, "{\"shop\":1,\"by\":2}", "{\"n\":1}");
+    Event sealed = seal(new StreamRules(policy, HASHER, RULES.quarantineKey()), cart);
+    var headers = KafkaRecords.replace(new RecordHeaders(), sealed.headers());
+    var deserializer = new OpeningDeserializer<>(reader, new StringDeserializer());
+
+    assertThatThrownBy(() -> deserializer.deserialize("s", headers, sealed.value()))
+        .hasMessageContaining("shredlog.ignore.keys");
+
+    deserializer.configure(Map.of("shredlog.ignore.keys", "true"), false);
+    assertThat(deserializer.deserialize("s", headers, sealed.value())).isEqualTo(cart.valueText());
+  }
+
+  @Test
+  void forwardedHeadersPassThroughOnlyFromAStreamWithNoPolicy() {
+    Event sealed = seal(note("a"));
+    byte[] derived = "5".getBytes(UTF_8);
+
+    assertThat(
+            reader.open(
+                List.of(
+                    fetched("plain", derived, sealed), fetched("plain", sealed.value(), sealed))))
+        .extracting(ConsumerRecord::value)
+        .containsExactly(derived, note("a").value());
+    assertThatThrownBy(() -> reader.open(List.of(fetched("s", derived, sealed))))
+        .hasMessageContaining("cannot be opened");
+  }
+
+  private static ConsumerRecord<byte[], byte[]> fetched(String stream, byte[] value, Event like) {
+    var record = new ConsumerRecord<>(stream, 0, 0, like.key(), value);
+    KafkaRecords.replace(record.headers(), like.headers());
+    return record;
   }
 
   @Test

@@ -169,6 +169,11 @@ public final class Opening {
     return first == Kind.KEY || (first != null && first.isInKey());
   }
 
+  /** Whether a collected event's record key is stored with blanks in it. */
+  public boolean sealsPartOfKey(int event) {
+    return sealsKey(event) && firstHole(event) != Kind.KEY;
+  }
+
   /** Whether a collected event with a clear record key has its whole value in an envelope. */
   public boolean sealsWholeValue(int event) {
     return firstHole(event) == Kind.VALUE;

@@ -64,6 +64,14 @@ public final class LendingHandler {
           Blank.class,
           Blank.class);
 
+  static final Route<Lending.Source, Lending.SourceReply> SOURCE =
+      Route.query(
+          Lending.SOURCE_PATH,
+          "Tells a reader library whether a stream has no policy.",
+          Grant.OPEN,
+          Lending.Source.class,
+          Lending.SourceReply.class);
+
   private static final Duration POLL_EVERY = Duration.ofMillis(20);
   private static final int POLLS = 20;
   private static final int LONGEST_HOLDER = 64;
@@ -83,6 +91,15 @@ public final class LendingHandler {
 
   public void serve() {
     node.admin().serve(RENEW, this::renew);
+    node.admin()
+        .serve(
+            SOURCE,
+            (_, source) ->
+                node.metadata()
+                    .recent()
+                    .thenApply(_ -> node.metadata().image().get(StreamInfo.TABLE, source.stream()))
+                    .thenApply(
+                        found -> new Lending.SourceReply(found != null && found.policy() == null)));
     node.admin()
         .serve(
             BLANK,

@@ -11,6 +11,7 @@ public final class Lending {
   public static final String RENEW_PATH = "reader/renew";
   public static final String KEYS_PATH = "reader/keys";
   public static final String BLANK_PATH = "reader/blank";
+  public static final String SOURCE_PATH = "reader/source";
 
   /** How long a lease lasts, counted from when it was asked for. */
   public static final Duration LEASE = Duration.ofSeconds(5);
@@ -61,6 +62,12 @@ public final class Lending {
       this(type, value, schemaHeader, null, null);
     }
   }
+
+  /** Asks about the stream that a record was fetched from. */
+  public record Source(String stream) {}
+
+  /** Whether that stream is known, and has no policy, so that its headers are its producers'. */
+  public record SourceReply(boolean unsealed) {}
 
   /**
    * Asks for keys.
