@@ -7,6 +7,7 @@
 **Cause.** Only a recovery from a survivor told the coordinators. Even that did so after the group was serving again, and swallowed a failure, though it couldn't be run twice.
 
 **Fix.** Every recovery of a participant first aborts and names its transactions, and fails if a coordinator with a majority is silent. `recover-all` recovers the coordinators first.
+The first version made three surveys in a row, each of which waits 3 s for a dead node. They now overlap.
 
 **Test.** `TransactionTest.aShardOfGroupsThatStartsEmptyAbortsAndNamesThoseThatAreOpenThere`.
 

@@ -198,23 +198,32 @@ public final class PartitionRecovery {
             .collect(
                 Collectors.partitioningBy(
                     placement -> placement.kind() == GroupKind.TRANSACTION_SHARD));
-    List<List<Placement>> batches =
-        Stream.of(byCoordinating.get(true), byCoordinating.get(false))
-            .flatMap(some -> some.stream().gather(Gatherers.windowFixed(GROUPS_AT_ONCE)))
-            .toList();
+    var coordinators =
+        recoverLost(rows, byCoordinating.getOrDefault(true, List.of()), Futures.done());
     var lost = new ArrayList<Survey>();
     return Repeat.forEach(
             context.env().threads().live(),
-            batches,
-            batch ->
-                Futures.all(
-                        batch.stream()
-                            .map(
-                                placement ->
-                                    survey(rows, placement).thenCompose(this::recoverIfLost))
-                            .toList())
-                    .thenAccept(surveys -> surveys.forEach(survey -> survey.ifPresent(lost::add))))
-        .thenApply(_ -> lost.toArray(Survey[]::new));
+            byCoordinating.getOrDefault(false, List.of()).stream()
+                .gather(Gatherers.windowFixed(GROUPS_AT_ONCE))
+                .toList(),
+            batch -> recoverLost(rows, batch, coordinators).thenAccept(lost::addAll))
+        .thenCombine(
+            coordinators,
+            (_, first) -> Stream.concat(first.stream(), lost.stream()).toArray(Survey[]::new));
+  }
+
+  /** Surveys some groups at once, and recovers the lost ones when something else has succeeded. */
+  private CompletableFuture<List<Survey>> recoverLost(
+      Rows rows, List<Placement> groups, CompletableFuture<?> first) {
+    return Futures.all(
+            groups.stream()
+                .map(
+                    placement ->
+                        survey(rows, placement)
+                            .thenCombine(first, (survey, _) -> survey)
+                            .thenCompose(this::recoverIfLost))
+                .toList())
+        .thenApply(surveys -> surveys.stream().flatMap(Optional::stream).toList());
   }
 
   private CompletableFuture<Optional<Survey>> recoverIfLost(Survey survey) {

@@ -184,13 +184,17 @@ final class TransactionAdmin {
                         .map(this::abortOpen)
                         .toList())
                 .thenApply(_ -> Optional.of(ids));
-    return new PartitionRecovery(node)
+    // A survey waits for every dead node, so the shard is asked meanwhile.
+    var answer = findIn(shard, filter, new ArrayList<>()).thenCompose(abort);
+    new PartitionRecovery(node)
         .survey(GroupKind.TRANSACTION_SHARD.group(shard))
-        .thenCompose(
-            survey ->
-                PartitionRecovery.lostMajority(survey)
-                    ? completedFuture(Optional.empty())
-                    : findIn(shard, filter, new ArrayList<>()).thenCompose(abort));
+        .thenAccept(
+            survey -> {
+              if (PartitionRecovery.lostMajority(survey)) {
+                answer.complete(Optional.empty());
+              }
+            });
+    return answer;
   }
 
   private CompletableFuture<Listed> abort(String id) {
