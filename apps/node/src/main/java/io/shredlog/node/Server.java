@@ -248,9 +248,9 @@ public final class Server {
         : new InetSocketAddress(port);
   }
 
-  private Release oldestPeer() {
+  private Release oldestPeer(NodeId peer) {
     ClusterMember joined = member;
-    return joined == null ? Release.PREVIOUS : joined.oldestPeer();
+    return joined == null ? Release.PREVIOUS : joined.oldestPeer(peer);
   }
 
   /** The network is made before the member that has the alarms. */

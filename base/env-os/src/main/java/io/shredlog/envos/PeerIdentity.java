@@ -36,7 +36,7 @@ public record PeerIdentity(
     long ids = (long) self.value() << 32 | Integer.toUnsignedLong(to.value());
     // The lane for signals begins as a second one for control, which is all that 0.3.0 expects.
     Method.Lane named = lane == Method.Lane.SIGNALS ? Method.Lane.CONTROL : lane;
-    String protocol = protocol(releases.oldestPeer().get().level(), named);
+    String protocol = protocol(releases.oldestPeer().apply(to).level(), named);
     return new Frame(Frame.Type.ONE_WAY, ids, protocol, secret.getBytes(UTF_8));
   }
 

@@ -96,7 +96,7 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
     if (release == null) {
       release = Objects.requireNonNullElse(ReleaseGate.namedBy(frame), Release.V0_1);
     }
-    Refusal refusal = identity.releases().refusal(release, frame);
+    Refusal refusal = identity.releases().refusal(from, release, frame);
     if (refusal == null) {
       endpoint.received(from, frame, answer -> answer(channel, answer));
       return;

@@ -3,11 +3,12 @@ package io.shredlog.envos;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Frame;
+import io.shredlog.env.NodeId;
 import io.shredlog.env.OlderPeers;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import java.util.Set;
-import java.util.function.Supplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,10 +19,10 @@ import org.jspecify.annotations.Nullable;
  * @param alwaysAnswered the calls without which a node would never come to report the refusal
  */
 public record ReleaseGate(
-    Supplier<Release> oldestPeer, Set<String> alwaysAnswered, OlderPeers olderPeers) {
+    Function<NodeId, Release> oldestPeer, Set<String> alwaysAnswered, OlderPeers olderPeers) {
   /** For nodes that all run this build. */
   public static final ReleaseGate CURRENT =
-      new ReleaseGate(() -> Release.CURRENT, Set.of(), new OlderPeers() {});
+      new ReleaseGate(_ -> Release.CURRENT, Set.of(), new OlderPeers() {});
 
   private static final String NAMING = "release";
 
@@ -37,11 +38,11 @@ public record ReleaseGate(
   }
 
   /** Why a caller of that release is not answered, if it isn't. */
-  @Nullable Refusal refusal(Release caller, Frame frame) {
+  @Nullable Refusal refusal(NodeId from, Release caller, Frame frame) {
     if (caller.covers(Release.CURRENT)) {
       return null;
     }
-    Release needed = oldestPeer.get();
+    Release needed = oldestPeer.apply(from);
     return caller.covers(needed) || alwaysAnswered.contains(frame.method())
         ? null
         : caller.tooOldFor(needed);

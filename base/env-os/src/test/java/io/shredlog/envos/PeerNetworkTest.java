@@ -113,7 +113,7 @@ class PeerNetworkTest {
         };
     var next = new Release(Release.CURRENT.level() + 1, "next");
     for (Release oldest : List.of(Release.PREVIOUS, next)) {
-      var gate = new ReleaseGate(() -> oldest, Set.of(), listener);
+      var gate = new ReleaseGate(_ -> oldest, Set.of(), listener);
       var identity = new PeerIdentity(new NodeId(2), "secret", null, gate);
       networks.add(new PeerNetwork(identity, _ -> address, THREADS, new SystemEntropy()));
       assertThat(reported).isEmpty();

@@ -93,16 +93,20 @@ public final class ClusterMember {
     boolean adopted = setup.self().has(Role.KEEPER) && !settings.borrowedKeepers().isEmpty();
     new FolderOwner(env.self(), settings.clusterId()).claim(env.disk(), adopted);
     var cache = new ImageCache(env, settings.clusterId(), adopted);
+    var keepers = new KeeperDirectory(env, settings, cache::image);
+    if (setup.self().has(Role.KEEPER)) {
+      keepers.heirs().answer();
+    } else if (!settings.borrowedKeepers().isEmpty()) {
+      Heirs.greetKeepers(env, settings.clusterId(), setup.self(), cache::image);
+    }
     this.groups =
         GroupHost.start(
             env,
             setup.logs(),
-            () -> witnesses(setup, cache.image()),
+            () -> witnesses(setup, cache.image(), keepers.heirs()),
             node -> isOutsider(node, setup, cache.image()));
     this.storedAtStart = groups.stored();
-    this.leaders =
-        new LeaderFinder(
-            env, groups, settings, cache, new KeeperDirectory(env, settings, cache::image));
+    this.leaders = new LeaderFinder(env, groups, settings, cache, keepers);
     this.metadata = new MetadataClient(env, settings, cache, leaders, groups);
     Releases.answer(env.rpc());
     groups.findHostsWith(new HostFinder(metadata, settings.foundersWith(Role.KEEPER))::hostsOf);
@@ -153,12 +157,12 @@ public final class ClusterMember {
 
   /**
    * The present controllers and keepers, which fail apart. Borrowed keepers witness a cluster only
-   * once it has taken them over, and are witnessed by each other alone.
+   * once it has taken them over, and from then on are witnessed by each other alone.
    */
-  private static List<NodeId> witnesses(Setup setup, Image image) {
+  private static List<NodeId> witnesses(Setup setup, Image image, Heirs heirs) {
     List<NodeId> controllers = hostsOf(GroupKind.CONTROLLER, setup, image);
     List<NodeId> keepers = hostsOf(GroupKind.LEDGER, setup, image);
-    if (!setup.settings().borrowedKeepers().isEmpty()) {
+    if (!setup.settings().borrowedKeepers().isEmpty() || heirs.exist()) {
       if (setup.self().has(Role.KEEPER)) {
         return keepers;
       }
@@ -200,9 +204,11 @@ public final class ClusterMember {
   }
 
   /** The oldest release that this node may talk to. */
-  public Release oldestPeer() {
+  public Release oldestPeer(NodeId peer) {
     // A keeper's own metadata stands still once another cluster has taken it over.
-    return setup.self().has(Role.KEEPER) ? Releases.inUse(image()) : Releases.oldestPeer(image());
+    return setup.self().has(Role.KEEPER)
+        ? leaders.keepers().oldestPeerOfKeeper(peer)
+        : Releases.oldestPeer(image());
   }
 
   /** Raises an alarm for each node that is too old. */
@@ -210,7 +216,7 @@ public final class ClusterMember {
     return new OlderPeerAlarms(this::image, leaders.keepers(), health);
   }
 
-  /** Completes once the cluster knows this node by its disk. Waits as long as that takes. */
+  /** Completes once the cluster knows this node. Waits as long as that takes. */
   public CompletableFuture<NodeContext> join() {
     var listed = new CompletableFuture<Void>();
     var enrolled =
@@ -319,7 +325,7 @@ public final class ClusterMember {
     Access access = settings.secure() ? Users.access(metadata) : (_, _, _) -> true;
     var streams = new StreamCatalog(env, metadata, leaders, health, setup.policies());
     var fitness = new FitnessWatch(env, setup.self().name(), groups, metadata, health);
-    RoleReach.start(env, setup.self(), metadata, fitness);
+    RoleReach.start(env, setup.self(), metadata, leaders.keepers().heirs(), fitness);
     fitness.watchFor(
         new BrokenLinks(
             env,

@@ -39,4 +39,10 @@ public record InheritedKeepers(List<NodeId> hosts, boolean holdMetadata) {
       tx.put(TABLE, KEY, new InheritedKeepers(keepers.hosts, true));
     }
   }
+
+  /** Those that have not been removed since their adoption. */
+  public List<NodeId> remainingIn(Rows rows) {
+    boolean listed = unadopted(rows) == null;
+    return hosts.stream().filter(keeper -> !listed || NodeInfo.find(rows, keeper) != null).toList();
+  }
 }

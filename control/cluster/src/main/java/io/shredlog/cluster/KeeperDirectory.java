@@ -8,14 +8,17 @@ import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,12 +50,15 @@ public final class KeeperDirectory {
 
   private final Env env;
   private final Supplier<Image> image;
+  private final Heirs heirs;
   private volatile Known borrowed;
+  private final Map<NodeId, Integer> callsMissed = new ConcurrentHashMap<>();
 
   /** Blocks on the disk. */
   KeeperDirectory(Env env, ClusterSettings settings, Supplier<Image> image) {
     this.env = env;
     this.image = image;
+    heirs = new Heirs(env, settings.clusterId());
     List<NodeInfo> first = settings.borrowedKeepers();
     borrowed = new Known(first.stream().map(NodeInfo::id).toList(), first);
     try {
@@ -83,6 +89,19 @@ public final class KeeperDirectory {
     return askAll().thenApply(KeeperDirectory::newest);
   }
 
+  /** On a keeper, the clusters that have taken it over. */
+  public Heirs heirs() {
+    return heirs;
+  }
+
+  /**
+   * Only other keepers need an heir's release. The old nodes must still hear that they are fenced.
+   */
+  Release oldestPeerOfKeeper(NodeId peer) {
+    Release own = Releases.inUse(image.get());
+    return hosts().contains(peer) ? heirs.atLeast(own) : own;
+  }
+
   /** Answers, on a keeper. */
   void answer(Supplier<List<Alarm>> alarms) {
     env.rpc()
@@ -107,11 +126,26 @@ public final class KeeperDirectory {
         .whenComplete((_, _) -> env.threads().sharedLoop().after(PERIOD, () -> follow(alarms)));
   }
 
+  private void reportSilent(Alarms alarms) {
+    for (NodeInfo keeper : all()) {
+      if (callsMissed.getOrDefault(keeper.id(), 0) > 1) {
+        String message =
+            "%s does not answer %s. Start it, or check the network between them."
+                .formatted(keeper.name(), NodeInfo.nameOf(image.get(), env.self()));
+        alarms.raise(Alarm.of("node-down", message).about(keeper.name()), ALARM_LASTS);
+      }
+    }
+  }
+
   private void learn(List<Roll> rolls, Alarms alarms) {
+    boolean inherited = InheritedKeepers.find(image.get()) != null;
+    if (inherited) {
+      reportSilent(alarms);
+    }
     rolls.stream()
         .flatMap(roll -> Stream.ofNullable(roll.alarms).flatMap(List::stream))
-        // They are unfit for want of their own controller, which may be gone for good.
-        .filter(alarm -> !alarm.kind().equals("node-unfit"))
+        // Until a takeover they are unfit for want of their own controller, which may be gone.
+        .filter(alarm -> inherited || !alarm.kind().equals("node-unfit"))
         .forEach(alarm -> alarms.raise(alarm, ALARM_LASTS));
     Roll roll = newest(rolls);
     var next = new Known(roll.ledger.hosts(), roll.keepers);
@@ -130,11 +164,17 @@ public final class KeeperDirectory {
   }
 
   private CompletableFuture<List<Roll>> askAll() {
-    return Futures.all(
-            all().stream()
-                .map(keeper -> ask(keeper.id()).handle((roll, _) -> Optional.ofNullable(roll)))
-                .toList())
+    return Futures.all(all().stream().map(keeper -> askAndCount(keeper.id())).toList())
         .thenApply(rolls -> rolls.stream().flatMap(Optional::stream).toList());
+  }
+
+  private CompletableFuture<Optional<Roll>> askAndCount(NodeId keeper) {
+    return ask(keeper)
+        .handle(
+            (roll, error) -> {
+              callsMissed.put(keeper, error == null ? 0 : callsMissed.getOrDefault(keeper, 0) + 1);
+              return Optional.ofNullable(roll);
+            });
   }
 
   private static Roll newest(List<Roll> rolls) {

@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Release;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
 import java.time.Duration;
@@ -90,6 +91,25 @@ class InheritedKeepersTest {
     world.runFor(ofSeconds(10));
 
     assertThat(metadata(SILENT).isInformed()).isTrue();
+  }
+
+  @Test
+  void theKeepersTurnAwayAKeeperThatIsTooOldForTheHeirButNotTheOldNodes() {
+    var release = new Table<>("release", Release.class);
+    old.machine(3).kill();
+    world.runFor(ofSeconds(10));
+    world.await(
+        old.context(1).metadata().update(tx -> tx.put(release, "in-use", Release.PREVIOUS)));
+    takeOver();
+    heir.ids().forEach(id -> heir.machine(id).kill());
+
+    old.machine(101).kill();
+    old.start(101);
+    old.awaitJoined();
+
+    KeeperDirectory keepers = old.context(101).leaders().keepers();
+    assertThat(keepers.oldestPeerOfKeeper(new NodeId(102))).isEqualTo(Release.CURRENT);
+    assertThat(keepers.oldestPeerOfKeeper(new NodeId(1))).isEqualTo(Release.PREVIOUS);
   }
 
   private void takeOver() {

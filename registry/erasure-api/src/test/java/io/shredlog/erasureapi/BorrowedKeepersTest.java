@@ -81,7 +81,7 @@ class BorrowedKeepersTest {
     return registry.world.await(heir.context(HEIR).admin().call("admin", route, request));
   }
 
-  private static ClusterSettings settings() {
+  static ClusterSettings settings() {
     var roles = List.of(Role.LOG, Role.KEY_SHARD, Role.CONTROLLER);
     var node = new NodeInfo(new NodeId(HEIR), "heir", roles, "z", "h", 1, 0, 0, null, false);
     var keepers =

@@ -53,6 +53,7 @@ public final class KeeperService {
                 alarm -> node.alarms().raise(alarm, ALARM_LASTS)));
     custodian.start();
     machine.serve();
+    node.leaders().keepers().heirs().findOwnerWith(machine::owner);
     LedgerRecovery.serve(node.env(), machine::replica, custodian.vault());
     node.hosting()
         .register(

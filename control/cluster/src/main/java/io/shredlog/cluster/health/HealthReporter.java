@@ -6,6 +6,7 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.DiskReserve;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
@@ -18,6 +19,7 @@ import io.shredlog.cluster.health.HealthCalls.Overview;
 import io.shredlog.cluster.health.HealthCalls.Report;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
+import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Release;
 import io.shredlog.raft.GroupHost;
@@ -157,20 +159,26 @@ public final class HealthReporter implements Alarms {
 
   /**
    * Whether every node is up and whole, by its report and then by its own word. A report may be
-   * seconds old, and of a process whose disk has since been emptied.
+   * seconds old, and of a process whose disk has since been emptied. Keepers that are not yet
+   * adopted send none.
    */
   CompletableFuture<Boolean> areWhole(List<NodeHealth> nodes) {
     if (nodes.isEmpty()
         || !nodes.stream().allMatch(one -> one.up() && one.report().lagging() == 0)) {
       return CompletableFuture.completedFuture(false);
     }
-    return Futures.all(nodes.stream().map(this::isWholeNow).toList())
+    InheritedKeepers inherited = InheritedKeepers.unadopted(metadata.image());
+    Stream<NodeId> keepers = inherited == null ? Stream.empty() : inherited.hosts().stream();
+    return Futures.all(
+            Stream.concat(nodes.stream().map(NodeHealth::node), keepers)
+                .map(this::isWholeNow)
+                .toList())
         .thenApply(answers -> !answers.contains(false));
   }
 
-  private CompletableFuture<Boolean> isWholeNow(NodeHealth node) {
+  private CompletableFuture<Boolean> isWholeNow(NodeId node) {
     return env.rpc()
-        .call(node.node(), HealthCalls.IS_WHOLE, Nothing.NOTHING, PERIOD)
+        .call(node, HealthCalls.IS_WHOLE, Nothing.NOTHING, PERIOD)
         .exceptionally(_ -> false);
   }
 

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.health;
 
+import io.shredlog.cluster.Heirs;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
@@ -28,25 +29,28 @@ public final class RoleReach implements FitnessWatch.Trouble {
   private final Env env;
   private final Loop loop;
   private final Metadata metadata;
+  private final Heirs heirs;
   private final Role role;
   private @Nullable NodeId answering;
   private long heardNanos;
 
-  private RoleReach(Env env, Metadata metadata, Role role) {
+  private RoleReach(Env env, Metadata metadata, Heirs heirs, Role role) {
     this.env = env;
     this.loop = env.threads().controlLoop();
     this.metadata = metadata;
+    this.heirs = heirs;
     this.role = role;
     heardNanos = env.clock().nanos();
     loop.every(PERIOD, this::ask);
   }
 
   /** Answers other nodes, and watches the roles that this one's leaders can't do without. */
-  public static void start(Env env, NodeInfo self, Metadata metadata, FitnessWatch fitness) {
+  public static void start(
+      Env env, NodeInfo self, Metadata metadata, Heirs heirs, FitnessWatch fitness) {
     env.rpc().serve(PING, (_, _) -> CompletableFuture.completedFuture(Nothing.NOTHING));
     for (Role role : Role.values()) {
       if (!self.has(role) && needs(self, role)) {
-        fitness.watchFor(new RoleReach(env, metadata, role));
+        fitness.watchFor(new RoleReach(env, metadata, heirs, role));
       }
     }
   }
@@ -63,7 +67,7 @@ public final class RoleReach implements FitnessWatch.Trouble {
 
   @Override
   public Optional<String> reason() {
-    if (env.clock().nanos() - heardNanos < SILENCE_NANOS) {
+    if (env.clock().nanos() - heirs.ownerHeardAtNanos(role).orElse(heardNanos) < SILENCE_NANOS) {
       return Optional.empty();
     }
     return Optional.of(

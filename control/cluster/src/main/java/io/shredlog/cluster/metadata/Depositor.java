@@ -3,7 +3,6 @@ package io.shredlog.cluster.metadata;
 import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
-import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.metadata.ControllerCalls.Deposit;
 import io.shredlog.cluster.metadata.ControllerCalls.Offer;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
@@ -79,10 +78,8 @@ final class Depositor {
   }
 
   private List<NodeId> guests(StoredImage image, InheritedKeepers keepers) {
-    boolean listed = InheritedKeepers.unadopted(image) == null;
-    return keepers.hosts().stream()
+    return keepers.remainingIn(image).stream()
         .filter(keeper -> !following.contains(keeper))
-        .filter(keeper -> !listed || NodeInfo.find(image, keeper) != null)
         .toList();
   }
 

@@ -4,6 +4,7 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.streams.StreamCatalog;
@@ -16,10 +17,15 @@ import java.util.List;
 public final class Enrolment {
   private Enrolment() {}
 
-  /** Whether the cluster is founded, and knows this node by this disk. */
+  /**
+   * Whether the cluster is founded, and knows this node by this disk. A keeper may have any: the
+   * ledger keeps track of those, and its controller may be gone for good.
+   */
   public static boolean complete(Rows rows, NodeId self, DiskId disk) {
     NodeInfo node = NodeInfo.find(rows, self);
-    return node != null && disk.equals(node.disk()) && Founding.isOver(rows);
+    return node != null
+        && (node.has(Role.KEEPER) || disk.equals(node.disk()))
+        && Founding.isOver(rows);
   }
 
   /**

@@ -85,11 +85,17 @@ public final class DiskWatch {
     }
     if (unproven == 0 && groups.diskIsInDoubt() && trusting.isDone()) {
       // The disk may have forgotten whole groups, and its own copy of the metadata with them.
+      // A keeper has only the ledger, and its controller may be gone for good.
       trusting =
-          context
-              .metadata()
-              .latest()
-              .thenCompose(image -> hasCaughtUp(image) ? groups.trustDisk() : Futures.done());
+          groups
+                  .find(GroupKind.LEDGER.group(0))
+                  .filter(ledger -> !isUnproven(ledger.status()))
+                  .isPresent()
+              ? groups.trustDisk()
+              : context
+                  .metadata()
+                  .latest()
+                  .thenCompose(image -> hasCaughtUp(image) ? groups.trustDisk() : Futures.done());
     }
   }
 

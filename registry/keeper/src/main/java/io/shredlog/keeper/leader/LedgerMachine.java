@@ -51,6 +51,7 @@ public final class LedgerMachine implements StateMachine<CompletableFuture<Outco
 
   // Of the ledger's loop.
   private volatile LedgerState state = new LedgerState();
+  private volatile @Nullable String owner;
   private @Nullable LedgerRpcHandler leading;
 
   // Of the replica's loop.
@@ -143,7 +144,21 @@ public final class LedgerMachine implements StateMachine<CompletableFuture<Outco
 
   private void replace(LedgerState next) {
     recorder = new ExtentRecorder(next);
-    steps.add(() -> state = next);
+    steps.add(
+        () -> {
+          state = next;
+          noteOwner();
+        });
+  }
+
+  /** The cluster that owns the ledger, as far as this replica has got. */
+  public @Nullable String owner() {
+    return owner;
+  }
+
+  private void noteOwner() {
+    LedgerState.Registry registry = state.registry();
+    owner = registry == null ? null : registry.owner();
   }
 
   @Override
@@ -177,6 +192,7 @@ public final class LedgerMachine implements StateMachine<CompletableFuture<Outco
       boolean ready = state.prepare(command);
       if (ready) {
         outcome.complete(state.apply(command));
+        noteOwner();
         if (leading != null) {
           leading.leadership.term.changed();
         }
