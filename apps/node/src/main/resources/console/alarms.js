@@ -12,6 +12,9 @@ export function forgetAlarms() {
   alarms = [];
 }
 
+/** What no list of copies shows that erasures wait for. */
+export const holdingErasuresUp = () => [...new Set(alarms.filter((alarm) => /^erasure-held-by-(finding|mismatch)$/.test(alarm.kind)).map((alarm) => alarm.message))];
+
 export async function alarmList() {
   alarms = await call("alarms");
   // A thousand alarms of one kind must not hide one of another, so the rarest kind comes first.

@@ -1,3 +1,4 @@
+import { holdingErasuresUp } from "./alarms.js";
 import { Refusal, call } from "./api.js";
 import { byId, count, element, prose, table } from "./view.js";
 
@@ -20,9 +21,10 @@ function receiptButton(request, repeat) {
   const interim = request.state === "key-destroyed";
   return button(interim ? "Interim receipt" : "Receipt", `${request.first_position} ${repeat && request.ref}`, async () => {
     const token = sessionStorage.token;
+    const own = (/** @type {any} */ receipt) => receipt.statement.purpose === request.purpose;
     const wanted = repeat ? { ref: request.ref, interim } : { after: request.first_position - 1, through: request.last_position, interim };
     const { text, signed } = await call("erasure/receipts", wanted).then(
-      (issued) => ({ text: JSON.stringify(issued.receipts[0], null, 2), signed: true }),
+      (issued) => ({ text: JSON.stringify(issued.receipts.find(own), null, 2), signed: true }),
       (error) => ({ text: error.message, signed: false }),
     );
     if (token !== sessionStorage.token) return;
@@ -47,26 +49,32 @@ export function forgetErasures() {
 /** @param {{purpose: string, until: string, basis?: string}} kept */
 const keptLine = ({ purpose, until, basis }) => `Kept for ${purpose} until ${time(until)} UTC${basis ? `: ${basis}` : ""}.`;
 
-/** @param {{request: any, waiting_for: string[], repeat?: boolean}} match */
-function row({ request, waiting_for, repeat = false }) {
+/** @param {string | undefined} purpose @param {string} state */
+const stateCell = (purpose, state) => element("td", `kind ${state === "erased" ? "good" : "warn"}`, purpose ? `${purpose} alone: ${state}` : state);
+
+/** A request, with its own standing or that of one of its people.
+ * @param {{request: any, waiting_for: string[], repeat?: boolean, standing?: {state: string, kept?: any[]}}} match */
+function row({ request, waiting_for, repeat = false, standing = request }) {
+  const reasons = [...(waiting_for.length > 0 && standing.state !== "accepted" ? holdingErasuresUp() : []), ...waiting_for];
+  const others = request.kept && !standing.kept ? ["The receipt is in part, as values of others in this request are kept."] : [];
   return [
     request.ref ?? "-",
     count(request.people) + (repeat ? ", asked for before" : ""),
     time(request.accepted_at),
-    element("td", `kind ${request.state === "erased" ? "good" : "warn"}`, request.purpose ? `${request.purpose} alone: ${request.state}` : request.state),
+    stateCell(request.purpose, standing.state),
     request.state === "accepted" ? "" : receiptButton(request, repeat),
     element(
       "td",
       "",
-      ...waiting_for.map((reason) => element("div", "", ...prose(reason))),
-      ...(request.kept ?? []).map((/** @type {any} */ kept) => element("div", "", keptLine(kept))),
+      ...[...reasons, ...others].map((reason) => element("div", "", ...prose(reason))),
+      ...(standing.kept ?? []).map((/** @type {any} */ kept) => element("div", "", keptLine(kept))),
     ),
   ];
 }
 
 /** @param {any} held */
 function heldRow(held) {
-  return [held.ref ?? "-", held.people ? count(held.people) : "-", "-", element("td", "kind warn", "held"), "", `the release of legal hold ${held.holds.join(", ")}`];
+  return [held.ref ?? "-", held.people ? count(held.people) : "-", "-", stateCell(held.purpose, "held"), "", `the release of legal hold ${held.holds.join(", ")}`];
 }
 
 /** On a phone a row is a card, in which each cell shows its own heading.
@@ -110,28 +118,38 @@ async function person(id) {
   }
   if (!found) return NOBODY;
   const alone = Object.entries(found.purposes ?? {}).map(([purpose, state]) => `${purpose} is ${state}`);
-  if (found.state === "none" && !found.held) {
-    return alone.length === 0 ? NOBODY : { ...NOBODY, note: `Nobody has asked to erase the person with this id, but only some purposes: ${alone.join(", ")}.` };
+  const isHeld = found.held || found.state === "held";
+  if (found.state === "none" && !isHeld && alone.length === 0) return NOBODY;
+  const { refs, held } = isHeld ? await heldRequests(id, found.state === "held") : { refs: "", held: [] };
+  if (found.position > 0) {
+    const hold = isHeld ? `What is kept stays, even past its date, until the release of a legal hold: ${refs}.` : "";
+    const match = { ...(await requestAt(found.position)), standing: found };
+    if (found.state === "erased-in-part") match.waiting_for = shown.waiting_for;
+    return { note: [STANDINGS[found.state], ...(found.kept ?? []).map(keptLine), hold].join(" ").trim(), matches: [match], held };
   }
-  if (found.state === "none" || found.state === "held") return heldPerson(id, found.state === "held");
-  const { erasures } = await call("erasure/search", { before: found.position + 1 });
-  return { note: [STANDINGS[found.state], ...(found.kept ?? []).map(keptLine)].join(" "), matches: erasures.slice(0, 1), held: [] };
+  const matches = await Promise.all((shown.purpose_positions ?? []).map(requestAt));
+  const note =
+    found.state === "held"
+      ? `The erasure of the person with this id is held, and waits for the release of a legal hold: ${refs}.`
+      : alone.length > 0
+        ? `Nobody has asked to erase the person with this id, but only some purposes: ${alone.join(", ")}.${isHeld ? ` Held by: ${refs}.` : ""}`
+        : `The person with this id is under a legal hold, and nobody has asked to erase them. Held by: ${refs}.`;
+  return { note, matches: matches.map((match) => ({ ...match, standing: { state: found.purposes[match.request.purpose] ?? match.request.state } })), held };
 }
 
-/** @param {any} a @param {any} b */
-const sameRequest = (a, b) => a.ref === b.ref && a.requested_by === b.requested_by;
+/** @param {number} position */
+const requestAt = async (position) => (await call("erasure/search", { before: position + 1 })).erasures[0];
 
-/** @param {string} id @param {boolean} asked whether anyone has asked to erase them @returns {Promise<Own>} */
-async function heldPerson(id, asked) {
-  const { refs, requests: waiting } = await call("hold/show", { ids: [id] });
-  if (!asked) return { ...NOBODY, note: `The person with this id is under a legal hold, and nobody has asked to erase them. Held by: ${refs.join(", ")}.` };
-  const { held } = await call("erasure/search");
-  const own = (waiting ?? []).flatMap((/** @type {any} */ request) => held.filter((/** @type {any} */ one) => sameRequest(one, request)));
-  return {
-    note: `The erasure of the person with this id is held, and waits for the release of a legal hold: ${refs.join(", ")}.`,
-    matches: [],
-    held: (own.length > 0 ? own : [{ ref: "unknown" }]).map((/** @type {any} */ one) => ({ ...one, holds: refs })),
-  };
+/** @param {any} a @param {any} b */
+const sameRequest = (a, b) => a.ref === b.ref && a.requested_by === b.requested_by && a.purpose === b.purpose;
+
+/** Someone's holds, and their requests that wait. @param {string} id @param {boolean} asked whether anyone has asked to erase them */
+async function heldRequests(id, asked) {
+  const { refs, requests: waiting = [] } = await call("hold/show", { ids: [id] });
+  /** @type {any[]} */
+  const all = waiting.length > 0 ? (await call("erasure/search")).held : [];
+  const own = all.filter((one) => waiting.some((/** @type {any} */ request) => sameRequest(one, request)));
+  return { refs: refs.join(", "), held: (own.length === 0 && asked ? [{ ref: "unknown" }] : own).map((one) => ({ ...one, holds: refs })) };
 }
 
 /** The legal holds whose reference has that text. @param {string} text */
@@ -159,7 +177,7 @@ export async function erasures(redraw) {
   const others = [
     ...page.held.filter((/** @type {any} */ held) => !own.held.some((one) => sameRequest(one, held))).map(heldRow),
     ...page.repeats.map((/** @type {any} */ match) => row({ ...match, repeat: true })),
-    ...page.erasures.filter((/** @type {any} */ match) => match.request.first_position !== own.matches[0]?.request.first_position).map(row),
+    ...page.erasures.filter((/** @type {any} */ match) => !own.matches.some((one) => one.request.first_position === match.request.first_position)).map(row),
   ];
   const turn = (/** @type {() => unknown} */ change) => () => {
     change();

@@ -1,5 +1,6 @@
 // Which streams still hold plaintext, when it will be gone, and what an erasure would wait for.
 
+import { holdingErasuresUp } from "./alarms.js";
 import { call } from "./api.js";
 import { count, duration, element, prose, table } from "./view.js";
 
@@ -14,7 +15,8 @@ export async function estate() {
   const streams = status.streams;
   const holding = (/** @type {string} */ contents) => streams.filter((s) => s.holds === contents);
   const others = ` Sealed: ${count(holding("sealed").length)}. With no personal data: ${count(holding("no-personal-data").length)}.`;
-  const plaintext = holding("plaintext").sort((a, b) => Number(b.state === "blocked") - Number(a.state === "blocked"));
+  const urgency = (/** @type {any} */ s) => (s.state === "blocked" ? 2 : Number(s.step !== "none"));
+  const plaintext = holding("plaintext").sort((a, b) => urgency(b) - urgency(a));
   if (plaintext.length === 0) return [element("p", "", element("b", "", "No stream holds plaintext."), others)];
 
   const headline = plaintext.length === 1 ? "1 stream holds plaintext" : `${count(plaintext.length)} streams hold plaintext`;
@@ -33,12 +35,12 @@ export async function estate() {
   return [
     element("p", "", element("b", "", `${headline}, ${amount}.`), others),
     element("p", "quiet", ...prose(outlook.join(" ").trim())),
-    ...table(["Stream", "Size", "Events left", "Migration"], rows, ""),
+    ...table(["Stream", "Size", "Events left, at most", "Migration"], rows, ""),
   ];
 }
 
 export async function obstacles() {
   /** @type {string[]} */
-  const lines = (await call("copy/obstacles")).waiting_for;
+  const lines = [...holdingErasuresUp(), ...(await call("copy/obstacles")).waiting_for];
   return lines.length === 0 ? [element("p", "quiet", "No copy would hold it up.")] : lines.map((line) => element("p", "", ...prose(line)));
 }

@@ -8,7 +8,7 @@ const MOST_NAMED = 5;
 export const byId = (/** @type {string} */ id) => /** @type {HTMLInputElement} */ (document.getElementById(id));
 export const count = (/** @type {number} */ n) => Math.round(n).toLocaleString("en");
 export const stream = () => byId("stream").value;
-/** The streams as last listed, by name. @type {Map<string, {contents: string, migrating: boolean, policy?: string}>} */
+/** The streams as last listed, by name. @type {Map<string, {contents: string, migrating: boolean, compacted?: boolean, policy?: string}>} */
 export const streams = new Map();
 export const clock = (/** @type {number} */ millis) => `${new Date(millis).toISOString().slice(11, 19)} UTC`;
 

@@ -19,13 +19,16 @@ import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.Holds;
+import io.shredlog.keeper.ledger.Keeps;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Awaited;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
 import io.shredlog.keeper.ledger.Standing;
+import io.shredlog.sealing.Purpose;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -102,7 +105,9 @@ public final class ErasureHandler {
                 error != null
                     ? null
                     : reply.askers().stream()
-                        .map(asker -> new HeldRequest(asker.ref(), asker.principal()))
+                        .map(
+                            asker ->
+                                new HeldRequest(asker.ref(), asker.principal(), asker.purpose()))
                         .toList());
   }
 
@@ -245,7 +250,29 @@ public final class ErasureHandler {
                     .thenCompose(
                         found ->
                             keys.inspectIfAble(named.ids())
-                                .thenApplyAsync(has -> shown(ids, named, found, has), workers)));
+                                .thenCombineAsync(
+                                    purposePositions(named, found),
+                                    (has, later) -> shown(ids, named, found, has, later),
+                                    workers)));
+  }
+
+  private CompletableFuture<List<Long>> purposePositions(Named named, Found found) {
+    if (named.count() > 1 || found.purposes() == null) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return Futures.all(
+            Stream.concat(
+                    named.askedAlone(0, found).keySet().stream(),
+                    named.kept(0, found).map(Keeps.Kept::purpose))
+                .map(purpose -> people.find(new Purpose(purpose).idsOf(named.ids())))
+                .toList())
+        .thenApply(
+            all ->
+                all.stream()
+                    .map(one -> Arrays.stream(one.positions()).reduce(0, Math::max))
+                    .filter(at -> at > 0)
+                    .distinct()
+                    .toList());
   }
 
   private CompletableFuture<Preview> preview(List<String> ids) {
@@ -253,7 +280,8 @@ public final class ErasureHandler {
         .thenCompose(shown -> new Previews(node, people, keys).of(shown.people()));
   }
 
-  private ErasureRoutes.Shown shown(List<String> ids, Named named, Found found, byte[] has) {
+  private ErasureRoutes.Shown shown(
+      List<String> ids, Named named, Found found, byte[] has, List<Long> ofPurposes) {
     var shown = new ArrayList<Person>(ids.size());
     for (int p = 0; p < named.count(); p++) {
       ErasureState state = named.state(p, found);
@@ -276,10 +304,15 @@ public final class ErasureHandler {
               Kept.listOf(named.kept(p, found)),
               alone.isEmpty() ? null : alone));
     }
-    long last = shown.stream().mapToLong(Person::position).reduce(0, Math::max);
+    long last =
+        Stream.concat(shown.stream().map(Person::position), ofPurposes.stream())
+            .reduce(0L, Math::max);
     boolean anyHeld = shown.stream().anyMatch(person -> person.state() == ErasureState.HELD);
     return new ErasureRoutes.Shown(
-        shown, withHolds(waitingFor(last, found.progress()), anyHeld), found.version());
+        shown,
+        withHolds(waitingFor(last, found.progress()), anyHeld),
+        found.version(),
+        ofPurposes.isEmpty() ? null : ofPurposes);
   }
 
   /** Erasing 17 leaves alone whoever has the text 17.0 for an id, so each has a state. */

@@ -253,8 +253,18 @@ public final class ErasureRoutes {
    * The people in the order asked, and what the least advanced of their erasures waits for.
    *
    * @param asOf this moment, for a {@link ReleaseHold}; absent until every node has release 0.3.0
+   * @param purposePositions if one person is asked about, the positions of their purposes that were
+   *     asked for alone or are ending, if any
    */
-  public record Shown(List<Person> people, List<String> waitingFor, @Nullable Long asOf) {}
+  public record Shown(
+      List<Person> people,
+      List<String> waitingFor,
+      @Nullable Long asOf,
+      @Nullable List<Long> purposePositions) {
+    public Shown(List<Person> people, List<String> waitingFor, @Nullable Long asOf) {
+      this(people, waitingFor, asOf, null);
+    }
+  }
 
   /**
    * One person.
@@ -350,7 +360,8 @@ public final class ErasureRoutes {
    */
   public record HoldRefs(List<String> refs, @Nullable List<HeldRequest> requests) {}
 
-  public record HeldRequest(@Nullable String ref, String requestedBy) {}
+  /** With a {@code purpose}, it is for that alone. */
+  public record HeldRequest(@Nullable String ref, String requestedBy, @Nullable String purpose) {}
 
   public record HoldFilter(@Nullable String ref) {}
 

@@ -56,7 +56,12 @@ public final class ErasureSearch {
   public record Match(ErasureRoutes.Request request, List<String> waitingFor) {}
 
   /** The people of one reference who wait for the release of the holds that are named. */
-  public record Held(@Nullable String ref, String requestedBy, int people, List<String> holds) {}
+  public record Held(
+      @Nullable String ref,
+      String requestedBy,
+      int people,
+      List<String> holds,
+      @Nullable String purpose) {}
 
   private record Page(List<Erasures.Story> stories, @Nullable Long next) {}
 
@@ -142,7 +147,11 @@ public final class ErasureSearch {
         .map(
             one ->
                 new Held(
-                    one.asker().ref(), one.asker().principal(), one.people().people(), one.holds()))
+                    one.asker().ref(),
+                    one.asker().principal(),
+                    one.people().people(),
+                    one.holds(),
+                    one.asker().purpose()))
         .filter(
             held ->
                 contains(held.ref(), text)

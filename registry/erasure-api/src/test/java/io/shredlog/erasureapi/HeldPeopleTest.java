@@ -79,7 +79,7 @@ class HeldPeopleTest {
     assertThat(receipts("T-1").receipts()).isEmpty();
     assertThat(holds()).singleElement().extracting(HoldRow::erasuresWaiting).isEqualTo(1);
     assertThat(registry.call(ErasureSearch.SEARCH, new ErasureSearch.Query("case-1", null)).held())
-        .containsExactly(new ErasureSearch.Held("T-1", "officer", 1, List.of("case-1")));
+        .containsExactly(new ErasureSearch.Held("T-1", "officer", 1, List.of("case-1"), null));
 
     release(null, "bea");
     registry.until("she is erased", () -> registry.stateOf("Bea") == ERASED);

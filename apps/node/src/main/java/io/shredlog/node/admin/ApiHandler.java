@@ -108,7 +108,11 @@ public final class ApiHandler implements HttpHandler {
     Route<?, ?> route =
         context.admin().find(exchange.getRequestURI().getPath().substring(PREFIX.length()));
     if (route == null) {
-      throw Refusal.notFound("There is no such operation. See /v1/openapi.");
+      throw Refusal.notFound(
+          "There is no such operation. See /v1/openapi."
+              + (context.settings().secure()
+                  ? ""
+                  : " This cluster is not secure, so it has none for users and grants."));
     }
     String method = exchange.getRequestMethod();
     if (!method.equals("POST") && (route.changes() || !method.equals("GET"))) {

@@ -44,6 +44,7 @@ public final class LogRoutes {
    * @param lateWrites events about someone already erased, stored without their values
    * @param drifted events with a field that the policy does not declare
    * @param quarantined events kept although the policy could not wholly attribute them
+   * @param unsealedBytes those of its events from before its first marker, once it has one
    */
   public record PartitionStats(
       int partition,
@@ -54,7 +55,8 @@ public final class LogRoutes {
       long logBytes,
       long lateWrites,
       long drifted,
-      long quarantined) {}
+      long quarantined,
+      @Nullable Long unsealedBytes) {}
 
   /**
    * Consumers by name, and the numbers of the partitions that are left out for want of a leader.

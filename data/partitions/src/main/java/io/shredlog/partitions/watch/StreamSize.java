@@ -1,6 +1,7 @@
 package io.shredlog.partitions.watch;
 
 import io.shredlog.cluster.NodeContext;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -8,7 +9,9 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param whole whether every partition answered
  */
-public record StreamSize(long events, long bytes, boolean whole) {
+public record StreamSize(long events, long bytes, long unsealedBytes, boolean whole) {
+  public static final StreamSize UNKNOWN = new StreamSize(0, 0, 0, false);
+
   /** Asks the partitions' leaders. The future never fails. */
   public static CompletableFuture<StreamSize> of(NodeContext node, String stream) {
     return node.admin()
@@ -16,13 +19,17 @@ public record StreamSize(long events, long bytes, boolean whole) {
         .handle(
             (stats, error) ->
                 error != null
-                    ? new StreamSize(0, 0, false)
+                    ? UNKNOWN
                     : new StreamSize(
                         stats.partitions().stream()
                             .mapToLong(p -> p.endOffset() - p.startOffset())
                             .sum(),
                         stats.partitions().stream()
                             .mapToLong(LogRoutes.PartitionStats::logBytes)
+                            .sum(),
+                        stats.partitions().stream()
+                            .mapToLong(
+                                p -> Objects.requireNonNullElse(p.unsealedBytes(), p.logBytes()))
                             .sum(),
                         stats.unreachable().isEmpty()));
   }

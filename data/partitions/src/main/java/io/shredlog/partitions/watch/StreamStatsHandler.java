@@ -8,6 +8,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
+import io.shredlog.partitions.PartitionFiles;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.fetch.FetchPath;
 import io.shredlog.partitions.replica.LocalPartition;
@@ -173,6 +174,15 @@ public final class StreamStatsHandler {
         partition.logBytes() + partition.history().bytes(),
         tally.lateWrites(),
         tally.drifted(),
-        tally.quarantined() + partition.history().quarantined());
+        tally.quarantined() + partition.history().quarantined(),
+        state.boundaries().isEmpty() ? null : unsealedBytes(partition, state));
+  }
+
+  private static long unsealedBytes(LocalPartition partition, PartitionState state) {
+    return state.oldestGeneration() > 0
+        ? 0
+        : partition.files().weightsBelow(state.boundary(1)).stream()
+            .mapToLong(PartitionFiles.Weight::bytes)
+            .sum();
   }
 }

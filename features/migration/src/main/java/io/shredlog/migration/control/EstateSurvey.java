@@ -34,7 +34,7 @@ record EstateSurvey(NodeContext node, Rows rows, boolean brief) {
         migrating && stream.newestGeneration() == 1 ? Contents.PLAINTEXT : stream.contents();
     CompletableFuture<StreamSize> size =
         brief || holds != Contents.PLAINTEXT
-            ? CompletableFuture.completedFuture(new StreamSize(0, 0, false))
+            ? CompletableFuture.completedFuture(StreamSize.UNKNOWN)
             : StreamSize.of(node, stream.name());
     CompletableFuture<Optional<MigrationStatus>> status =
         brief || migration == null || !migrating
@@ -66,7 +66,7 @@ record EstateSurvey(NodeContext node, Rows rows, boolean brief) {
         migration == null ? Step.NONE : migration.stage().step(),
         migration == null ? State.DONE : stateOf(migration, run, status),
         run.map(ScheduledRun::until).orElse(null),
-        size.whole() ? size.bytes() : null,
+        size.whole() ? size.unsealedBytes() : null,
         eventsLeft.orElse(null),
         waitingFor.stream().distinct().toList());
   }

@@ -213,7 +213,8 @@ public final class Scrubber {
 
   private void raiseHeld(StreamInfo stream) {
     String message =
-        "Erasures wait at key-destroyed, because the policy cannot say whose some events are. See `shredlog policy check`, then amend it with `shredlog policy apply`, or add the schemas that it names.";
+        "Erasures wait at key-destroyed, because the policy cannot say whose some events of %s are. See `shredlog policy check`, then amend it with `shredlog policy apply`, or add the schemas that it names."
+            .formatted(stream.name());
     Alarm alarm = Alarm.of("erasure-held-by-finding", message).onStream(stream.name());
     node.alarms().raise(alarm, TICK.multipliedBy(10));
   }

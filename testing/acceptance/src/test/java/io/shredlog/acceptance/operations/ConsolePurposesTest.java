@@ -1,0 +1,174 @@
+package io.shredlog.acceptance.operations;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.acceptance.Clusters;
+import io.shredlog.benchmark.operator.Folders;
+import io.shredlog.benchmark.operator.Http;
+import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Shredlog;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.TestMethodOrder;
+
+/** What the console says of purposes, and of a migration's figures. Plaintext comes last. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class ConsolePurposesTest {
+  private static final String POLICY =
+      """
+      type: $.type
+      entities:
+        order: {clear: [key, $.type, $.user], people: [{id: $.user, purpose: tax, owns: [$.name]}]}
+      """;
+
+  private LocalCluster cluster;
+  private Browser browser;
+  private Http http;
+  private Path policy;
+
+  @BeforeAll
+  void start() {
+    cluster = Clusters.start();
+    http = new Http(cluster.profile());
+    policy = Folders.write(cluster.scratch().resolve("policy.yaml"), POLICY);
+    http.post("purpose/set", Map.of("name", "tax", "keep_for", "10y"));
+    http.post("purpose/set", Map.of("name", "ads"));
+    create("invoices", order(6) + order(10), "--policy", policy);
+    browser = new Browser(cluster.scratch());
+    browser.driver.get(cluster.profile().adminUrls().getFirst());
+    browser.signIn(cluster.profile().token());
+    browser.awaitText("health", "nodes up");
+  }
+
+  @AfterAll
+  void stop() {
+    try {
+      browser.close();
+    } finally {
+      cluster.close();
+    }
+  }
+
+  @Test
+  @Order(1)
+  void aHoldOnWhatIsKeptIsNamed() {
+    http.post("erase", Map.of("ids", List.of("6"), "until", "erased"));
+    http.post("hold/add", Map.of("ids", List.of("6"), "ref", "CASE-TAX"));
+    assertThat(searchFor("6")).contains("erased in part", "CASE-TAX");
+  }
+
+  @Test
+  @Order(1)
+  void aHeldRequestForAPurposeIsShownAsThat() {
+    http.post("hold/add", Map.of("ids", List.of("5"), "ref", "CASE-B"));
+    http.post("erase", Map.of("ids", List.of("5"), "purpose", "ads", "ref", "CONSENT-B"));
+    assertThat(searchFor("5"))
+        .contains("CONSENT-B1-ads alone: heldthe release of legal hold CASE-B");
+  }
+
+  @Test
+  @Order(1)
+  void someoneWithOnlyAPurposeErasedHasItsRequestAndReceipt() {
+    http.post(
+        "erase",
+        Map.of("ids", List.of("4"), "purpose", "ads", "ref", "CONSENT-D", "until", "erased"));
+    assertThat(searchFor("4")).containsSubsequence("CONSENT-D", "ads alone: erasedReceipt");
+  }
+
+  @Test
+  @Order(1)
+  void nothingIsShownAsKeptOfSomeoneWhoOnlySharesAList() {
+    http.post("erase", Map.of("ids", List.of("10", "11"), "ref", "LIST", "until", "erased"));
+    assertThat(searchFor("11"))
+        .contains("LIST", "erasedReceipt")
+        .doesNotContain("Kept for", "erased-in-part");
+  }
+
+  @Test
+  @Order(1)
+  void aClusterThatIsNotSecureSaysWhyItTakesNoUsers() {
+    assertThat(cluster.shredlog().attempt("user", "add", "ada").text()).contains("not secure");
+  }
+
+  @Test
+  @Order(2)
+  void theSizeOfPlaintextLeavesOutTheSealedCopy() {
+    create(
+        "orders",
+        IntStream.range(0, 3000).mapToObj(n -> order(100 + n)).collect(Collectors.joining()),
+        "--plaintext");
+    long before = plaintextBytes();
+    cluster
+        .shredlog()
+        .run("migrate", "run", "orders", "--policy", policy, "--yes", "--until", "backfill");
+    assertThat(plaintextBytes()).isBetween(before * 9 / 10, before * 12 / 10);
+  }
+
+  @Test
+  @Order(3)
+  void anErasureNamesTheFindingThatItWaitsFor() {
+    create("odd", "k|{\"type\":\"note\",\"text\":\"x\"}\n", "--plaintext");
+    backfill("odd", 0);
+    http.post("erase", Map.of("ids", List.of("7"), "until", "key-destroyed"));
+    browser.awaitText("alarms", "erasure-held-by-finding");
+    assertThat(searchFor("7")).contains("some events of odd", "policy apply");
+  }
+
+  @Test
+  @Order(4)
+  void aTablesOffsetsAreNotCalledEventsAndMigrationsAreListedFirst() {
+    create("a-idle", order(1), "--plaintext");
+    create("table", order(1).repeat(2000), "--plaintext", "--compact");
+    backfill("table", 1);
+    browser.choose("table");
+    browser.awaitText("migration", "at most 1events a second");
+    assertThat(browser.text("migration"))
+        .contains("at most 2,000events in history", "unknowntime left");
+    browser.awaitText("estate", "2,000backfill: running");
+    assertThat(browser.text("estate")).containsSubsequence("table", "a-idle");
+  }
+
+  private long plaintextBytes() {
+    return http.post("migrate/estate", Map.of()).get("plaintext_bytes").asLong();
+  }
+
+  private void backfill(String stream, int rate) {
+    cluster
+        .shredlog()
+        .run("migrate", "run", stream, "--policy", policy, "--yes", "--until", "writers");
+    http.post("migrate/backfill", Map.of("stream", stream, "max_rate", rate));
+  }
+
+  private String searchFor(String id) {
+    browser.type("erasures-filter", id);
+    browser.awaitText("erasures", "person with this id");
+    return browser.text("erasures");
+  }
+
+  private static String order(int user) {
+    return "k|{\"type\":\"order\",\"user\":%d,\"name\":\"n\"}\n".formatted(user);
+  }
+
+  private void create(String stream, String lines, Object... options) {
+    cluster
+        .shredlog()
+        .run(
+            Stream.concat(
+                    Stream.of("stream", "create", stream, "--partitions", "1"), Stream.of(options))
+                .toArray());
+    String file = Folders.write(cluster.scratch().resolve(stream), lines).toString();
+    Shredlog.execute("kcat", "-b", cluster.bootstrap(), "-t", stream, "-K|", "-P", "-l", file)
+        .orThrow();
+  }
+}
