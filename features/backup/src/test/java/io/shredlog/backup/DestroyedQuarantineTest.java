@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.cluster.SavedEvent;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
@@ -293,5 +295,23 @@ class DestroyedQuarantineTest {
   private static void amend(Site site, String policy) {
     site.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, policy));
     site.sleep(Duration.ofSeconds(2));
+  }
+
+  @Test
+  void afterATakeoverTheOldMetadatasCopyOfAnAssignedEventNoLongerOpens() {
+    Site owner = amendedAfterACall(30);
+    owner.call(
+        QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 1, List.of("ben")));
+    owner.eventually("the event is saved", () -> !owner.rows().all(SavedEvent.TABLE).isEmpty());
+    String secret = owner.rows().all(SavedEvent.TABLE).getFirst().secret();
+    owner.backUp(store);
+    assertThat(owner.world.await(Ledger.connect(owner.node()).livingSecrets(secret)))
+        .contains(secret);
+    owner.loseLogNodes();
+
+    Site heir = owner.attached().restoreAndTakeOver(store);
+
+    assertThat(heir.world.await(Ledger.connect(heir.node()).livingSecrets(secret))).isEmpty();
+    assertThat(heir.names()).containsExactly("ADA", "BEN");
   }
 }

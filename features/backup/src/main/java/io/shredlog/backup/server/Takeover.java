@@ -11,6 +11,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.SavedEvent;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.cluster.placement.OldImages;
@@ -31,6 +32,7 @@ import io.shredlog.partitions.quarantine.Quarantines;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -39,6 +41,7 @@ import java.util.stream.IntStream;
 /** The steps by which a drill becomes the keepers' owner. */
 final class Takeover {
   private static final Duration SEALING_WAIT = Duration.ofSeconds(15);
+  private static final Duration SECRETS_WAIT = Duration.ofSeconds(3);
 
   private final NodeContext node;
   private final Keys keys;
@@ -401,6 +404,8 @@ final class Takeover {
                                 ledger.destroySlots(
                                     slots.shard(), slots.fromSlot(), slots.toSlot()))
                         .toList()))
+        .thenCompose(_ -> inheriting(from -> from.old().all(SavedEvent.TABLE)))
+        .thenCompose(this::destroySecretsOf)
         .thenCompose(_ -> drills.end(identity))
         .thenCompose(_ -> LaterAssignments.all(ledger))
         .thenCompose(
@@ -414,6 +419,33 @@ final class Takeover {
                     }))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenApply(_ -> lost);
+  }
+
+  /**
+   * No row here names them, so no later migration would. A secret is gone once that is committed,
+   * and the change of the root that follows may take as long as keepers are away.
+   */
+  private CompletableFuture<?> destroySecretsOf(List<SavedEvent> inOldMetadata) {
+    Set<String> secrets =
+        inOldMetadata.stream()
+            .map(SavedEvent::secret)
+            .collect(Collectors.toCollection(TreeSet::new));
+    if (secrets.isEmpty()) {
+      return Futures.done();
+    }
+    return node.env()
+        .threads()
+        .controlLoop()
+        .within(SECRETS_WAIT, Futures.all(secrets.stream().map(ledger::destroySecret).toList()), "")
+        .handle((_, _) -> true)
+        .thenCompose(_ -> ledger.livingSecrets(""))
+        .thenAccept(
+            living -> {
+              if (living.stream().anyMatch(secrets::contains)) {
+                throw Refusal.unavailable(
+                    "The keepers have yet to destroy the old cluster's secrets. Run the takeover again.");
+              }
+            });
   }
 
   static boolean tookOver(Identity identity) {
