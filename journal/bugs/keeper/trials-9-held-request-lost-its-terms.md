@@ -6,8 +6,8 @@
 
 **Cause.** A waiting request stored its date, and not which purposes were kept.
 
-**Fix.** It stores the purposes' settings. One that was first set later goes by the release's. Erasing a purpose that a waiting request keeps needs `--override-keep`.
+**Fix.** It stores the purposes' settings. One that was not kept then goes by the release's ([keepsakes-4](keepsakes-4-held-terms-missed-a-move.md)). Erasing a purpose that a waiting request keeps needs `--override-keep`.
 
-**Test.** `KeptDatesTest.heldRequestsRunOnTheTermsOfTheirOwnTime`, and `LedgerStateTest` for old logs and snapshots.
+**Test.** `KeptDatesTest.aHeldRequestKeepsWhatWasKeptThenAndWhatIsKeptAtItsRelease`, and `LedgerStateTest` for old logs and snapshots.
 
 **Cost.** The ledger allows 200 bytes and the basis for each purpose of each waiting request. Its snapshot is then at version 5. Requests that 0.4.0 stored have no settings.

@@ -137,6 +137,17 @@ class MovingValuesTest {
   }
 
   @Test
+  void norByAnAmendment() {
+    String old = HEAD.substring(0, HEAD.indexOf("      - id")) + role("warranty", "$.name");
+    Site site = sealedUnder(old);
+    site.erase("ada", ERASED_IN_PART);
+    site.migrate(old + "# again\n", Step.READERS, Step.READERS);
+    var amended = new MigrationRoutes.Amend(Site.STREAM, old + role("tax", "$.city"));
+    assertThatThrownBy(() -> site.call(MigrationRoutes.AMEND, amended))
+        .hasMessageContaining("would destroy");
+  }
+
+  @Test
   void noPurposeIsWithdrawnBeforeAStreamThatIgnoresCaseHasBeenSearched() {
     Site site = sealedUnder("ids: ignore-case\n" + HEAD + role("ads", "$.city"));
     site.world

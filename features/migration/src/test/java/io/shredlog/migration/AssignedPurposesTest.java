@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.migration.api.ExportRoutes;
+import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.records.Event;
 import java.util.List;
@@ -73,6 +74,18 @@ class AssignedPurposesTest {
 
     quayside.erase(KEY_DESTROYED, "7");
     migrate(WITH_ADS);
+  }
+
+  @Test
+  void alsoIfTheEventOnlyNamesThePersonAndAnAmendmentBringsThePurpose() {
+    begin(PLAIN, TORN);
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(0, "8"));
+    withdraw("9");
+    assertThatThrownBy(() -> quayside.readers(WITH_ADS)).hasMessageContaining("offset 0");
+
+    quayside.readers(PLAIN + "# again\n").writers();
+    assertThat(quayside.refusal(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, WITH_ADS)))
+        .contains("offset 0");
   }
 
   @Test

@@ -49,7 +49,7 @@ class KeptDatesTest {
   }
 
   @Test
-  void heldRequestsRunOnTheTermsOfTheirOwnTime() {
+  void aHeldRequestKeepsWhatWasKeptThenAndWhatIsKeptAtItsRelease() {
     registry.enrol("1" + FOR + "tax", "1" + FOR + "ads", "2" + FOR + "ads");
     desk.hold("1", "2");
     desk.ask("T-1", null, false, "2099-06-30", "1");
@@ -60,8 +60,8 @@ class KeptDatesTest {
         .hasMessageContaining("--override-keep");
 
     desk.release("1", "2");
-    assertThat(desk.keptOf("1")).containsExactly("tax 2099-07-01");
-    assertThat(registry.living()).containsExactly("1" + FOR + "tax");
+    assertThat(desk.keptOf("1")).containsExactly("ads 2099-07-01", "tax 2099-07-01");
+    assertThat(registry.living()).containsExactly("1" + FOR + "tax", "1" + FOR + "ads");
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.shredlog.env.Repeat;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.Purposes;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.model.PolicyMoves;
 import io.shredlog.migration.quarantine.QuarantineReview;
 import io.shredlog.sealing.Policy;
@@ -32,7 +33,23 @@ record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
   }
 
   CompletableFuture<?> require(Policy next) {
-    if (!isNeeded() || next.purposes().isEmpty()) {
+    return isNeeded() ? requireOf(next) : Futures.done();
+  }
+
+  /**
+   * Only during a migration can an amendment give sealed values a purpose. A restore only follows
+   * its original.
+   */
+  CompletableFuture<?> requireOfAmendment(Policy next) {
+    return (stream.migrating()
+            && Restoring.find(rows) == null
+            && !next.text().equals(stream.policy()))
+        ? requireOf(next)
+        : Futures.done();
+  }
+
+  private CompletableFuture<?> requireOf(Policy next) {
+    if (next.purposes().isEmpty()) {
       return Futures.done();
     }
     return QuarantineReview.requireAssignedSurvive(node, rows, stream, next)

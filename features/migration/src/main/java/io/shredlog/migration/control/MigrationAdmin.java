@@ -270,7 +270,9 @@ public final class MigrationAdmin {
                       ? Policy.parse(request.policy())
                       : Policy.amending(request.policy(), stream.policy());
               policy.requireSettled();
-              return take(by, stream.name(), steps -> step.accept(steps, policy));
+              return new LossCheck(node, rows, stream)
+                  .requireOfAmendment(policy)
+                  .thenCompose(_ -> take(by, stream.name(), steps -> step.accept(steps, policy)));
             })
         .thenCompose(_ -> latest(request.stream(), this::awaitAttached))
         .thenCompose(_ -> notePolicies())

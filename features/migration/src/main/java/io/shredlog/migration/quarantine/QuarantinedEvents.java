@@ -197,11 +197,16 @@ final class QuarantinedEvents {
         && !everyone.stream().allMatch(this::isErased);
   }
 
-  /** For each owner, their keys that the open event would be under. */
-  private Stream<List<KeyId>> keysOf(StreamRules rules, List<KeyId> owners) {
+  /** The keys that the open event would be under. */
+  private List<KeyId> named(StreamRules rules, List<KeyId> owners) {
     var plan = new SealPlan();
     plan.scan(rules.assigning(_ -> owners), page.events(), Form.MASKED, new KeyBatch());
-    List<KeyId> named = plan.named(0);
+    return plan.named(0);
+  }
+
+  /** For each owner, those of them that are theirs. */
+  private Stream<List<KeyId>> keysOf(StreamRules rules, List<KeyId> owners) {
+    List<KeyId> named = named(rules, owners);
     return owners.stream()
         .map(
             owner ->
@@ -219,31 +224,32 @@ final class QuarantinedEvents {
   /** Refuses a policy that would put a readable assigned event under a purpose that has gone. */
   CompletableFuture<Nothing> requireAssignedSurvive(Policy next) {
     StreamRules rules = partition.rules(Objects.requireNonNull(state.policy()));
-    List<Long> atRisk =
-        partition.assignedOffsets().stream()
-            .filter(offset -> offset >= state.startOffset())
-            .filter(
-                offset ->
-                    rules.withIdsFor(next.purposes(), partition.assignedTo(offset)).stream()
-                        .anyMatch(this::isErased))
-            .toList();
+    var view = new View(state.oldestGeneration(), true, true);
     return Repeat.forEach(
             env.threads().bulk(),
-            atRisk,
+            partition.assignedOffsets().stream()
+                .filter(offset -> offset >= state.startOffset())
+                .toList(),
             offset ->
-                read(partition, true, offset, offset + 1)
+                partition
+                    .readInto(page, view, offset, offset + 1, PAGE_BYTES)
                     .thenRun(() -> requireSurvives(offset, rules, next)))
         .thenApply(_ -> Nothing.NOTHING);
   }
 
   private void requireSurvives(long offset, StreamRules rules, Policy next) {
     List<KeyId> owners = partition.assignedTo(offset);
-    if (page.events().count() > 0
-        && !owners.contains(Assigned.ONLY_UNNAMED)
-        && keysOf(rules, owners).flatMap(List::stream).noneMatch(this::isErased)
-        && anyIsErasedInPart(rules.under(next, schemas), owners)) {
+    if (page.events().count() == 0 || owners.contains(Assigned.ONLY_UNNAMED)) {
+      return;
+    }
+    List<KeyId> now = named(rules, owners);
+    List<KeyId> then = named(rules.under(next, schemas), owners);
+    if (now.stream().noneMatch(this::isErased)
+        && rules.withIdsFor(next.purposes(), now).stream()
+            .filter(then::contains)
+            .anyMatch(this::isErased)) {
       throw Refusal.conflict(
-          "This policy would destroy the event at offset %d of %s. It is assigned to someone who has withdrawn a purpose that it would get, and an assigned event goes with any of its keys. Leave that purpose out of its entity, or wait until the person is erased or the event is deleted."
+          "This policy would destroy the event at offset %d of %s. One of its people has withdrawn a purpose that it would get, and an assigned event goes with any of its keys. Leave that purpose out of its entity, or wait until the person is erased or the event is deleted."
               .formatted(offset, partition.id()));
     }
   }

@@ -47,12 +47,16 @@ public final class Purposes {
         purpose.name(), new Setting(purpose.name(), Lifetime.NOTHING, null));
   }
 
-  /** As a held request was told they were. Those that were first set later are as they are now. */
+  /**
+   * With those that a held request was told would be kept. One that has become kept since stays
+   * too, as a migration may have moved kept values to it.
+   */
   Purposes asOf(Holds.Waiting request) {
     var then = new Purposes();
     then.settings.putAll(settings);
     Stream.ofNullable(request.settings())
         .flatMap(List::stream)
+        .filter(Setting::isKept)
         .forEach(one -> then.settings.put(one.name, one));
     then.all = all;
     return then;
