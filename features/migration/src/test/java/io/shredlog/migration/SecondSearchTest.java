@@ -103,6 +103,19 @@ class SecondSearchTest {
     assertThat(quayside.read("app", 0, 0).getFirst().valueText()).doesNotContain("192.0.2.7");
   }
 
+  @Test
+  void soDoesOneThatAVersion1PolicyGaveToSomeoneElse() {
+    String policy =
+        "{version: 1, entities: {e: {people: [{id: $.id}, {id: $.courier.id, owns: [$.courier]}]}}}";
+    var quayside = sealed(154, policy);
+    Event ride = Event.of(0, null, "{\"id\":7,\"driver\":{\"id\":4}}");
+    quayside.load(0, 0, 1, List.of(sealedBy(quayside, policy, ride)), true);
+
+    switchNow(quayside, "third-search-ordered");
+
+    quayside.awaitAlarm("erasure-held-by-amendment");
+  }
+
   /** As release 0.3.0 sealed it. */
   static Event sealedBy(Quayside quayside, String policy, Event event) {
     quayside.erase(ErasureState.ERASED, "nobody");

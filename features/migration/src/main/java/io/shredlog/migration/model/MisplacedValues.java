@@ -142,7 +142,8 @@ public record MisplacedValues(
         .anyMatch(
             entity ->
                 (entity.anonymousFor() != null && !entity.roles().isEmpty())
-                    || (policy.readsFraming() && entity.hasSeveralPeople())
+                    || (entity.hasSeveralPeople()
+                        && (policy.readsFraming() || entity.hasNestedId()))
                     || (policy.ignoresCase() && entity.mixesPurposes()));
   }
 
