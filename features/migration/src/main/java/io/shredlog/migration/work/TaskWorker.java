@@ -163,18 +163,22 @@ public final class TaskWorker {
         assignments.isEmpty() ? 1 : threads.idleShare(),
         node.groups().syncTimes().usual().orElse(0));
     throttle.observe(histories.partitions().recentAppendNanos(), hasTasks());
-    long overdue =
-        assignments.values().stream().mapToLong(one -> one.overdue.countAmong(one.tasks)).sum();
+    long overdue = overdueAuditsInHand();
     double allowed = Math.min(threads.cores(), throttle.cores() + (double) overdue);
     threads.limitBulk(assignments.isEmpty() || allChecking ? threads.cores() : allowed);
+  }
+
+  private long overdueAuditsInHand() {
+    return assignments.values().stream().mapToLong(one -> one.overdue.countAmong(one.tasks)).sum();
   }
 
   private void lookForOverdueAudits() {
     assignments.values().forEach(one -> one.overdue.observe(one.atHand(), now()));
     for (Assignment assignment : List.copyOf(assignments.values())) {
       NodeId leader = assignment.leader();
+      // Slow sealing may have every slot, so the first such audit has one of its own.
       if (assignment.overdue.any()
-          && busy < throttle.mostSlots()
+          && busy < throttle.mostSlots() + (overdueAuditsInHand() == 0 ? 1 : 0)
           && leader != null
           && assignment.mayAsk(now())) {
         ask(assignment, leader, false);
