@@ -8,7 +8,7 @@
 
 **Fix.** Before a round, the leader claims room on each replica. Without room for four times the log, it first sifts with no writes, to weigh what stays. It claims the rest again as it writes, and stops if that is refused.
 
-The first try, commit 82b74a2c, claimed only once, and was left out of 0.4.0 because `aPassOutlivesDisksThatFillInTheMiddleOfIt` failed with it. That test failed once more this time: a piece that full followers wouldn't take left the pass waiting with no reason shown. The status now looks at the disks itself. The test is unchanged.
+The first try, commit 82b74a2c, claimed only once, and was left out of 0.4.0 because `aPassOutlivesDisksThatFillInTheMiddleOfIt` failed with it. That test failed once more this time: a piece that full followers wouldn't take left the pass waiting with no reason shown. The status now looks at the disks itself. It then failed as it had at first, since disks filled to the last byte between two measurements. So each piece now waits for a fresh one from the replicas that are in sync. A leader with no byte left then never wrote, and so never stepped down. Writing a small entry didn't make it, so it now hands over to a voter with room. The test is unchanged.
 
 **Test.** `CompactionTest.aPassThatCannotFitWritesNothingAndStopsNoAppend`. `aLogThatIsMostlySupersededNeedsRoomOnlyForWhatStays` guards against a fix that asks for too much.
 

@@ -12,26 +12,41 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 
 /** Shares out each disk's room above its reserve, so that no pass's copy stops a node's appends. */
 public final class PassRoom {
   private record Request(GroupId group, long bytes) {}
 
+  private record Answer(boolean granted, boolean full) {}
+
   private record Claim(long bytes, long atNanos) {}
 
-  private static final Method<Request, Boolean> CLAIM =
-      Method.of("log.compaction-room", Method.Lane.CONTROL, Request.class, Boolean.class);
+  private static final Method<Request, Answer> CLAIM =
+      Method.of("log.compaction-room", Method.Lane.CONTROL, Request.class, Answer.class);
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
   /** A claim that no leader has given up ends by itself. */
   private static final long CLAIM_NANOS = Duration.ofMinutes(15).toNanos();
 
   private final Env env;
+  private final Consumer<NodeId> noteFull;
   private final Map<GroupId, Claim> claims = new HashMap<>();
 
-  public PassRoom(Env env) {
+  /**
+   * Each claim has the disk measured again, and tells the claimant if it is full, since a pass can
+   * write much between two regular measurements.
+   */
+  public PassRoom(Env env, BooleanSupplier isFullNow, Consumer<NodeId> noteFull) {
+    this.noteFull = noteFull;
     this.env = env;
-    env.rpc().serve(CLAIM, (_, request) -> CompletableFuture.completedFuture(grant(request)));
+    env.rpc()
+        .serve(
+            CLAIM,
+            (_, request) ->
+                CompletableFuture.completedFuture(
+                    new Answer(grant(request), isFullNow.getAsBoolean())));
   }
 
   /**
@@ -47,7 +62,14 @@ public final class PassRoom {
   private CompletableFuture<Optional<NodeId>> ifLacking(NodeId node, Request request) {
     return env.rpc()
         .call(node, CLAIM, request, PATIENCE)
-        .handle((granted, error) -> Optional.of(node).filter(_ -> error == null && !granted));
+        .thenApply(
+            answer -> {
+              if (answer.full()) {
+                noteFull.accept(node);
+              }
+              return Optional.of(node).filter(_ -> !answer.granted());
+            })
+        .exceptionally(_ -> Optional.empty());
   }
 
   private synchronized boolean grant(Request request) {

@@ -331,11 +331,15 @@ final class Compactor {
   private void report(StreamInfo stream, @Nullable Throwable error) {
     long millis = ledMillis();
 
+    boolean lackedRoom = CopyRoom.USED_UP.equals(failure);
     failingSinceMillis = failure == null ? millis : failingSinceMillis;
     failure =
         error == null || CompactionPass.standsStill(node, stream, node.time().bestGuess())
             ? null
             : Refusal.of(error).getMessage();
+    if (!lackedRoom && CopyRoom.USED_UP.equals(failure)) {
+      office.room().handOverIfFull();
+    }
     retryAtMillis = millis + (NO_MEMORY.equals(failure) ? 0 : RETRY_MILLIS);
     if (failure != null && millis - failingSinceMillis > OVERDUE_MILLIS) {
       node.alarms()

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Finds room on all of a partition's replicas for what a round of compaction will write. */
 final class CopyRoom {
@@ -44,12 +43,23 @@ final class CopyRoom {
     return !space.takesAppends() || space.needsFullFollower(partition.replica().status());
   }
 
+  /** Lets a replica with room go on with the pass, if this one stores no more events. */
+  void handOverIfFull() {
+    host.layout
+        .space()
+        .roomierVoter(partition.replica().status())
+        .ifPresent(
+            node -> {
+              var _ = partition.replica().transferLeadership(node);
+            });
+  }
+
   /** Fails, with nothing read, while the last copy that was weighed still has no room. */
   CompletableFuture<Void> requireForLastCopy() {
     Weight last = unplaced;
     return last.bytes() == 0 || nanos() - last.atNanos() > REMEMBERED_NANOS
         ? Futures.done()
-        : require(last.bytes());
+        : require(replicas(), last.bytes());
   }
 
   /** Takes the room until {@link #giveBack}, or fails. */
@@ -58,7 +68,7 @@ final class CopyRoom {
         partition.log().spans().stream().mapToLong(Span::bytes).sum() + partition.history().bytes();
     unwritten.set(AMPLE * stored);
     renewal = Futures.done();
-    return claim(AMPLE * stored)
+    return claim(replicas(), AMPLE * stored)
         .thenCompose(
             lacking ->
                 lacking.isEmpty()
@@ -69,33 +79,38 @@ final class CopyRoom {
 
   /**
    * Counts a piece that is about to be written, and claims the rest again, since appends may take
-   * the room, and a restart forgets a claim. It fails if the last such claim was refused, and never
-   * waits for a silent node.
+   * the room, and a restart forgets a claim. It waits only for the replicas that are in sync.
+   * Another's refusal fails a later piece.
    */
   CompletableFuture<Void> spend(long bytes) {
-    long left = Math.max(0, unwritten.addAndGet(-bytes));
+    long left = Math.max(bytes, unwritten.getAndAdd(-bytes));
     if (renewal.isCompletedExceptionally()) {
       return renewal;
     }
+    List<NodeId> behind =
+        partition.replica().status().peers().stream()
+            .filter(peer -> !peer.inSync())
+            .map(peer -> peer.node())
+            .toList();
     if (renewal.isDone()) {
-      renewal = require(left);
+      renewal = require(behind, left);
     }
-    return Futures.done();
+    return require(replicas().stream().filter(node -> !behind.contains(node)).toList(), left);
   }
 
   CompletableFuture<?> giveBack() {
-    return claim(0);
+    return claim(replicas(), 0);
   }
 
   /** An eighth more is left for what is appended meanwhile. */
   private CompletableFuture<Void> takeForCopy(long bytes) {
     unplaced = new Weight(bytes + bytes / 8, nanos());
     unwritten.set(unplaced.bytes());
-    return require(unplaced.bytes());
+    return require(replicas(), unplaced.bytes());
   }
 
-  private CompletableFuture<Void> require(long bytes) {
-    return claim(bytes)
+  private CompletableFuture<Void> require(List<NodeId> nodes, long bytes) {
+    return claim(nodes, bytes)
         .thenAccept(
             lacking -> {
               if (!lacking.isEmpty()) {
@@ -108,12 +123,12 @@ final class CopyRoom {
             });
   }
 
-  private CompletableFuture<List<NodeId>> claim(long bytes) {
-    var members = partition.replica().status().membership();
-    return host.passRoom.claim(
-        Stream.concat(members.voters().stream(), members.learners().stream()).toList(),
-        partition.replica().id(),
-        bytes);
+  private CompletableFuture<List<NodeId>> claim(List<NodeId> nodes, long bytes) {
+    return host.passRoom.claim(nodes, partition.replica().id(), bytes);
+  }
+
+  private List<NodeId> replicas() {
+    return partition.replica().status().membership().all();
   }
 
   private long nanos() {

@@ -10,8 +10,10 @@ import io.shredlog.raft.ReplicaStatus;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /**
  * Keeps events from taking the last of a disk, which erasures, scrubs and elections need. Below the
@@ -41,14 +43,27 @@ public final class DiskSpace {
         .serve(
             NO_ROOM,
             (from, _) -> {
-              fullPeers.put(from, node.env().clock().nanos());
+              noteFull(from);
               return CompletableFuture.completedFuture(Nothing.NOTHING);
             });
     measure();
     node.env().threads().sharedLoop().every(Duration.ofMillis(100), this::measure);
   }
 
-  private void measure() {
+  /** Notes that a peer stores no more events. */
+  void noteFull(NodeId peer) {
+    if (!peer.equals(node.self().id())) {
+      fullPeers.put(peer, node.env().clock().nanos());
+    }
+  }
+
+  /** Measures again, and gives whether this node stores no more events. */
+  boolean isFullNow() {
+    measure();
+    return !storesEvents;
+  }
+
+  private synchronized void measure() {
     Disk disk = node.env().disk();
     long reserve = DiskReserve.of(disk.totalBytes());
     long free = disk.freeBytes();
@@ -76,13 +91,22 @@ public final class DiskSpace {
       return false;
     }
     List<NodeId> voters = leader.membership().voters();
-    long able =
-        leader.peers().stream()
-            .filter(peer -> peer.inSync() && voters.contains(peer.node()))
-            .filter(peer -> !fullPeers.containsKey(peer.node()))
-            .count();
+    long able = ableFollowers(leader).count();
     return 1 + able < leader.membership().quorum()
         && voters.stream().anyMatch(fullPeers::containsKey);
+  }
+
+  /** A voter that still stores events, if this leader doesn't. */
+  Optional<NodeId> roomierVoter(ReplicaStatus leader) {
+    return storesEvents ? Optional.empty() : ableFollowers(leader).findFirst();
+  }
+
+  private Stream<NodeId> ableFollowers(ReplicaStatus leader) {
+    return leader.peers().stream()
+        .filter(peer -> peer.inSync())
+        .map(peer -> peer.node())
+        .filter(
+            peer -> leader.membership().voters().contains(peer) && !fullPeers.containsKey(peer));
   }
 
   /** See {@link io.shredlog.raft.LogStore#appendAwaited}. */

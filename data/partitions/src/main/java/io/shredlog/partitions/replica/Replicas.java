@@ -83,7 +83,7 @@ public final class Replicas {
     policyCache = new PolicyCache(node, keys);
     justSealed = new JustSealed(node.env().clock(), keys, node.memoryBytes() / 64);
     largeEvents = new LargeEvents(node.env().threads().live(), node.memoryBytes());
-    passRoom = new PassRoom(node.env());
+    passRoom = new PassRoom(node.env(), layout.space()::isFullNow, layout.space()::noteFull);
     passMemory = new PassMemory(node.memoryBytes());
     pageMakers =
         new Pool<>(
