@@ -8,6 +8,7 @@ import static io.shredlog.migration.Customers.tombstone;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.AlteredNodes;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.records.Event;
@@ -192,5 +193,21 @@ class CompactionChangesTest {
     HoldsTest.release(table.site, 7);
     table.sleep(30);
     assertThat(table.read()).isEqualTo(table.written);
+  }
+
+  @Test
+  void aHeldDeletionOutlastsTheRoundsWhoseMapsLackItsKey() {
+    var table =
+        new Customers(
+            11,
+            CLEAR_KEYS,
+            node -> AlteredNodes.withMemory(node, 64 << 10),
+            ON_DEMAND,
+            "delete.retention.ms=0");
+    HoldsTest.hold(table.site, 7, "CASE-7");
+    table.write(row(7, 0), tombstone(7), row(7, 1));
+    fill(table.compact(), 1000);
+
+    assertThat(table.compact().read()).map(Event::offset).startsWith(0L, 1L, 2L);
   }
 }

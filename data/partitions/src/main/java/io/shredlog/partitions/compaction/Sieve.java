@@ -182,6 +182,10 @@ public final class Sieve {
     if (last > offset) {
       if (isHeldVersion(row, offset, last) || isPinned(event, offset) || isWritten(offset, round)) {
         guardWith(last);
+        if (row == KeyedEvents.Row.TOMBSTONE) {
+          // A later round's map may lack its key, and would take it for spent.
+          guardWith(offset);
+        }
         return true;
       }
       firstSuperseder = Math.min(firstSuperseder, last);
