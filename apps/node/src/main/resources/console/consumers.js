@@ -55,7 +55,9 @@ export async function consumers() {
   const types = [...new Set([...shown.map((lag) => lag.entity_type), ...known.flatMap((c) => c.types)])].sort();
   const about = streams.get(stream());
   const moving = about?.contents === "plaintext" || about?.migrating || known.some((c) => c.moved);
-  const all = known
+  const names = new Set(known.map((consumer) => consumer.name));
+  const groups = lags.consumers.filter((lag) => !names.has(lag.consumer)).map((lag) => ({ name: lag.consumer, types: [], group: true }));
+  const all = [...known, ...groups]
     .map((consumer) => {
       const whole = lagOf.get(consumer.name);
       const uncounted = !whole || whole.counted || whole.recent ? 0 : whole.offsets_behind;
@@ -75,8 +77,8 @@ export async function consumers() {
     .filter(({ consumer }) => matches("consumers", consumer.name))
     .map(({ consumer, cells, uncounted }) => [
       uncounted > 0 ? element("td", "warn", `${consumer.name} (${count(uncounted)} offsets behind)`) : consumer.name,
-      consumer.declared ? consumer.reads : element("td", "warn", "undeclared"),
-      ...(moving ? [consumer.moved ? "yes" : "no"] : []),
+      consumer.group ? "a group" : consumer.declared ? consumer.reads : element("td", "warn", "undeclared"),
+      ...(moving ? [consumer.group ? "" : consumer.moved ? "yes" : "no"] : []),
       ...cells.map((cell) => Object.assign(element("td", cell.style, cell.text), { title: cell.detail })),
     ]);
   const troubled = all.filter((row) => row.trouble > 0).length;

@@ -128,11 +128,14 @@ public final class KeeperDirectory {
 
   private void reportSilent(Alarms alarms) {
     for (NodeInfo keeper : all()) {
+      String message =
+          "%s does not answer %s. Start it, or check the network between them."
+              .formatted(keeper.name(), NodeInfo.nameOf(image.get(), env.self()));
+      Alarm alarm = Alarm.of("node-down", message).about(keeper.name());
       if (callsMissed.getOrDefault(keeper.id(), 0) > 1) {
-        String message =
-            "%s does not answer %s. Start it, or check the network between them."
-                .formatted(keeper.name(), NodeInfo.nameOf(image.get(), env.self()));
-        alarms.raise(Alarm.of("node-down", message).about(keeper.name()), ALARM_LASTS);
+        alarms.raise(alarm, ALARM_LASTS);
+      } else {
+        alarms.clear(alarm);
       }
     }
   }

@@ -46,6 +46,11 @@ public record LostOffsets(String streamId, long era) {
     return lost != null && lost.era > 0;
   }
 
+  /** How many offsets lie between two that were not skipped, less those that were. */
+  public static long between(long from, long to) {
+    return Math.max(0, to - from) % SKIP;
+  }
+
   public static boolean marked(Rows rows, String streamId) {
     return rows.get(TABLE, streamId) != null;
   }

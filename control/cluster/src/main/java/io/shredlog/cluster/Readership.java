@@ -18,7 +18,7 @@ public record Readership(
   public static final Table<Readership> TABLE = new Table<>("readerships", Readership.class);
 
   private static final int MOST_GROUPS = 100;
-  private static final int LONGEST_GROUP = 1000;
+  static final int LONGEST_GROUP = 1000;
 
   public static List<Readership> of(Rows rows, String streamId) {
     return rows.withPrefix(TABLE, ConsumerInfo.keyOf(streamId, ""));

@@ -14,6 +14,7 @@ import io.shredlog.kafka.groups.GroupGate;
 import io.shredlog.kafka.groups.GroupReaders;
 import io.shredlog.kafka.groups.MembershipApi;
 import io.shredlog.kafka.groups.OffsetsApi;
+import io.shredlog.kafka.groups.UnclaimedGroupSearch;
 import io.shredlog.kafka.quotas.QuotaApi;
 import io.shredlog.kafka.quotas.Throttling;
 import io.shredlog.kafka.topics.LogDirsApi;
@@ -112,6 +113,7 @@ public final class KafkaService implements AutoCloseable {
     shared.addAll(new QuotaApi(node, guard).apis());
     var throttling = new Throttling(node);
     var readers = new GroupReaders(node, coordinator);
+    UnclaimedGroupSearch.start(node, coordinator, offsets);
     shared.addAll(new GroupAdminApi(node, gate, readers).apis());
     shared.addAll(new MembershipApi(gate, readers).apis());
     shared.addAll(new CoordinatorsApi(node, guard, coordinator::shardOf).apis());

@@ -7,7 +7,9 @@ import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Readerships;
+import io.shredlog.cluster.UnclaimedGroup;
 import io.shredlog.partitions.watch.GroupCommits;
 import io.shredlog.partitions.watch.LogRoutes;
 import java.time.Duration;
@@ -252,5 +254,87 @@ class CommittedLagTest {
     assertThat(lags("billing").consumers().getFirst().recent()).isTrue();
     pass(15);
     assertThat(lags("billing").consumers().getFirst().recent()).isFalse();
+  }
+
+  @Test
+  void anEventThatIsStampedAheadGrowsOldAllTheSame() {
+    log.read("billing", 0);
+    commit("billing", "g", 0, 0);
+    long now = log.cluster.context(1).env().clock().epochMillis();
+    log.offer(LogWorld.batchOf(LogWorld.at(0, now + 3_000_000, order("a"))));
+
+    pass(120);
+
+    assertThat(lags("billing").consumers().getFirst().types().getFirst().lagSeconds())
+        .isBetween(55.0, 120.0);
+  }
+
+  @Test
+  void abortedEventsAreNoLagThoughMoreStandBeforeThemThanThereArePages() {
+    var producer = SimProducer.started(log, "job", Duration.ofSeconds(30));
+    for (int n = 0; n < 70; n++) {
+      producer.write(0, order("a"));
+    }
+    producer.end(false);
+    for (int n = 0; n < 70; n++) {
+      log.declare("c" + n, OPEN, 0);
+      commit("c" + n, "g" + n, 0, n);
+    }
+
+    var asked = new LogRoutes.OfConsumers("orders", null);
+    assertThat(
+            log.world
+                .await(log.cluster.context(1).admin().call("admin", LogRoutes.LAG, asked))
+                .consumers())
+        .hasSize(70)
+        .allMatch(lag -> lag.counted() && lag.offsetsBehind() == 0);
+  }
+
+  @Test
+  void offsetsThatARecoverySkippedAreNoLag() {
+    var restored =
+        List.of(LogWorld.batchOf(LogWorld.at(0, 1, order("a")), LogWorld.at(1, 1, order("b"))));
+    var load = new Appender.Load(log.streamId(), LogWorld.ORDERS, 0, restored, 2, false);
+    assertThat(log.world.await(log.appender().load(load)).outcome()).isEqualTo(Outcome.OK);
+    var node = log.cluster.context(log.leader());
+    log.world.await(node.metadata().update(tx -> LostOffsets.mark(tx, log.streamId(), 3)));
+    pass(1);
+    log.append(order("c"), order("d"), order("e"));
+    var stats =
+        log.world
+            .await(node.admin().call("admin", LogRoutes.STATS, new LogRoutes.OfStream("orders")))
+            .partitions()
+            .getFirst();
+    long end = stats.endOffset();
+    assertThat(end).isGreaterThan(LostOffsets.SKIP);
+
+    new TreeMap<>(Map.of(1L, 4L, 2L, 3L, 3L, 3L, 50L, 3L, end - 4, 3L, end - 1, 1L, end, 0L))
+        .forEach(
+            (position, waiting) -> {
+              commit("billing", "g", 0, position);
+              assertThat(behind("billing")).as("from %d", position).isEqualTo(waiting);
+              assertThat(stats.offsetsFrom(position)).as("from %d", position).isEqualTo(waiting);
+            });
+  }
+
+  @Test
+  void aGroupThatNobodyClaimsIsJudgedItselfWhileAReaderIsInNone() {
+    log.append(order("a"), order("b"), order("c"));
+    log.read("billing", 0);
+    commits.put("invoices", new TreeMap<>(Map.of(0, 1L)));
+    var row = new UnclaimedGroup(log.streamId(), "invoices");
+    log.world.await(
+        log.cluster
+            .context(1)
+            .metadata()
+            .update(tx -> tx.put(UnclaimedGroup.TABLE, row.key(), row)));
+    pass(60);
+
+    assertThat(behind("invoices")).isEqualTo(2);
+    assertThat(stalled()).containsExactly("invoices");
+
+    commit("billing", "another", 0, 3);
+    pass(19);
+    assertThat(stalled()).isEmpty();
   }
 }

@@ -1,7 +1,6 @@
 package io.shredlog.node.admin;
 
 import io.shredlog.cluster.Grant;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
 import io.shredlog.partitions.watch.LogRoutes;
@@ -39,7 +38,7 @@ final class GroupLags {
             if (ends.unreachable().isEmpty()
                 && partition != null
                 && (user.has(Grant.MONITOR, stream) || user.maySeeGroup(commit.group()))) {
-              lags.merge(commit.group(), lagOf(commit, partition), Long::sum);
+              lags.merge(commit.group(), partition.offsetsFrom(commit.offset()), Long::sum);
             }
           }
           return lags.entrySet().stream()
@@ -47,11 +46,5 @@ final class GroupLags {
               .limit(MOST_GROUPS)
               .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
         });
-  }
-
-  /** Offsets that were deleted, or that a recovery skipped, wait for nobody. */
-  private static long lagOf(Committed commit, LogRoutes.PartitionStats partition) {
-    long from = Math.max(commit.offset(), partition.startOffset());
-    return Math.max(0, partition.endOffset() - from) % LostOffsets.SKIP;
   }
 }

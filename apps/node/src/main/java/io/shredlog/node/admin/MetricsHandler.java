@@ -295,7 +295,7 @@ public final class MetricsHandler implements HttpHandler {
             named);
         gauge(
             "consumer_lag_seconds",
-            "The age of the oldest event that waits for any consumer, by its timestamp",
+            "The age of the oldest event that waits for any consumer",
             lags.consumers().stream()
                 .flatMap(lag -> lag.types().stream())
                 .mapToDouble(LogRoutes.TypeLag::lagSeconds)

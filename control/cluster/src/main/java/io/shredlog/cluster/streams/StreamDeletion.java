@@ -11,6 +11,7 @@ import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams.DeletionGuard;
 import io.shredlog.cluster.Streams.FinalOffset;
+import io.shredlog.cluster.UnclaimedGroup;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.env.Env;
@@ -108,6 +109,7 @@ record StreamDeletion(
     tx.delete(StreamInfo.TABLE, stream.name());
     StreamOnDisk.forget(tx, stream);
     SavedOffset.forget(tx, stream.id());
+    UnclaimedGroup.forget(tx, stream.id());
     KeptInPlace.set(tx, stream.id(), false);
     HoldStamp.forgetOverride(tx, stream.id());
     stream.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));

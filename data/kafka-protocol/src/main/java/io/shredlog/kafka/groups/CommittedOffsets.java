@@ -343,6 +343,30 @@ public final class CommittedOffsets {
             node.env().threads().bulk());
   }
 
+  /** The groups of a shard that have commits, by stream. Those that still follow a source don't. */
+  CompletableFuture<Map<String, List<String>>> committingIn(int shard) {
+    return coordinator
+        .readShard(shard, List::copyOf)
+        .thenApplyAsync(
+            rows ->
+                decode(rows).stream()
+                    .filter(stored -> stored.committed().offset() != Committed.NONE)
+                    .filter(
+                        stored ->
+                            stored.own()
+                                || (stored.copied()
+                                    && !node.streams()
+                                        .isMirror(
+                                            node.metadata().image(), stored.committed().stream())))
+                    .map(Stored::reading)
+                    .distinct()
+                    .collect(
+                        Collectors.groupingBy(
+                            Assignment::stream,
+                            Collectors.mapping(Assignment::group, Collectors.toList()))),
+            node.env().threads().bulk());
+  }
+
   /** A first position that was restored as the group's own would end its following. */
   private Committed listed(Stored stored) {
     Committed committed = stored.committed();

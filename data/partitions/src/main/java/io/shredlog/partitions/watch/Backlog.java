@@ -1,5 +1,6 @@
 package io.shredlog.partitions.watch;
 
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
@@ -16,9 +17,12 @@ import java.util.concurrent.CompletableFuture;
  * disk when asked, so appends and fetches pay nothing for it. Thread-safe.
  */
 final class Backlog {
-  private static final int PAGE_BYTES = 128 << 10;
+  static final int PAGE_BYTES = 128 << 10;
 
-  record Waiting(long events, long oldestTimestamp) {}
+  /** What a page is charged for each offset that has no event. It may hold an aborted one. */
+  private static final int EMPTY_OFFSET_BYTES = 256;
+
+  record Waiting(long events, long oldestOffset, long oldestTimestamp) {}
 
   /** Those who stand at one place have the same backlog. With no types, all are wanted. */
   record Place(Partition partition, long offset, List<String> types) {}
@@ -27,6 +31,8 @@ final class Backlog {
   private final List<String> wanted;
   private final Map<String, Waiting> byType = new TreeMap<>();
   private volatile long next;
+  private long eventsCounted;
+  private long bytesRead;
 
   Backlog(Place place) {
     partition = place.partition();
@@ -41,6 +47,19 @@ final class Backlog {
 
   synchronized Map<String, Waiting> byType() {
     return new TreeMap<>(byType);
+  }
+
+  /**
+   * The events of any type before that offset. Where none were counted, each offset is taken for
+   * one.
+   */
+  synchronized long size(long endOffset) {
+    return eventsCounted + LostOffsets.between(countedTo(), endOffset);
+  }
+
+  /** About how much the count has cost. */
+  synchronized long bytesRead() {
+    return bytesRead;
   }
 
   /** Counts up to an offset, or for some pages, or until a read fails. One call at a time. */
@@ -63,10 +82,16 @@ final class Backlog {
       if (wanted.isEmpty() || wanted.contains(type)) {
         byType.merge(
             type,
-            new Waiting(1, events.timestamp(event)),
-            (some, one) -> new Waiting(some.events() + 1, some.oldestTimestamp()));
+            new Waiting(1, events.offset(event), events.timestamp(event)),
+            (some, one) ->
+                new Waiting(some.events() + 1, some.oldestOffset(), some.oldestTimestamp()));
       }
     }
+    long empty = page.endOffset() - page.baseOffset() - events.count();
+    eventsCounted += events.count();
+    bytesRead +=
+        page.batch().remaining()
+            + Math.min(PAGE_BYTES / EMPTY_OFFSET_BYTES, empty) * EMPTY_OFFSET_BYTES;
     next = page.endOffset();
   }
 }

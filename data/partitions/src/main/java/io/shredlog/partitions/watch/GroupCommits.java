@@ -1,7 +1,9 @@
 package io.shredlog.partitions.watch;
 
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Readership;
+import io.shredlog.cluster.UnclaimedGroup;
 import io.shredlog.env.Method;
 import java.time.Duration;
 import java.util.List;
@@ -9,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,8 +53,10 @@ public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
   }
 
   static List<String> groupsOn(NodeContext node, String streamId) {
-    return Readership.of(node.metadata().image(), streamId).stream()
-        .flatMap(row -> row.groups().stream())
+    Image image = node.metadata().image();
+    return Stream.concat(
+            Readership.of(image, streamId).stream().flatMap(row -> row.groups().stream()),
+            UnclaimedGroup.on(image, streamId).stream())
         .distinct()
         .toList();
   }

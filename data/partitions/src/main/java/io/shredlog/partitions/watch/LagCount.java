@@ -11,6 +11,7 @@ import io.shredlog.partitions.watch.LogRoutes.Lag;
 import io.shredlog.partitions.watch.LogRoutes.TypeLag;
 import io.shredlog.partitions.watch.Standings.Standing;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,7 +28,13 @@ final class LagCount {
   private static final int PAGES_FOR_ALL = 64;
 
   /** Those who stand at one place. */
-  private record Queue(Backlog backlog, long from, long end, boolean recent, List<Standing> who) {
+  private record Queue(
+      LocalPartition partition,
+      Backlog backlog,
+      long from,
+      long end,
+      boolean recent,
+      List<Standing> who) {
     long behind() {
       return Math.max(0, end - from);
     }
@@ -35,11 +42,12 @@ final class LagCount {
 
   private final NodeContext node;
   private final FetchPath fetches;
-  private final RecentEnds ends = new RecentEnds();
+  private final RecentEnds ends;
 
   LagCount(NodeContext node, Replicas replicas, FetchPath fetches) {
     this.node = node;
     this.fetches = fetches;
+    ends = new RecentEnds(node.env().clock());
     node.env().threads().sharedLoop().every(RecentEnds.PERIOD, () -> ends.sample(replicas));
   }
 
@@ -66,9 +74,9 @@ final class LagCount {
     List<Lag> sent = here.stream().flatMap(partition -> sent(partition, wanted)).toList();
     int budget = only == null ? PAGES_FOR_ALL : PAGES_FOR_ONE;
     // Each consumer that commits is a little behind, and must not use up a stranded one's pages.
-    return count(queues.values().stream().filter(queue -> !queue.recent()), budget)
+    return countInTurns(lagging(queues.values(), false), budget)
         .thenCombine(
-            count(queues.values().stream().filter(Queue::recent), budget),
+            count(lagging(queues.values(), true), budget),
             (_, _) ->
                 Stream.concat(sent.stream(), queues.values().stream().flatMap(this::waiting))
                     .toList());
@@ -77,21 +85,41 @@ final class LagCount {
   private Queue queueAt(LocalPartition partition, Backlog.Place place) {
     long end = partition.state().stableEnd();
     boolean recent = place.offset() >= end || ends.isRecent(partition, place.offset());
-    return new Queue(new Backlog(place), place.offset(), end, recent, new ArrayList<>());
+    return new Queue(partition, new Backlog(place), place.offset(), end, recent, new ArrayList<>());
   }
 
   /** Those furthest behind are counted first, in case there are not pages enough for all. */
-  private static CompletableFuture<?> count(Stream<Queue> queues, int budget) {
-    List<Queue> lagging =
-        queues
-            .filter(queue -> queue.behind() > 0)
-            .sorted(Comparator.comparingLong(Queue::behind).reversed())
-            .limit(budget)
-            .toList();
+  private static List<Queue> lagging(Collection<Queue> queues, boolean recent) {
+    return queues.stream()
+        .filter(queue -> queue.recent() == recent && queue.behind() > 0)
+        .sorted(Comparator.comparingLong(Queue::behind).reversed())
+        .toList();
+  }
+
+  /**
+   * Passes on what short queues leave of their pages. Thousands may hold only a transaction's end.
+   */
+  private static CompletableFuture<?> countInTurns(List<Queue> queues, int pages) {
+    return countFrom(0, queues, (long) pages * Backlog.PAGE_BYTES);
+  }
+
+  private static CompletableFuture<Void> countFrom(int first, List<Queue> queues, long bytes) {
+    int pages = (int) (bytes / Backlog.PAGE_BYTES);
+    if (first >= queues.size() || pages <= 0) {
+      return Futures.done();
+    }
+    return count(queues.subList(first, queues.size()), pages)
+        .thenCompose(read -> countFrom(first + pages, queues, bytes - read));
+  }
+
+  /** Shares some pages among the first queues, and gives the bytes read. */
+  private static CompletableFuture<Long> count(List<Queue> queues, int pages) {
+    List<Queue> first = queues.stream().limit(pages).toList();
     return Futures.all(
-        lagging.stream()
-            .map(queue -> queue.backlog().count(queue.end(), Math.ceilDiv(budget, lagging.size())))
-            .toList());
+            first.stream()
+                .map(queue -> queue.backlog().count(queue.end(), Math.ceilDiv(pages, first.size())))
+                .toList())
+        .thenApply(_ -> first.stream().mapToLong(queue -> queue.backlog().bytesRead()).sum());
   }
 
   private Stream<Lag> sent(LocalPartition partition, Predicate<String> wanted) {
@@ -117,17 +145,21 @@ final class LagCount {
         .forEach(
             (type, waiting) -> {
               long ageMillis = waiting.oldestTimestamp() < 0 ? 0 : now - waiting.oldestTimestamp();
-              types.add(new TypeLag(type, 0, waiting.events(), Math.max(0, ageMillis) / 1000.0));
+              long knownMillis = ends.waitedMillis(queue.partition(), waiting.oldestOffset());
+              types.add(
+                  new TypeLag(
+                      type, 0, waiting.events(), Math.max(knownMillis, ageMillis) / 1000.0));
             });
+    long behind = queue.backlog().size(queue.end());
     return queue.who().stream()
         .map(
             standing ->
                 new Lag(
                     standing.consumer().name(),
-                    queue.behind(),
+                    behind,
                     queue.backlog().countedTo() >= queue.end(),
                     queue.recent(),
-                    Stream.ofNullable(queue.behind() > 0 ? standing.group() : null).toList(),
+                    Stream.ofNullable(behind > 0 ? standing.group() : null).toList(),
                     types));
   }
 }

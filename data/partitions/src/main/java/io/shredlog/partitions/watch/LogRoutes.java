@@ -1,6 +1,7 @@
 package io.shredlog.partitions.watch;
 
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.admin.Route;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +46,7 @@ public final class LogRoutes {
    * @param drifted events with a field that the policy does not declare
    * @param quarantined events kept although the policy could not wholly attribute them
    * @param unsealedBytes those of its events from before its first marker, once it has one
+   * @param resumedAt the first offset in use after each gap that a recovery left
    */
   public record PartitionStats(
       int partition,
@@ -56,7 +58,29 @@ public final class LogRoutes {
       long lateWrites,
       long drifted,
       long quarantined,
-      @Nullable Long unsealedBytes) {}
+      @Nullable Long unsealedBytes,
+      List<Long> resumedAt) {
+    /** A node from before release 0.5.0 names no gaps. */
+    public PartitionStats {
+      resumedAt = Objects.requireNonNullElse(resumedAt, List.of());
+    }
+
+    /** The offsets from a position on. Those that were deleted or skipped wait for nobody. */
+    public long offsetsFrom(long position) {
+      long from = Math.max(position, startOffset);
+      long all = LostOffsets.between(from, endOffset);
+      // A gap is a whole number of skips long, so its end also says where it began.
+      return resumedAt.stream()
+          .filter(next -> next > from)
+          .findFirst()
+          .filter(
+              next ->
+                  from / LostOffsets.SKIP == next / LostOffsets.SKIP
+                      || from % LostOffsets.SKIP > next % LostOffsets.SKIP)
+          .map(next -> LostOffsets.between(next, endOffset))
+          .orElse(all);
+    }
+  }
 
   /**
    * Consumers by name, and the numbers of the partitions that are left out for want of a leader.
@@ -78,7 +102,8 @@ public final class LogRoutes {
   /**
    * What one consumer has yet to handle: by its groups' commits or, if it has none, its fetches.
    *
-   * @param offsetsBehind how far it is from the ends, events of other types included
+   * @param offsetsBehind the events up to the ends, those of other types included. Each offset that
+   *     was not counted is taken for one.
    * @param counted whether every waiting event was counted; if not, the counts are lower bounds
    * @param recent whether all that waits is known to have come in the last 15 s
    * @param groups those whose commits it is behind at
@@ -113,7 +138,8 @@ public final class LogRoutes {
    * One consumer and entity type.
    *
    * @param delivered events sent since each node started; one that was fetched twice counts twice
-   * @param lagSeconds the age of the oldest waiting event, by its own timestamp
+   * @param lagSeconds the age of the oldest waiting event, by its own timestamp, but no less than
+   *     it is known to have waited
    */
   public record TypeLag(String entityType, long delivered, long waiting, double lagSeconds) {
     TypeLag plus(TypeLag other) {

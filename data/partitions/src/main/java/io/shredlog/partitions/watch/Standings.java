@@ -3,6 +3,7 @@ package io.shredlog.partitions.watch;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Readership;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.UnclaimedGroup;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.fetch.ConsumerProgress;
 import io.shredlog.partitions.fetch.RecentConsumers;
@@ -13,12 +14,16 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Works out, for one stream, the first offset that each consumer has yet to handle. Clients fetch
  * far ahead of their programs, so one that commits stands at its groups' lowest commit, and only
  * one that doesn't stands where it fetches. Once it has begun, it is expected on every partition.
+ * An {@link UnclaimedGroup} counts for the consumer of its name, or else as one itself.
  */
 final class Standings {
   /**
@@ -32,17 +37,53 @@ final class Standings {
 
   private record Mark(long offset, @Nullable String group) {}
 
-  private final List<ConsumerInfo> consumers;
+  private final List<ConsumerInfo> consumers = new ArrayList<>();
+  private final Set<String> unclaimed;
   private final Map<String, Readership> begun = new HashMap<>();
   private final Map<String, Map<Integer, Long>> commits;
 
   Standings(Rows rows, String streamId, GroupCommits commits) {
-    consumers =
-        rows.withPrefix(ConsumerInfo.TABLE, ConsumerInfo.keyOf(streamId, "")).stream()
-            .map(consumer -> consumer.asServed(rows))
-            .toList();
+    rows.withPrefix(ConsumerInfo.TABLE, ConsumerInfo.keyOf(streamId, "")).stream()
+        .map(consumer -> consumer.asServed(rows))
+        .forEach(consumers::add);
     Readership.of(rows, streamId).forEach(row -> begun.put(row.consumer(), row));
     this.commits = commits.byGroup();
+    unclaimed = new TreeSet<>(UnclaimedGroup.on(rows, streamId));
+    if (!unclaimed.isEmpty()) {
+      consumers.addAll(standIns(streamId));
+    }
+  }
+
+  /**
+   * Each may be any reader's that is in no group, so it has all their types and the longest limit.
+   */
+  private List<ConsumerInfo> standIns(String streamId) {
+    List<ConsumerInfo> owners =
+        consumers.stream()
+            .filter(one -> begun.containsKey(one.name()) && claimedBy(one.name()).isEmpty())
+            .toList();
+    List<String> types =
+        owners.stream().anyMatch(one -> one.types().isEmpty())
+            ? List.of()
+            : owners.stream().flatMap(one -> one.types().stream()).distinct().sorted().toList();
+    long limitMillis =
+        owners.stream()
+            .mapToLong(ConsumerInfo::maxStallMillis)
+            .max()
+            .orElse(ConsumerInfo.DEFAULT_MAX_STALL_MILLIS);
+    Set<String> names = new TreeSet<>(unclaimed);
+    consumers.forEach(one -> names.remove(one.name()));
+    return names.stream()
+        .map(
+            name ->
+                new ConsumerInfo(
+                    name, streamId, false, ConsumerInfo.Reads.SEALED, types, limitMillis, 0))
+        .toList();
+  }
+
+  /** The names of those that it doesn't {@link #knows know}. */
+  List<String> unknown() {
+    return consumers.stream().map(ConsumerInfo::name).filter(name -> !knows(name)).toList();
   }
 
   /** Whether all that the consumer has committed is known. */
@@ -66,6 +107,7 @@ final class Standings {
     for (ConsumerInfo consumer : consumers) {
       ConsumerProgress progress = fetched.get(consumer.name());
       if (progress == null
+          && !hasUnclaimedCommit(consumer.name(), partition.id().index())
           && (consumer.habits().somePartitions() || !begun.containsKey(consumer.name()))) {
         continue;
       }
@@ -113,7 +155,17 @@ final class Standings {
     return committed.stream().min(Comparator.comparingLong(Mark::offset));
   }
 
+  private boolean hasUnclaimedCommit(String name, int partition) {
+    return unclaimed.contains(name) && commits.getOrDefault(name, Map.of()).containsKey(partition);
+  }
+
   private List<String> groupsOf(String consumer) {
+    return unclaimed.contains(consumer)
+        ? Stream.concat(claimedBy(consumer).stream(), Stream.of(consumer)).toList()
+        : claimedBy(consumer);
+  }
+
+  private List<String> claimedBy(String consumer) {
     Readership row = begun.get(consumer);
     return row == null ? List.of() : row.groups();
   }

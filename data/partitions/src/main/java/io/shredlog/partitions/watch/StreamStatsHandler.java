@@ -5,6 +5,7 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.UnclaimedGroup;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
@@ -46,6 +47,7 @@ public final class StreamStatsHandler {
   private final NodeContext node;
   private final Replicas replicas;
   private final LagCount count;
+  private final SkippedOffsets gaps = new SkippedOffsets();
 
   public StreamStatsHandler(NodeContext node, Replicas replicas, FetchPath fetches) {
     this.node = node;
@@ -76,7 +78,9 @@ public final class StreamStatsHandler {
 
   private CompletableFuture<Lags> lags(String name, @Nullable String consumer) {
     StreamInfo stream = StreamInfo.require(node.metadata().image(), name);
-    if (consumer != null && consumer(stream.id(), consumer) == null) {
+    if (consumer != null
+        && consumer(stream.id(), consumer) == null
+        && !UnclaimedGroup.on(node.metadata().image(), stream.id()).contains(consumer)) {
       throw Refusal.notFound(
           "Stream '"
               + name
@@ -104,7 +108,9 @@ public final class StreamStatsHandler {
         all.lags().stream().filter(lag -> standings.knows(lag.consumer())).toList(),
         unreachable(stream, all),
         names.stream().filter(name -> standings.knows(name) && !seen.contains(name)).toList(),
-        names.stream().filter(name -> !standings.knows(name)).toList());
+        standings.unknown().stream()
+            .filter(name -> wanted == null || wanted.equals(name))
+            .toList());
   }
 
   private @Nullable ConsumerInfo consumer(String streamId, String name) {
@@ -151,7 +157,18 @@ public final class StreamStatsHandler {
   private CompletableFuture<Answer> answer(Question question) {
     List<LocalPartition> here = replicas.of(question.streamId());
     List<LocalPartition> led = here.stream().filter(LocalPartition::serves).toList();
-    List<PartitionStats> stats = led.stream().map(this::statsOf).toList();
+    return Futures.all(
+            led.stream()
+                .map(one -> gaps.endsIn(one).thenApply(ends -> statsOf(one, ends)))
+                .toList())
+        .thenCompose(stats -> withLags(question, here, led, stats));
+  }
+
+  private CompletableFuture<Answer> withLags(
+      Question question,
+      List<LocalPartition> here,
+      List<LocalPartition> led,
+      List<PartitionStats> stats) {
     if (!question.lags()) {
       return CompletableFuture.completedFuture(new Answer(stats, List.of()));
     }
@@ -162,7 +179,7 @@ public final class StreamStatsHandler {
         .thenApply(lags -> merge(List.of(new Answer(stats, lags))));
   }
 
-  private PartitionStats statsOf(LocalPartition partition) {
+  private PartitionStats statsOf(LocalPartition partition, List<Long> resumedAt) {
     PartitionState state = partition.state();
     Tally tally = partition.tally();
     return new PartitionStats(
@@ -175,7 +192,8 @@ public final class StreamStatsHandler {
         tally.lateWrites(),
         tally.drifted(),
         tally.quarantined() + partition.history().quarantined(),
-        state.boundaries().isEmpty() ? null : unsealedBytes(partition, state));
+        state.boundaries().isEmpty() ? null : unsealedBytes(partition, state),
+        resumedAt);
   }
 
   private static long unsealedBytes(LocalPartition partition, PartitionState state) {

@@ -110,6 +110,34 @@ class MembersLagTest extends SharedCluster {
     Program.await(() -> lags(way).equals(List.of(way + " " + behind)), () -> lags(way).toString());
   }
 
+  /** Like one from before an upgrade or a restore, an admin client's commit names no consumer. */
+  @ParameterizedTest
+  @CsvSource({"hung, hung 15", "invoices, hung 0; invoices 15"})
+  void aCommitThatNoConsumerWasSeenToMakeStillCounts(String group, String expected)
+      throws Exception {
+    cluster.shredlog().run("stream", "create", group, "--partitions", 1, "--no-personal-data");
+    var partition = new TopicPartition(group, 0);
+    try (var producer = Account.on(cluster, "w").producer();
+        var admin = Account.on(cluster, "adminclient-1").admin();
+        var reader =
+            Account.on(cluster, "hung").consumer("group.id=" + group, "enable.auto.commit=false")) {
+      for (int n = 0; n < 20; n++) {
+        producer.send(new ProducerRecord<>(group, "event")).get();
+      }
+      admin
+          .alterConsumerGroupOffsets(group, Map.of(partition, new OffsetAndMetadata(5)))
+          .all()
+          .get();
+      reader.assign(List.of(partition));
+
+      Program.await(
+          () ->
+              reader.poll(Polls.BRIEFLY).isEmpty()
+                  && String.join("; ", lags(group)).equals(expected),
+          () -> lags(group).toString());
+    }
+  }
+
   private static KafkaConsumer<String, String> member(String name, String protocol) {
     var member =
         Account.on(cluster, name)

@@ -1,0 +1,46 @@
+package io.shredlog.cluster;
+
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * A group that has commits on a stream, though no {@link Readership} names it. They were made
+ * before an upgrade, or restored, imported or set by a tool, and stored offsets name no consumer.
+ */
+public record UnclaimedGroup(String streamId, String group) {
+  /** By {@link #key}. A row may outlast the group's being claimed, or deleted, for a while. */
+  public static final Table<UnclaimedGroup> TABLE =
+      new Table<>("unclaimed-groups", UnclaimedGroup.class);
+
+  /** The names of a stream's, while it has a reader in no group, whose they may be. */
+  public static List<String> on(Rows rows, String streamId) {
+    List<UnclaimedGroup> listed = rows.withPrefix(TABLE, ConsumerInfo.keyOf(streamId, ""));
+    return listed.isEmpty()
+        ? List.of()
+        : among(listed.stream().map(UnclaimedGroup::group).toList(), rows, streamId);
+  }
+
+  /** The same, of some groups that have commits there. */
+  public static List<String> among(List<String> groups, Rows rows, String streamId) {
+    List<Readership> readers = Readership.of(rows, streamId);
+    if (readers.stream().noneMatch(reader -> reader.groups().isEmpty())) {
+      return List.of();
+    }
+    Set<String> claimed =
+        readers.stream().flatMap(reader -> reader.groups().stream()).collect(Collectors.toSet());
+    return groups.stream()
+        .filter(group -> !claimed.contains(group) && group.length() <= Readership.LONGEST_GROUP)
+        .toList();
+  }
+
+  /** For a stream that is being deleted. */
+  public static void forget(MetadataEdit tx, String streamId) {
+    tx.withPrefix(TABLE, ConsumerInfo.keyOf(streamId, ""))
+        .forEach(row -> tx.delete(TABLE, row.key()));
+  }
+
+  public String key() {
+    return ConsumerInfo.keyOf(streamId, group);
+  }
+}

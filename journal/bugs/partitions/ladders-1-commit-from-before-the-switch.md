@@ -1,0 +1,15 @@
+# ladders-1: a commit from before an upgrade counted for nobody
+
+**Found by** the tester of upgrades (a model).
+
+**How it showed.** A consumer committed under 0.3.0 and hung, while its client went on fetching. After the upgrade it was 900 behind, with a lag of 0 and no alarm.
+
+**Cause.** Only a commit or a join that this release sees ties a consumer to its group, and a hung consumer makes neither.
+
+**Fix.** The group is judged itself. Coordinators list those that have commits and no `Readership`. One counts for the consumer of its name, or else is shown under its own. That holds only while the stream has a reader in no group, or every abandoned group would raise an alarm.
+
+Making the ties at the switch, as the report proposed, can't work: stored offsets name no consumer. A tie at OffsetFetch would miss a consumer that asked before the upgrade.
+
+**Test.** `MembersLagTest.aCommitThatNoConsumerWasSeenToMakeStillCounts` and `CommittedLagTest.aGroupThatNobodyClaimsIsJudgedItselfWhileAReaderIsInNone`.
+
+**Cost.** While any reader is in no group, each shard's offsets are decoded once a minute. Beside such a reader, an abandoned group from before 0.4.0 raises `consumer-stalled` in a migration until it is deleted.
