@@ -562,7 +562,12 @@ class ImportFaultsTest extends Importing {
     Server.killTogether(cluster.keepers());
     try {
       Time.sleep(Duration.ofSeconds(6));
-      importTopic("emptied");
+      String from = kafka.account("").bootstrap();
+      assertThat(
+              shredlog
+                  .attempt("stream", "import", "emptied", "--from", from, "--topic", "emptied")
+                  .text())
+          .contains("The change is made, but most of the keepers have not saved it");
 
       assertThat(shredlog.attempt("stream", "promote", "emptied", "--yes").text())
           .contains("behind");
