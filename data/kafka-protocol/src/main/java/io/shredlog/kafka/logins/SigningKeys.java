@@ -26,6 +26,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -58,6 +59,9 @@ final class SigningKeys {
   /** By issuer: its latest fetch, with the rest after it. */
   private final Map<String, CompletableFuture<?>> fetches = new HashMap<>();
 
+  /** By issuer: the end of this node's first fetch, whatever came of it. */
+  private final Map<String, CompletableFuture<?>> firstTries = new HashMap<>();
+
   /** The issuers whose latest fetch failed. */
   private final Set<String> failing = new HashSet<>();
 
@@ -72,7 +76,13 @@ final class SigningKeys {
   }
 
   void start() {
-    LogDuty.start(node, loop, () -> loop.every(PERIOD, () -> refreshEach(_ -> true)));
+    LogDuty.start(
+        node,
+        loop,
+        () -> {
+          refreshEach(_ -> true);
+          return loop.every(PERIOD, () -> refreshEach(_ -> true));
+        });
     LogDuty.start(node, loop, () -> loop.every(RETRY, () -> refreshEach(failing::contains)));
   }
 
@@ -99,6 +109,19 @@ final class SigningKeys {
     }
   }
 
+  /**
+   * Is undecided until this node has tried to ask: after a restart, stored keys can be of any age.
+   */
+  synchronized void requireTried(TokenIssuer issuer) {
+    if (!firstTries.containsKey(issuer.name())) {
+      refresh(issuer);
+    }
+    CompletableFuture<?> tried = Objects.requireNonNull(firstTries.get(issuer.name()));
+    if (!tried.isDone()) {
+      throw new Issuers.Undecided(tried);
+    }
+  }
+
   private synchronized void refreshEach(Predicate<String> names) {
     node.metadata().image().all(TokenIssuer.TABLE).stream()
         .filter(issuer -> names.test(issuer.name()))
@@ -121,6 +144,8 @@ final class SigningKeys {
             .handle((_, _) -> loop.sleep(REST))
             .thenCompose(rest -> rest);
     fetches.put(name, rested);
+    firstTries.computeIfAbsent(
+        name, _ -> loop.within(REST, stored, "The issuer is slow.").handle((_, _) -> null));
     var _ = rested.thenRun(() -> refreshEach(other -> !openDoubts(other).isEmpty()));
   }
 

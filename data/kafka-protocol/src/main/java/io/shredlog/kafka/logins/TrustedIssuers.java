@@ -83,6 +83,7 @@ public final class TrustedIssuers implements Issuers {
             unsigned.add(issuer);
             continue;
           }
+          keys.requireTried(issuer);
           var login = logIn(claims.getStringClaim(issuer.userClaim()), List.of(proof.get()));
           if (login.isPresent()) {
             return login;

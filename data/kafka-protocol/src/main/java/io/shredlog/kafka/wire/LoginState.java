@@ -138,7 +138,7 @@ final class LoginState {
               _ -> {
                 throw Refusal.unavailable("This node can't ask the issuer for a token's key.");
               })
-          .thenApply(_ -> replyWith(challenge(request.authBytes())));
+          .thenCompose(_ -> authenticate(request));
     }
   }
 

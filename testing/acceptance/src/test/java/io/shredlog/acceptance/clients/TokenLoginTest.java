@@ -291,6 +291,17 @@ class TokenLoginTest extends LoginCluster {
     }
   }
 
+  @Test
+  void aNodeAsksTheIssuerBeforeItFirstTrustsAStoredKey() throws Exception {
+    try (var issuer = new OwnIssuer()) {
+      trust(issuer.url());
+      String old = issuer.sign(issuer.claims("billing", HOUR));
+      issuer.replaceKey();
+
+      assertShutOut(producer(() -> old));
+    }
+  }
+
   private static String trust(String url, String... more) {
     var command = Stream.of("auth", "add", "oidc", "--issuer", url, "--audience", "kafka");
     return cluster
