@@ -13,4 +13,6 @@ On a compacted stream every answer waits until the comparison has vouched for th
 
 **Cost.** A round trip to the source for each such request. There is no answer while the source is silent, until `accept-positions --all`, nor for a table whose copy is far behind.
 
+**What failed.** At first an import that had stopped for good gave no end at all, which `ImportTest` caught. It now gives its own.
+
 Refusing until the copy has caught up might never end under live writes, and a cached end would repeat the bug.

@@ -61,8 +61,12 @@ final class SourceEnds implements FetchApi.Sources {
   public CompletableFuture<Long> endOf(
       String clientId, PartitionId partition, boolean pastOpen, boolean awaitsCopy) {
     Import row = Import.of(metadata.image(), partition.stream());
-    // If this cluster is its own source, the question may be our own.
-    if (row == null || row.finalOffsets() != null || Source.CLIENT_ID.equals(clientId)) {
+    // A copy that has stopped for good will never get further. If this cluster is its own source,
+    // the question may be our own.
+    if (row == null
+        || row.finalOffsets() != null
+        || row.stoppedForGood()
+        || Source.CLIENT_ID.equals(clientId)) {
       return CompletableFuture.completedFuture(0L);
     }
     var committed = ask(row, partition.index(), IsolationLevel.READ_COMMITTED);
