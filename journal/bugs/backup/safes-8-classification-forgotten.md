@@ -6,9 +6,10 @@
 
 **Cause.** Only the other direction was noted.
 
-**Fix.** A takeover takes the last classification from the keepers' copy of the metadata, which `stream classify` now waits for. That also closes a gap in the other direction, between a restore and its fence.
-Taking it always would be unsafe: an operator may trim the personal events away and then classify, and the backup brings them back. So a stream that has been trimmed, or given a shorter retention, stays `plaintext`.
+**Fix.** The stream still comes back `plaintext`, but the takeover names it and the way on. An operator may purge the personal events and then classify, and the backup brings them back.
+We first took the later word unless the stream had been trimmed or given a shorter retention. That caused a false erasure, [stewards-1](stewards-1-purged-plaintext-comes-back.md), and was undone.
+A later `plaintext` is taken from the keepers' copy of the metadata, which `stream classify` now waits for. That closes a gap between a restore and its fence.
 
-**Test.** `SuccessionTest.aLaterWordOfNoPersonalDataStandsUnlessTheBackupHasTrimmedEvents` and `soDoesTheOppositeWordFromJustBeforeTheFence`.
+**Test.** `SuccessionTest.aLaterWordOfNoPersonalDataDoesNotCoverTheBackupsEvents` and `theOppositeWordStandsEvenFromJustBeforeTheFence`.
 
-**Cost.** Without the keepers, either classification takes effect but times out. Events that compaction removed before the classification leave no sign, so they come back under it.
+**Cost.** Erasures wait until the operator classifies the stream again. Without the keepers, either classification takes effect but times out.

@@ -17,7 +17,6 @@ import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Readership;
 import io.shredlog.cluster.Recipients;
-import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Table;
@@ -31,8 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a takeover keeps of the old cluster's last state, and of what was tried on its drill. */
 class SuccessionTest {
@@ -195,26 +192,26 @@ class SuccessionTest {
         .containsEntry(LEAST_LAG, "11");
   }
 
-  @ParameterizedTest
-  @CsvSource({"false, NO_PERSONAL_DATA", "true, PLAINTEXT"})
-  void aLaterWordOfNoPersonalDataStandsUnlessTheBackupHasTrimmedEvents(
-      boolean trimmed, StreamInfo.Contents expected) {
+  @Test
+  void aLaterWordOfNoPersonalDataDoesNotCoverTheBackupsEvents() {
     Site heir = drill();
-    if (trimmed) {
-      String id = stream(owner, Site.STREAM).id();
-      owner.edit(tx -> SavedOffset.TRIMMED.raise(tx, id, 0, 1));
-    }
     classify(StreamInfo.Contents.NO_PERSONAL_DATA);
     owner.loseLogNodes();
 
+    assertThat(fence(heir).fenced().plaintextAgain()).containsExactly(Site.STREAM);
     heir.restoreAndTakeOver(store);
 
-    assertThat(stream(heir, Site.STREAM).contents()).isEqualTo(expected);
-    assertThat(heir.kindsOfCopy().contains(PlaintextCopy.DISK)).isEqualTo(trimmed);
+    assertThat(stream(heir, Site.STREAM).contents()).isEqualTo(StreamInfo.Contents.PLAINTEXT);
+    assertThat(heir.kindsOfCopy()).contains(PlaintextCopy.DISK);
+
+    heir.call(
+        StreamRoutes.CLASSIFY,
+        new StreamRoutes.Classification(Site.STREAM, StreamInfo.Contents.NO_PERSONAL_DATA));
+    assertThat(heir.kindsOfCopy()).doesNotContain(PlaintextCopy.DISK);
   }
 
   @Test
-  void soDoesTheOppositeWordFromJustBeforeTheFence() {
+  void theOppositeWordStandsEvenFromJustBeforeTheFence() {
     classify(StreamInfo.Contents.NO_PERSONAL_DATA);
     Site heir = drill();
     classify(StreamInfo.Contents.PLAINTEXT);

@@ -8,6 +8,7 @@ import static io.shredlog.cli.backup.BackupCommands.WHICH;
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.Manifest;
+import io.shredlog.backup.api.RestoreRoutes.Fenced;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
 import io.shredlog.backup.client.AdminCalls;
 import io.shredlog.backup.client.KeySource;
@@ -146,7 +147,7 @@ abstract class RestoreCommand extends ClusterCommand {
       }
       for (Manifest.SavedStream stream : manifest.outline().streams()) {
         if (takeover && !skipStreams.contains(stream.info().name())) {
-          advise(manifest, stream, standing, succession.fenced().mirrors());
+          advise(manifest, stream, standing, succession.fenced());
         }
       }
       var restored =
@@ -167,8 +168,13 @@ abstract class RestoreCommand extends ClusterCommand {
       Manifest manifest,
       Manifest.SavedStream stream,
       BackupRoutes.Standing standing,
-      List<String> mirrors) {
-    if (stream.feed() != null && mirrors.contains(stream.info().name())) {
+      Fenced fenced) {
+    if (fenced.plaintextAgain().contains(stream.info().name())) {
+      say(
+          "Stream '%s' is plaintext again, and erasures wait for it: it was classified after the backup, which may have events that were gone by then. Check them, then migrate it or run `shredlog stream classify %1$s --no-personal-data`."
+              .formatted(stream.info().name()));
+    }
+    if (stream.feed() != null && fenced.mirrors().contains(stream.info().name())) {
       say(
           "Stream '%s' was being imported, and takes no appends until it is promoted. See `shredlog stream import-status %1$s`."
               .formatted(stream.info().name()));

@@ -39,7 +39,7 @@ public final class StreamLimits {
   }
 
   /** Whether a change tightens either limit of retention. */
-  public static boolean keepsLess(StreamInfo before, StreamInfo after) {
+  static boolean keepsLess(StreamInfo before, StreamInfo after) {
     return isTighter(after.keptMillis(), before.keptMillis())
         || isTighter(after.keptBytes(), before.keptBytes());
   }

@@ -114,10 +114,12 @@ public final class RestoreRoutes {
    *
    * @param dropped what had been set up on the drill, and is gone
    * @param mirrors the streams that take no appends until they are promoted
+   * @param plaintextAgain those that were said to have no personal data only after the backup
    */
-  public record Fenced(List<String> dropped, List<String> mirrors) {
-    /** Releases before 0.5.0 give neither. */
+  public record Fenced(List<String> dropped, List<String> mirrors, List<String> plaintextAgain) {
+    /** Releases before 0.5.0 give none of them. */
     public Fenced {
+      plaintextAgain = Objects.requireNonNullElse(plaintextAgain, List.of());
       mirrors = Objects.requireNonNullElse(mirrors, List.of());
       dropped = Objects.requireNonNullElse(dropped, List.of());
     }

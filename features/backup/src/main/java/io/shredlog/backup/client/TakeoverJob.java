@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class TakeoverJob {
   private final AdminCalls admin;
   private final JobHost host;
-  private RestoreRoutes.Fenced fenced = new RestoreRoutes.Fenced(List.of(), List.of());
+  private RestoreRoutes.Fenced fenced = new RestoreRoutes.Fenced(List.of(), List.of(), List.of());
 
   public TakeoverJob(AdminCalls admin, JobHost host) {
     this.admin = admin;

@@ -9,24 +9,22 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.streams.StreamCatalog;
-import io.shredlog.cluster.streams.StreamLimits;
 import io.shredlog.keyshards.Restoring;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
 
 /**
  * What a drill takes from the old cluster's last metadata, and gives up of its own.
  *
  * @param dropped what had been set up on the drill, and went at the fence
+ * @param plaintextAgain the streams whose later word of no personal data is not taken
  */
-record Succession(List<String> dropped) {
+record Succession(List<String> dropped, List<String> plaintextAgain) {
   private static final Table<Succession> TABLE = new Table<>("succession", Succession.class);
   private static final String KEY = "cluster";
 
@@ -54,7 +52,12 @@ record Succession(List<String> dropped) {
     // Release 0.4.0 took an override on a drill, where no real hold could end it.
     tx.all(StreamInfo.TABLE).forEach(stream -> HoldStamp.forgetOverride(tx, stream.id()));
     tx.all(StreamInfo.TABLE).forEach(stream -> replaceDeclarations(tx, from.old(), stream));
-    var succession = new Succession(dropped);
+    List<String> plaintextAgain =
+        tx.all(StreamInfo.TABLE).stream()
+            .filter(stream -> became(StreamInfo.Contents.NO_PERSONAL_DATA, stream, from.old()))
+            .map(StreamInfo::name)
+            .toList();
+    var succession = new Succession(dropped, plaintextAgain);
     tx.put(TABLE, KEY, succession);
     return succession;
   }
@@ -79,14 +82,14 @@ record Succession(List<String> dropped) {
     return Restoring.find(rows) != null && rows.get(TABLE, KEY) == null;
   }
 
-  /** Gives each stream its last settings and classification, but for those that would keep less. */
+  /** Gives each stream its last settings and classification, but for those that are less safe. */
   static void updateStreams(MetadataEdit tx, Image old, Catalogue catalogue) {
     for (StreamInfo saved : tx.all(StreamInfo.TABLE)) {
       StreamInfo last = old.get(StreamInfo.TABLE, saved.name());
       if (last != null && last.id().equals(saved.id())) {
         StreamInfo stream = withSettingsOf(last, saved);
         tx.put(StreamInfo.TABLE, stream.name(), stream);
-        if (takesClassification(saved, last, old, catalogue)) {
+        if (became(StreamInfo.Contents.PLAINTEXT, saved, old)) {
           StreamCatalog.classify(tx, stream, last.contents());
         }
       }
@@ -110,18 +113,18 @@ record Succession(List<String> dropped) {
         Cleanup.keepingAsLongAs(settings, saved.topicSettings()));
   }
 
-  /** The word that a stream has no personal data says nothing of events that were deleted first. */
-  private static boolean takesClassification(
-      StreamInfo saved, StreamInfo last, Image old, Catalogue catalogue) {
-    if (saved.policy() != null || last.policy() != null || saved.contents() == last.contents()) {
-      return false;
-    }
-    boolean trimmed =
-        IntStream.range(0, saved.partitions())
-            .anyMatch(partition -> SavedOffset.TRIMMED.of(old, saved.id(), partition) > 0);
-    return last.contents() == StreamInfo.Contents.PLAINTEXT
-        || !(trimmed
-            || StreamLimits.keepsLess(saved, last)
-            || catalogue.has(new BackupFact.Classified(saved.id(), true)));
+  /**
+   * Whether a stream's classification has been changed to that one since the backup. Only a change
+   * to plaintext is taken: the word that a stream has no personal data says nothing of the backup's
+   * events, which may have been deleted first.
+   */
+  private static boolean became(StreamInfo.Contents contents, StreamInfo saved, Rows old) {
+    StreamInfo last = old.get(StreamInfo.TABLE, saved.name());
+    return last != null
+        && last.id().equals(saved.id())
+        && saved.policy() == null
+        && last.policy() == null
+        && saved.contents() != contents
+        && last.contents() == contents;
   }
 }

@@ -90,7 +90,10 @@ final class Takeover {
         .thenApply(notes -> notes.values().stream().map(PlaintextCopy.NOTE::decode).toList())
         .thenCompose(writtenOff -> listAndFence(request, writtenOff))
         .thenCompose(_ -> succeed(principal))
-        .thenApply(succession -> new RestoreRoutes.Fenced(succession.dropped(), mirrors()));
+        .thenApply(
+            succession ->
+                new RestoreRoutes.Fenced(
+                    succession.dropped(), mirrors(), succession.plaintextAgain()));
   }
 
   private List<String> mirrors() {
