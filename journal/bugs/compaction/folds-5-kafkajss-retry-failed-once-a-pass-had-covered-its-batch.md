@@ -11,3 +11,5 @@
 **Test.** `CompactionTest.kafkajssRetryIsToldFromOtherEventsThoughAPassHasCoveredItsBatch`.
 
 **Cost.** A pass reads one more batch for each such producer. If the leader changes, loses its lease, or someone in the batch is erased between the pass and the retry, the error is still final: a stored hash would outlive erasures.
+
+**Expected to fail.** `CompactionTest.kafkajssRetryOfACoveredBatchSucceedsUnderTheNextLeader`.

@@ -11,3 +11,5 @@
 **Test.** `CompactionChangesTest.aPassThatHasBegunHeedsARaisedLeastLag`.
 
 **Cost.** A call to the controller for each 512 KiB that a pass writes. Ending early is a new rule, so until the cluster has switched to 0.5.0 such a pass waits.
+
+**Expected to fail.** Events that a pass had covered, and that a raised least lag then keeps, make no pass due when they come of age: `CompactionChangesTest.aReleasedVersionThatARaisedLeastLagKeptGoesWhenItComesOfAge`.

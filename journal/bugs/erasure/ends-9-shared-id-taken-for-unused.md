@@ -13,3 +13,5 @@
 **Cost.** Both spellings are `erased-in-part`.
 
 **What stays.** If `ada` is erased alone first, she is wholly erased wherever case is ignored, as the manual says of any spelling. That tombstone is final, and her request can't know of `Ada`'s key.
+
+**Expected to fail.** `KeptDatesTest.aSpellingThatIsErasedAloneTakesNoIdThatAnotherKeeps`.

@@ -15,3 +15,5 @@
 **What stays.** If the second spelling has, or may have, a key of its own, it has two dates. The later is shown, since only then is all of it gone.
 
 **A fault of the first fix.** The second spelling's notice then had no `kept`, since the publisher looked only at the exact id. It now asks the ledger about all the person's ids, as `erasure show` does (`ErasureTopicTest.aSecondSpellingsNoticeHasWhatItSharesWithTheFirst`).
+
+**Expected to fail.** `KeptDatesTest.aLaterSpellingWithAKeyOfItsOwnIsShownTheDateOfTheSharedKeyToo`.

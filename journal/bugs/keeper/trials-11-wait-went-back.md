@@ -13,3 +13,5 @@
 **Cost.** Eight bytes for each id that a list repeats from another run's keep.
 
 **What stays.** Two requests can still share a position, which then says `erased` only when both are. A tombstone of its own would part them, but would make a repeat wait behind strangers' erasures.
+
+**Expected to fail.** `ListsOfPeopleTest.theWaitOfARepeatCountsNobodyElseOfTheFirstRequest`.

@@ -13,3 +13,5 @@
 **Cost.** The check reads every assigned event.
 
 **Still open.** A damaged event that is not assigned is still destroyed. Nothing lists such events, so a refusal needs a search of the whole stream before the readers step. That was not attempted.
+
+**Expected to fail.** `AssignedPurposesTest.aDamagedEventThatIsNotAssignedOutlivesSuchAMigrationOrItsRefusal`.

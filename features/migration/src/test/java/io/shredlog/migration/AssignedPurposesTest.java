@@ -5,6 +5,8 @@ import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.env.Refusal;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.migration.api.ExportRoutes;
@@ -86,6 +88,20 @@ class AssignedPurposesTest {
     quayside.readers(PLAIN + "# again\n").writers();
     assertThat(quayside.refusal(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, WITH_ADS)))
         .contains("offset 0");
+  }
+
+  @Test
+  @KnownBug("keepsakes-1")
+  void aDamagedEventThatIsNotAssignedOutlivesSuchAMigrationOrItsRefusal() {
+    String damaged = "{\"id\":7,\"name\":\"Ada\",\"name\":\"Ada L\"}";
+    begin(PLAIN, damaged);
+    assertThat(exported("7")).containsExactly(damaged);
+    try {
+      migrate(WITH_ADS);
+    } catch (Refusal refusal) {
+      assertThat(refusal).hasMessageContaining("offset 0");
+    }
+    assertThat(exported("7")).as("after the migration").containsExactly(damaged);
   }
 
   @Test

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.cluster.AlteredNodes;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.List;
@@ -110,6 +111,19 @@ class CompactionChangesTest {
     assertThat(table.awaitPass().read()).map(Event::offset).containsExactly(1L, 2L, 3L);
     table.sleep(130);
     assertThat(table.read()).map(Event::offset).containsExactly(3L);
+  }
+
+  @Test
+  @KnownBug("proofs-8")
+  void aReleasedVersionThatARaisedLeastLagKeptGoesWhenItComesOfAge() {
+    var table = new Customers(12, CLEAR_KEYS, "max.compaction.lag.ms=120000");
+    HoldsTest.hold(table.site, 7, "CASE-7");
+    table.write(stampedNow(table, row(7, 0)), stampedNow(table, row(7, 1)));
+    table.compact().alter(null, "min.compaction.lag.ms=120000");
+    HoldsTest.release(table.site, 7);
+
+    table.sleep(300);
+    assertThat(table.read()).map(Event::offset).containsExactly(1L);
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.partitions.Appender;
@@ -467,6 +468,18 @@ class CompactionTest {
           .as("a guess at erased values")
           .isEqualTo(Outcome.OUT_OF_ORDER);
     }
+  }
+
+  @Test
+  @KnownBug("folds-5")
+  void kafkajssRetryOfACoveredBatchSucceedsUnderTheNextLeader() {
+    var table = new Customers(26, null);
+    sendAsKafkajs(table, row(1, 0), row(1, 1));
+    table.compact();
+    table.site.machine(table.site.leader(0)).kill();
+    table.sleep(10);
+
+    assertThat(sendAsKafkajs(table, row(1, 0), row(1, 1))).returns(0L, Appender.Result::baseOffset);
   }
 
   private static Appender.Result sendAsKafkajs(Customers table, Event... events) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.sealing.KeyIds;
@@ -27,11 +28,7 @@ class KeptDatesTest {
     registry.enrol("Ada" + FOR + "tax", "ada");
     desk.erase("T-1", "ada", "Ada");
 
-    var shared =
-        new LedgerQueries.Ids(KeyIds.of(List.of(registry.idOf(ANY_CASE + "ada" + FOR + "tax"))));
-    var ledger = new LedgerClient(registry.cluster.context(1));
-    assertThat(registry.world.await(ledger.call(LedgerQueries.FIND, shared)).positions())
-        .containsExactly(0);
+    assertThatAdasSharedIdForTaxLives();
   }
 
   @Test
@@ -94,5 +91,34 @@ class KeptDatesTest {
     registry.world.await(
         node.metadata().update(tx -> tx.delete(PlaintextCopy.TABLE, "quarantine-1")));
     assertThat(desk.erase("T-2", "2").state()).isEqualTo(ERASED);
+  }
+
+  @Test
+  @KnownBug("ends-9")
+  void aSpellingThatIsErasedAloneTakesNoIdThatAnotherKeeps() {
+    registry.enrol("Ada" + FOR + "tax", "ada");
+    desk.erase("T-1", "ada");
+    desk.erase("T-2", "Ada");
+
+    assertThatAdasSharedIdForTaxLives();
+  }
+
+  @Test
+  @KnownBug("trials-8")
+  void aLaterSpellingWithAKeyOfItsOwnIsShownTheDateOfTheSharedKeyToo() {
+    registry.enrol(ANY_CASE + "ada" + FOR + "tax", "Ada" + FOR + "tax");
+    desk.erase("T-1", "ada");
+    desk.pass(100);
+    desk.erase("T-2", "Ada");
+
+    assertThat(desk.keptOf("Ada")).contains("tax 2037-01-15");
+  }
+
+  private void assertThatAdasSharedIdForTaxLives() {
+    var shared =
+        new LedgerQueries.Ids(KeyIds.of(List.of(registry.idOf(ANY_CASE + "ada" + FOR + "tax"))));
+    var ledger = new LedgerClient(registry.cluster.context(1));
+    assertThat(registry.world.await(ledger.call(LedgerQueries.FIND, shared)).positions())
+        .containsExactly(0);
   }
 }

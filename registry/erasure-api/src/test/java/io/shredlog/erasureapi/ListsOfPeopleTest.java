@@ -6,6 +6,7 @@ import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.ERASED_IN_PART;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -101,6 +102,17 @@ class ListsOfPeopleTest {
     desk.erase("T-2", "2");
     long position = desk.erase("T-3", "1", "3").position();
     desk.ask("T-4", "tax", true, null, "1");
+
+    assertThat(desk.stateAt(position)).isEqualTo(ERASED);
+  }
+
+  @Test
+  @KnownBug("trials-11")
+  void theWaitOfARepeatCountsNobodyElseOfTheFirstRequest() {
+    registry.enrol("1" + FOR + "tax", "2" + FOR + "tax");
+    desk.erase("T-1", "1", "2");
+    long position = desk.erase("T-2", "2").position();
+    desk.ask("T-3", "tax", true, null, "2");
 
     assertThat(desk.stateAt(position)).isEqualTo(ERASED);
   }

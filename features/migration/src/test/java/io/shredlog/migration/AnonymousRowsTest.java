@@ -1,0 +1,57 @@
+package io.shredlog.migration;
+
+import static io.shredlog.migration.Customers.record;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.envsim.KnownBug;
+import java.time.Duration;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A table with sealed keys and anonymous events, which release 0.4.0 and the simulator accept. */
+class AnonymousRowsTest {
+  private static final String POLICY =
+      """
+      version: 2
+      type: $.type
+      entities:
+        cart:
+          anonymous: {expire: 30d}
+          people: [{id: key:$.user, owns: [key, $.items]}]
+        no_value:
+          anonymous: {expire: 1d}
+          people: [{id: key:$.user, owns: [key]}]
+      """;
+  private static final String KEY = "{\"user\":null,\"session\":\"s1\"}";
+
+  private final Customers table = new Customers(1, POLICY);
+
+  @BeforeEach
+  void deleteACart() {
+    table.write(record(KEY, "{\"type\":\"cart\",\"items\":\"a hat\"}"), record(KEY, null));
+  }
+
+  @Test
+  void itRaisesAnAlarmWhileTheRowIsStillDeleted() {
+    table.site.awaitAlarm("table-anonymous");
+    assertThat(table.read()).isEqualTo(table.written);
+  }
+
+  @Test
+  @KnownBug("folds-4")
+  void thePassThatTheAlarmAdvisesDropsTheDeletedValue() {
+    table.beginPass();
+    table.sleep(30);
+    assertThat(table.read()).as("%s", table.progress()).isEqualTo(table.last());
+  }
+
+  @Test
+  @KnownBug("folds-4")
+  void theRowStaysDeletedWhenItsTombstoneExpires() {
+    table.site.world.machines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(3)));
+    table.sleep(45);
+
+    assertThat(Customers.fold(table.read().stream().filter(one -> one.key() != null).toList()))
+        .isEmpty();
+  }
+}
