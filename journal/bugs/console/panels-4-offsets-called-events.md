@@ -11,3 +11,5 @@
 **Test.** `ConsolePurposesTest.aTablesOffsetsAreNotCalledEventsAndMigrationsAreListedFirst`.
 
 **Cost.** A table's backfill has no estimate.
+
+**Expected to fail.** `CompactedMigrationTest.aBackfillCountsNoEventsThatAPassHasDropped`.

@@ -12,3 +12,5 @@ The first version made three surveys in a row, each of which waits 3 s for a dea
 **Test.** `TransactionTest.aShardOfGroupsThatStartsEmptyAbortsAndNamesThoseThatAreOpenThere`.
 
 **Cost.** A recovery takes up to 5 s longer. A coordinator that lacks its majority during the recovery, and regains it without one, still isn't told.
+
+**Expected to fail.** `TransactionTest.aRecoveryAbortsThoseWhoseCoordinatorRegainsItsMajorityOnlyAfterwards`.

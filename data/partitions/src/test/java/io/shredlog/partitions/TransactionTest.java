@@ -19,6 +19,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.replica.LocalPartition;
@@ -529,6 +530,36 @@ class TransactionTest {
 
   @Test
   void aShardOfGroupsThatStartsEmptyAbortsAndNamesThoseThatAreOpenThere() {
+    var shard = openOnAShardOfGroups();
+    lose(LogWorld.NODES, shard.group());
+    BareGroupShards.hostIn(log);
+
+    assertThat(Stream.of(recoverAll()).flatMap(one -> one.doubts().stream()))
+        .anyMatch(doubt -> doubt.contains("'job'"));
+    assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
+  }
+
+  @Test
+  @KnownBug("safes-10")
+  void aRecoveryAbortsThoseWhoseCoordinatorRegainsItsMajorityOnlyAfterwards() {
+    var shard = openOnAShardOfGroups();
+    log.world.runFor(ofSeconds(1));
+    List.of(2, 3).forEach(node -> log.cluster.machine(node).kill());
+    Stream.of(shard.group(), TransactionShards.of("job"))
+        .forEach(lost -> log.cluster.machine(3).disk().remove(lost.folder()));
+    log.world.runFor(ofSeconds(6));
+    log.cluster.start(3);
+    log.world.runFor(ofSeconds(10));
+    var target = new PartitionRecovery.Target(null, shard.number());
+    log.world.await(
+        log.cluster.context(1).admin().call("admin", PartitionRecovery.RECOVER, target));
+    log.cluster.startAll();
+    log.world.runFor(ofSeconds(15));
+
+    assertThat(producer.add(0)).isEqualTo(Verdict.FENCED);
+  }
+
+  private Placement openOnAShardOfGroups() {
     BareGroupShards.hostIn(log);
     producer.init(ofMinutes(60), null);
     producer.write(0, order("ada"));
@@ -537,12 +568,7 @@ class TransactionTest {
         log.partitions(producer.coordinator())
             .transactions()
             .add("job", producer.epoch, List.of(shard), new Caller(Caller.nextConnection(), true)));
-    lose(LogWorld.NODES, shard.group());
-    BareGroupShards.hostIn(log);
-
-    assertThat(Stream.of(recoverAll()).flatMap(one -> one.doubts().stream()))
-        .anyMatch(doubt -> doubt.contains("'job'"));
-    assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
+    return shard;
   }
 
   @Test

@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.partitions.Partition;
@@ -159,5 +160,15 @@ class CompactedMigrationTest {
     assertThat(table.site.call(ExportRoutes.EXPORT, search).events())
         .map(ExportRoutes.Exported::offset)
         .containsExactly(2L);
+  }
+
+  @Test
+  @KnownBug("panels-4")
+  void aBackfillCountsNoEventsThatAPassHasDropped() {
+    var table = new Customers(1, null).churn(2000, 10).compact();
+    table.site.readers(Customers.BY_KEY).writers();
+    Quayside.LOG_NODES.forEach(table.site::slowBackfill);
+
+    assertThat(table.site.beginBackfill(0).status().eventsTotal()).isEqualTo(table.last().size());
   }
 }

@@ -7,6 +7,7 @@ import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.Http;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
+import io.shredlog.envsim.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -137,6 +138,16 @@ class ConsolePurposesTest {
         .contains("at most 2,000events in history", "unknowntime left");
     browser.awaitText("estate", "2,000backfill: running");
     assertThat(browser.text("estate")).containsSubsequence("table", "a-idle");
+  }
+
+  @Test
+  @Order(5)
+  @KnownBug("panels-11")
+  void aConsumerThatNeverFetchedIsBehindIfEventsWait() {
+    http.post("consumer/set", Map.of("name", "mail", "stream", "invoices", "reads", "open"));
+    browser.choose("invoices");
+    browser.awaitText("consumers", "mailopen");
+    assertThat(browser.text("consumers")).contains("1 of 1 are behind");
   }
 
   private long plaintextBytes() {
