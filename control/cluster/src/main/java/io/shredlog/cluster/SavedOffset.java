@@ -13,6 +13,9 @@ public final class SavedOffset {
   /** How far a restored partition's original had expired, but for what a legal hold kept. */
   public static final SavedOffset EXPIRED = new SavedOffset("inherited-expiries");
 
+  /** Where a restored partition ended, if it has a limit of size and may have migrated history. */
+  public static final SavedOffset RESTORED = new SavedOffset("restored-ends");
+
   private record Row(int partition, long offset) {}
 
   /** By stream id and partition. */
@@ -37,7 +40,7 @@ public final class SavedOffset {
 
   /** For a stream that is deleted. */
   public static void forget(MetadataEdit tx, String streamId) {
-    for (Table<Row> table : List.of(TRIMMED.table, EXPIRED.table)) {
+    for (Table<Row> table : List.of(TRIMMED.table, EXPIRED.table, RESTORED.table)) {
       tx.withPrefix(table, streamId + "/")
           .forEach(saved -> tx.delete(table, keyOf(streamId, saved.partition)));
     }

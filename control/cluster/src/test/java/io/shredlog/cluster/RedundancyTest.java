@@ -110,6 +110,15 @@ class RedundancyTest {
   }
 
   @Test
+  void aDeadNodeDoesNotStandInForItsZonesLastRunningOne() {
+    start("ccbaa");
+    cluster.machine(1).kill();
+    world.runFor(ofSeconds(30));
+
+    assertThatThrownBy(() -> drain("n2")).hasMessageContaining("zone c");
+  }
+
+  @Test
   void aStreamThatIsKeptInPlaceStillRegainsItsZones() {
     start("cbaa");
     StreamInfo stream = create();

@@ -114,6 +114,28 @@ class IncrementalTest {
   }
 
   @Test
+  void migratedHistoryThatCountedTowardNoLimitOfSizeOutlivesATakeover() {
+    Site owner = Site.owner(new SimWorld(7), 1 << 10).withStream(null);
+    IntStream.range(0, 60).forEach(n -> owner.visit("p" + n));
+    owner.migrate(Site.POLICY, Step.READERS, Step.RETIRE);
+    owner.call(
+        StreamRoutes.ALTER, new Streams.Alteration(Site.STREAM, null, null, 2000L, null, null));
+    owner.visit("ada").sleep(Duration.ofSeconds(30));
+    assertThat(owner.readSealed()).hasSize(61);
+    owner.backUp(store);
+    owner.loseLogNodes();
+
+    Site heir = owner.attached(1 << 10).restoreAndTakeOver(store);
+    heir.call(StreamRoutes.ALTER, new Streams.Alteration(Site.STREAM, null, null, 1L, null, null));
+    heir.sleep(Duration.ofSeconds(30));
+    assertThat(heir.readSealed().size()).isEqualTo(61);
+
+    IntStream.range(0, 30).forEach(n -> heir.visit("q" + n));
+    heir.sleep(Duration.ofSeconds(30));
+    assertThat(heir.readSealed().size()).isLessThan(30);
+  }
+
+  @Test
   void thoseThatItKeptGoAtTheReleaseAfterATakeoverToo() {
     Site owner = Site.owner(new SimWorld(6), 1 << 10).withStream(Site.POLICY).visit("ada");
     IntStream.range(0, 20).forEach(n -> owner.visit("p" + n));

@@ -205,6 +205,10 @@ final class Site implements AdminCalls, JobHost {
 
   /** A new, empty cluster that shares this one's keepers. */
   Site attached() {
+    return attached(SEGMENT_BYTES);
+  }
+
+  Site attached(long segmentBytes) {
     int firstId = 10 * world.machines().size() + 1000;
     List<NodeInfo> nodes =
         ClusterSettings.local("", 3, 0, firstId, false).founders().stream()
@@ -217,7 +221,7 @@ final class Site implements AdminCalls, JobHost {
             new ClusterSettings("site-" + firstId, 0, 1, false, nodes)
                 .borrowing(
                     keepers.isEmpty() ? settings.borrowedKeepers() : keepers, settings.keyShards()),
-            SEGMENT_BYTES);
+            segmentBytes);
     if (rolledBack) {
       site.rolledBack = true;
       site.gapAt = gapAt;

@@ -25,8 +25,12 @@ final class Retention {
     this.undated = undated;
   }
 
-  /** No trim goes past the last entry that is settled, or this offset. */
-  record Reach(long index, long offset) {}
+  /**
+   * No trim goes past the last entry that is settled, or this offset.
+   *
+   * @param restoredEnd events below it came from a backup, which doesn't say which were history
+   */
+  record Reach(long index, long offset, long restoredEnd) {}
 
   /** The trim that is due, if any. */
   Optional<StateChange.Trim> due(
@@ -98,13 +102,16 @@ final class Retention {
     // Held events don't count toward a limit of size, or they would push live ones out.
     long[] appended = applied.appendedBytes(files);
     long base = state.expiredOffset();
-    for (int n = 0; n < appended.length && base < state.movedOffset(); n++) {
+    for (int n = 0;
+        n < appended.length && base < Math.max(state.movedOffset(), reach.restoredEnd);
+        n++) {
       // Nor does a file that may still have what compaction has dropped.
       appended[n] = 0;
       base = Math.max(base, files.get(n).endOffset());
     }
     // Nor does a migration's history, which sealing alone may have made larger than the limit.
-    ToLongFunction<KeptEvents> counted = copy -> copy.from() < boundary ? 0 : copy.bytes();
+    ToLongFunction<KeptEvents> counted =
+        copy -> copy.from() < Math.max(boundary, reach.restoredEnd) ? 0 : copy.bytes();
     long bytes =
         LongStream.of(appended).sum() + applied.survivors().stream().mapToLong(counted).sum();
     for (KeptEvents copy : applied.survivors()) {

@@ -3,6 +3,7 @@ package io.shredlog.partitions.replica;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -123,7 +124,9 @@ final class Trimmer {
                     Math.min(
                         partition.state().stableEnd(),
                         SourceStarts.of(
-                            node.metadata().image(), stream.id(), partition.id().index()))),
+                            node.metadata().image(), stream.id(), partition.id().index())),
+                    SavedOffset.RESTORED.of(
+                        node.metadata().image(), stream.id(), partition.id().index())),
                 partition.log().spans(),
                 partition.history(),
                 agreed.getAsLong(),

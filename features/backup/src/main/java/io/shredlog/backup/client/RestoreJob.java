@@ -25,6 +25,7 @@ import io.shredlog.sealing.Policy;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
@@ -235,8 +236,9 @@ public final class RestoreJob {
             some ->
                 admin.call(
                     RestoreRoutes.ASSIGNMENTS, new RestoreRoutes.LoadAssignments(place, some)));
-    Deletions deletions = run.deletions();
-    if (deletions != null) {
+    Deletions deletions = Objects.requireNonNullElse(run.deletions(), Deletions.NONE);
+    // The same call exempts what was restored from a limit of size.
+    if (!deletions.equals(Deletions.NONE) || place.stream().info().keptBytes() > 0) {
       admin.call(RestoreRoutes.DELETIONS, new RestoreRoutes.LoadDeletions(place, deletions));
     }
     return run;

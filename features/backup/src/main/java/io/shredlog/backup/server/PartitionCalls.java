@@ -349,20 +349,23 @@ final class PartitionCalls {
     if (load.deletions().firstOffset() > partition.state().appendedEnd()) {
       throw Refusal.invalid("The first offset is past the partition's end.");
     }
-    long expired = Math.min(load.deletions().expiredTo(), partition.state().appendedEnd());
+    long end = partition.state().appendedEnd();
+    StreamInfo stream = load.place().stream().info();
+    boolean mayHaveOutgrownItsLimit = stream.policy() != null && stream.keptBytes() > 0;
     return partition
         .commands()
         .inherit(load.deletions())
         .thenCompose(
-            _ ->
-                expired <= 0
-                    ? Futures.done()
-                    : node.metadata()
-                        .update(
-                            tx ->
-                                SavedOffset.EXPIRED.raise(
-                                    tx, partition.streamId(), partition.id().index(), expired)))
+            _ -> save(SavedOffset.EXPIRED, partition, Math.min(load.deletions().expiredTo(), end)))
+        .thenCompose(_ -> save(SavedOffset.RESTORED, partition, mayHaveOutgrownItsLimit ? end : 0))
         .thenApply(_ -> Nothing.NOTHING);
+  }
+
+  private CompletableFuture<Void> save(SavedOffset kind, Partition partition, long offset) {
+    return offset <= 0
+        ? Futures.done()
+        : node.metadata()
+            .update(tx -> kind.raise(tx, partition.streamId(), partition.id().index(), offset));
   }
 
   private void requireRestoring() {
