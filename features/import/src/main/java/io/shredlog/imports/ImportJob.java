@@ -84,6 +84,10 @@ public record ImportJob(
     Topic with(String newPolicy) {
       return new Topic(name, turn, newPolicy, topicId, streamId);
     }
+
+    Topic keepingPolicyOf(Topic earlier) {
+      return policy == null && earlier.policy != null ? with(earlier.policy) : this;
+    }
   }
 
   /** Whether a topic's stream is yet to be made. */
@@ -132,6 +136,10 @@ public record ImportJob(
     return new ImportJob(clusterId, servers, credentials, orders, rate);
   }
 
+  ImportJob boundBy(Order order) {
+    return new ImportJob(clusterId, servers, credentials, wishes().boundBy(order).all(), maxRate);
+  }
+
   Orders wishes() {
     return new Orders(orders);
   }
@@ -143,6 +151,18 @@ public record ImportJob(
 
   void put(MetadataEdit tx, Topic topic) {
     tx.put(TOPICS, clusterId + "/" + topic.name, topic);
+  }
+
+  /** The policy stays, for a later topic of the same name. */
+  void putTaken(MetadataEdit tx, Topic taken) {
+    put(tx, taken.keepingPolicyOf(topic(tx, taken.name)));
+  }
+
+  /** Learns the policies that only another job of its source was given. */
+  void learnPolicies(MetadataEdit tx, ImportJob other) {
+    tx.withPrefix(TOPICS, other.clusterId + "/").stream()
+        .filter(theirs -> theirs.policy != null)
+        .forEach(theirs -> put(tx, topic(tx, theirs.name).keepingPolicyOf(theirs)));
   }
 
   /** Whether a topic of the source is to get a stream, and has none yet. */

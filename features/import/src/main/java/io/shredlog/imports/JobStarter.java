@@ -134,10 +134,13 @@ final class JobStarter {
       return Optional.empty();
     }
     List<Topic> known = jobs.all().map(job -> job.topic(image, name)).toList();
+    boolean unsealed = given.afresh() && !given.sealed();
     String policy =
         Stream.concat(
                 Stream.ofNullable(policies().get(name)),
-                known.stream().flatMap(one -> Stream.ofNullable(one.policy())))
+                known.stream()
+                    .filter(one -> !unsealed || one.turn() != Turn.TAKEN)
+                    .flatMap(one -> Stream.ofNullable(one.policy())))
             .findFirst()
             .orElse(null);
     Order wish = orders.forTopic(name).orElse(null);
@@ -243,17 +246,19 @@ final class JobStarter {
     if (present == null) {
       return;
     }
-    if (start.maxRate() != null) {
-      tx.put(ImportJob.TABLE, other.clusterId(), present.limitedTo(start.maxRate()));
-    }
+    // Either job may be the first to see a later topic, so both must know what is to become of it.
+    long rate = Objects.requireNonNullElse(start.maxRate(), present.maxRate());
+    tx.put(ImportJob.TABLE, other.clusterId(), present.boundBy(given).limitedTo(rate));
+    policies().forEach((name, policy) -> other.put(tx, other.topic(tx, name).with(policy)));
+    job.learnPolicies(tx, other);
     Set<String> begun = due.stream().map(Topic::name).collect(Collectors.toSet());
     topics.forEach(
         (name, topic) -> {
           var taken = Topic.takenByAnotherJob(name, topic.topicId().toString());
           if (resumed.contains(name) || begun.contains(name)) {
-            other.put(tx, taken);
+            other.putTaken(tx, taken);
           } else if (other.topic(tx, name).wasTaken(topic.topicId())) {
-            job.put(tx, taken);
+            job.putTaken(tx, taken);
           }
         });
   }
@@ -274,7 +279,7 @@ final class JobStarter {
       Starter.follow(tx, row, address, topic.topicId().toString(), sourceId);
     }
     Import moved = Import.require(tx, row.stream());
-    job.put(tx, Topic.takenBy(moved));
+    job.putTaken(tx, Topic.takenBy(moved));
     if (sighted) {
       Sighting.note(tx, moved, sourceId);
     }

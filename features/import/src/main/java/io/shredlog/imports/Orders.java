@@ -38,6 +38,28 @@ record Orders(List<Order> all) {
     return orders;
   }
 
+  /**
+   * These, bound by what a command for another job of the source says to seal, keep or leave out.
+   * They gain no topic by it: its options go first, where they lift no {@code !}.
+   */
+  Orders boundBy(Order given) {
+    var bound = new Orders(List.of());
+    if (given.sealed() || given.keepAll()) {
+      var options = new Order(given.match(), given.keepAll(), given.sealed(), false);
+      for (Order order : all) {
+        bound = bound.then(new Orders(List.of(options)).within(order.patterns()));
+      }
+    }
+    for (Order order : all) {
+      boolean outdated = order.afresh() && given.patterns().matches(order.match().getFirst());
+      bound = bound.then(outdated ? order.keeping(given) : order);
+    }
+    for (String out : given.patterns().excluded()) {
+      bound = bound.then(new Order(List.of(out, "!" + out), false, false, false));
+    }
+    return bound;
+  }
+
   /** Whether any command asked for a topic, though another may have left it out. */
   boolean askedFor(String topic) {
     return all.stream().anyMatch(order -> order.patterns().matches(topic));

@@ -119,7 +119,8 @@ final class Starter {
     requireMadeSo(row, stream, start.policy(), start.keepAll());
     Optional<ImportJob> job = ImportJob.of(tx, row);
     follow(tx, row, address, topicId, sourceId);
-    job.ifPresent(own -> own.put(tx, ImportJob.Topic.takenBy(Import.require(tx, start.name()))));
+    job.ifPresent(
+        own -> own.putTaken(tx, ImportJob.Topic.takenBy(Import.require(tx, start.name()))));
   }
 
   /** Refuses unless the import can be resumed, and its stream is as these options would make it. */

@@ -213,7 +213,7 @@ final class TopicTaker {
       Starter.follow(tx, row, job.addressOf(name), row.topicId(), sourceId);
     }
     Import following = Import.require(tx, name);
-    job.put(
+    job.putTaken(
         tx,
         ImportJob.of(tx, following).orElse(job).equals(job)
             ? Topic.takenBy(following)

@@ -60,4 +60,25 @@ class OrdersTest {
     assertThat(fate(ofAnotherLogin, "hr.pay")).isEqualTo(expected);
     assertThat(fate(ofAnotherLogin, "orders")).isEqualTo("none");
   }
+
+  @ParameterizedTest
+  @CsvSource({
+    "*, hr.* --policies, sealed",
+    "*, hr.* --keep-all, plain whole",
+    "*, hr.* !hr.pay, none",
+    "hr.*, shop.* !hr.pay, none",
+    "hr.pay, hr.* --policies, sealed",
+    "* --policies, hr.*, sealed",
+    "*, shop.* --policies, plain",
+    "shop.*, * --policies, none",
+    "* !hr.* ; *, hr.* --policies, none",
+    "* !hr.* ; hr.p*, shop.* --policies, plain"
+  })
+  void anotherLoginsRunBindsAJobAndGivesItNoTopic(String own, String other, String expected) {
+    Order given = parse(other).all().getFirst();
+    Orders bound = parse(own).boundBy(given);
+
+    assertThat(fate(bound, "hr.pay")).isEqualTo(expected);
+    assertThat(fate(bound.boundBy(given), "hr.pay")).isEqualTo(expected);
+  }
 }

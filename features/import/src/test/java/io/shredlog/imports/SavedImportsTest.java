@@ -47,7 +47,7 @@ class SavedImportsTest {
           Import.Groups.UNTOLD,
           null);
 
-  private static final class Tables implements MetadataEdit {
+  static final class Tables implements MetadataEdit {
     private final Map<List<Object>, Object> rows = new HashMap<>();
 
     Tables() {
