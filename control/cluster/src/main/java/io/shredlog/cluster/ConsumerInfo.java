@@ -108,6 +108,11 @@ public record ConsumerInfo(
         name, streamId, declared, reads, types, maxStallMillis, newGeneration, habits);
   }
 
+  /** The same declaration on that stream, before any cutover. */
+  public ConsumerInfo unmovedOn(StreamInfo stream) {
+    return new ConsumerInfo(name, stream.id(), declared, reads, types, maxStallMillis, 0, habits);
+  }
+
   public ConsumerInfo undeclared() {
     return new ConsumerInfo(
         name, streamId, false, reads, types, maxStallMillis, generation, habits);

@@ -275,6 +275,50 @@ class SuccessionTest {
             new OffsetRoutes.Committed("quiet", Site.STREAM, 0, 1, ""));
   }
 
+  @Test
+  void aNamesakesDeclarationsStandButOpenTheDeletedStreamToNobodyNew() {
+    var sealed =
+        new Streams.NewStream(
+            Site.STREAM, 1, StreamInfo.Contents.SEALED, Site.POLICY, 0, 0, false, Map.of());
+    makeAgain(sealed);
+    declare("archive", ConsumerInfo.Reads.OPEN);
+    declare("billing", ConsumerInfo.Reads.OPEN);
+    declare("gone", ConsumerInfo.Reads.OPEN);
+    declare("mirror", ConsumerInfo.Reads.SEALED);
+    Site heir = drill();
+    makeAgain(sealed);
+    declare("archive", ConsumerInfo.Reads.SEALED);
+    List.of("billing", "later", "mirror").forEach(name -> declare(name, ConsumerInfo.Reads.OPEN));
+    owner.world.await(BegunGroups.note(owner.node(), stream(owner, Site.STREAM), "quiet"));
+
+    heir.restoreAndTakeOver(store);
+
+    assertThat(ConsumerInfo.of(heir.rows(), stream(heir, Site.STREAM)))
+        .map(one -> one.name() + " " + one.reads())
+        .containsExactly("archive SEALED", "billing OPEN");
+    assertThat(heir.offsets).extracting(OffsetRoutes.Committed::group).contains("quiet");
+  }
+
+  @Test
+  void aSecondTakeoverStillKnowsAGroupThatBeganAtTheLatest() {
+    Site first = drill();
+    owner.world.await(BegunGroups.note(owner.node(), stream(owner, Site.STREAM), "quiet"));
+    owner.loseLogNodes();
+    first.restoreAndTakeOver(store).sleep(ofSeconds(10));
+    first.loseLogNodes();
+
+    Site second = owner.attached().restoreAndTakeOver(store);
+
+    assertThat(second.offsets).contains(new OffsetRoutes.Committed("quiet", Site.STREAM, 0, 1, ""));
+  }
+
+  private void makeAgain(Streams.NewStream stream) {
+    owner.world.await(owner.node().streams().delete(stream.name()));
+    owner.sleep(ofSeconds(2));
+    owner.call(StreamRoutes.CREATE, stream);
+    owner.sleep(ofSeconds(2));
+  }
+
   private void declare(String consumer, ConsumerInfo.Reads reads) {
     owner.call(
         ConsumerRoutes.SET,

@@ -2,6 +2,7 @@ package io.shredlog.backup.server;
 
 import io.shredlog.cluster.BegunGroups;
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Readership;
 import io.shredlog.cluster.Rows;
@@ -11,7 +12,9 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.partitions.LogBounds;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -35,7 +38,7 @@ record LaterGroups(NodeContext node, String principal) {
   static List<Seat> seatsIn(Rows old, List<StreamInfo> restored) {
     var seats = new ArrayList<Seat>();
     for (StreamInfo stream : restored) {
-      for (String group : groupsOf(old, stream)) {
+      for (String group : new TreeSet<>(groupsOf(old, stream))) {
         IntStream.range(0, stream.partitions())
             .forEach(partition -> seats.add(new Seat(group, stream, partition)));
       }
@@ -43,10 +46,22 @@ record LaterGroups(NodeContext node, String principal) {
     return seats;
   }
 
+  /** Keeps their names, for another takeover from the same backup. */
+  static void inherit(MetadataEdit tx, Rows old) {
+    for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
+      Set<String> groups = groupsOf(old, stream);
+      if (!groups.isEmpty()) {
+        tx.put(BegunGroups.TABLE, stream.id(), new BegunGroups(List.copyOf(groups)));
+      }
+    }
+  }
+
   /** Before release 0.5.0, and without the controller, only a later commit shows a group. */
   private static Set<String> groupsOf(Rows old, StreamInfo stream) {
-    var groups = new TreeSet<>(BegunGroups.of(old, stream.id()));
-    for (Readership reader : Readership.of(old, stream.id())) {
+    // Groups go by the name, which another stream may have taken.
+    String id = Objects.requireNonNullElse(old.get(StreamInfo.TABLE, stream.name()), stream).id();
+    var groups = new LinkedHashSet<>(BegunGroups.of(old, id));
+    for (Readership reader : Readership.of(old, id)) {
       ConsumerInfo consumer = old.get(ConsumerInfo.TABLE, reader.key());
       if (consumer != null && consumer.habits().start() == ConsumerInfo.Start.LATEST) {
         groups.addAll(reader.groups());

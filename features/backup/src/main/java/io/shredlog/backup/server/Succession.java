@@ -52,6 +52,7 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
     // Release 0.4.0 took an override on a drill, where no real hold could end it.
     tx.all(StreamInfo.TABLE).forEach(stream -> HoldStamp.forgetOverride(tx, stream.id()));
     tx.all(StreamInfo.TABLE).forEach(stream -> replaceDeclarations(tx, from.old(), stream));
+    LaterGroups.inherit(tx, from.old());
     List<String> plaintextAgain =
         tx.all(StreamInfo.TABLE).stream()
             .filter(stream -> became(StreamInfo.Contents.NO_PERSONAL_DATA, stream, from.old()))
@@ -62,19 +63,37 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
     return succession;
   }
 
-  /** A stream that has been deleted since keeps the backup's. */
+  /**
+   * Clients go by the name, so a namesake's count too. A stream that has only been deleted keeps the
+   * backup's.
+   */
   private static void replaceDeclarations(MetadataEdit tx, Rows old, StreamInfo stream) {
     StreamInfo last = old.get(StreamInfo.TABLE, stream.name());
-    if (last == null || !last.id().equals(stream.id())) {
+    if (last == null) {
       return;
     }
-    ConsumerInfo.of(tx, stream).stream()
-        .filter(saved -> old.get(ConsumerInfo.TABLE, saved.key()) == null)
-        .forEach(removed -> Recipients.remove(tx, stream, removed));
-    for (ConsumerInfo consumer : ConsumerInfo.of(old, stream)) {
-      Recipients.redeclare(tx, stream, consumer.movedTo(0));
-      tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.movedTo(0));
+    var standing = new TreeMap<String, ConsumerInfo>();
+    for (ConsumerInfo consumer : ConsumerInfo.of(old, last)) {
+      ConsumerInfo here = consumer.unmovedOn(stream);
+      if (last.id().equals(stream.id()) || !opensMore(tx, stream, here)) {
+        standing.put(here.key(), here);
+      }
     }
+    ConsumerInfo.of(tx, stream).stream()
+        .filter(saved -> !standing.containsKey(saved.key()))
+        .forEach(removed -> Recipients.remove(tx, stream, removed));
+    for (ConsumerInfo consumer : standing.values()) {
+      Recipients.redeclare(tx, stream, consumer);
+      tx.put(ConsumerInfo.TABLE, consumer.key(), consumer);
+    }
+  }
+
+  /** Whether the consumer would get opened values of a stream that it was not declared open on. */
+  private static boolean opensMore(Rows rows, StreamInfo stream, ConsumerInfo consumer) {
+    ConsumerInfo saved = rows.get(ConsumerInfo.TABLE, consumer.key());
+    return stream.policy() != null
+        && consumer.reads() == ConsumerInfo.Reads.OPEN
+        && !(saved != null && saved.declared() && saved.reads() == ConsumerInfo.Reads.OPEN);
   }
 
   /** Whether those are the rows of a drill that has yet to get the old cluster's. */
