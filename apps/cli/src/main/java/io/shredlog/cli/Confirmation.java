@@ -10,8 +10,17 @@ public final class Confirmation {
   private boolean yes;
 
   /** Asks before something irreversible, unless told not to. Refuses if nobody can be asked. */
-  @SuppressWarnings("SystemConsoleNull") // From JDK 25 it is null again without a terminal.
   public void require(String consequence) {
+    require(consequence, "Nothing was changed.");
+  }
+
+  /**
+   * The same, once the command has changed something.
+   *
+   * @param ifDeclined how things then stand, and how to go on
+   */
+  @SuppressWarnings("SystemConsoleNull") // From JDK 25 it is null again without a terminal.
+  public void require(String consequence, String ifDeclined) {
     if (yes) {
       return;
     }
@@ -21,7 +30,7 @@ public final class Confirmation {
     }
     String answer = console.readLine("%s Type yes to go ahead: ", Text.printable(consequence));
     if (answer == null || !answer.strip().equalsIgnoreCase("yes")) {
-      throw Refusal.invalid("Nothing was changed.");
+      throw Refusal.invalid(ifDeclined);
     }
   }
 }

@@ -89,7 +89,8 @@ public final class KeyShardRecoverCommand extends ClusterCommand {
     say(backup == null ? "No backup was loaded." : "Loaded the keys of backup " + backup + ".");
     say(NewestKeys.describe(job.unaccounted()));
     confirmation.require(
-        "These slots will be destroyed. Any key in them, and the values that it seals, can never be recovered. Until then these shards make no keys.");
+        "These slots will be destroyed. Any key in them, and the values that it seals, can never be recovered. Until then these shards make no keys.",
+        "No slots were destroyed. The recovery has begun, and these shards make no keys until you run it again and finish it.");
     print(
         new Recovered(damage.shards(), backup, job.complete()),
         () ->

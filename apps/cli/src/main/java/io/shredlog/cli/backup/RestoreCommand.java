@@ -218,7 +218,8 @@ abstract class RestoreCommand extends ClusterCommand {
     }
     say(NewestKeys.describe(lost));
     confirmation.require(
-        "These slots will be destroyed. Any key in them, and the lost events that it seals, can never be recovered.");
+        "These slots will be destroyed. Any key in them, and the lost events that it seals, can never be recovered.",
+        "No slots were destroyed. The old cluster is fenced for ever, and this one takes no appends until you run the takeover again and finish it.");
     return job.complete();
   }
 

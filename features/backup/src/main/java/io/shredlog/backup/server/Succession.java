@@ -64,8 +64,8 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
   }
 
   /**
-   * Clients go by the name, so a namesake's count too. A stream that has only been deleted keeps the
-   * backup's.
+   * Clients go by the name, so a namesake's count too. A stream that has only been deleted keeps
+   * the backup's.
    */
   private static void replaceDeclarations(MetadataEdit tx, Rows old, StreamInfo stream) {
     StreamInfo last = old.get(StreamInfo.TABLE, stream.name());

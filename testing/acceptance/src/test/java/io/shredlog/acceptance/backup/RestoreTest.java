@@ -12,6 +12,7 @@ import io.shredlog.benchmark.operator.Shredlog;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
@@ -63,6 +64,10 @@ class RestoreTest {
       try (var heir = old.restore(backup)) {
         assertThat(heir.shredlog().attempt("backup", "restore", backup, "--takeover").err())
             .contains("--yes");
+        Shredlog wavering = typing(heir.shredlog(), "yes\nno\n");
+        assertThat(wavering.attempt("backup", "restore", backup, "--takeover").text())
+            .contains("The old cluster is fenced for ever")
+            .doesNotContain("Nothing was changed");
         heir.shredlog().run("backup", "restore", backup, "--takeover", "--yes");
 
         Diary restored = new Diary(heir.bootstrap()).write("ada", "dan");
@@ -189,5 +194,11 @@ class RestoreTest {
   private static void assertRefused(Shredlog.Result result, String cause) {
     assertThat(result.exitCode()).isNotZero();
     assertThat(result.err()).contains(cause).doesNotContain("\tat ");
+  }
+
+  /** The command on a terminal, at which those lines are typed. */
+  private static Shredlog typing(Shredlog shredlog, String lines) {
+    String terminal = "python3 -c 'import pty, sys; pty.spawn(sys.argv[1:])' \"$@\"";
+    return shredlog.behind(List.of("sh", "-c", "printf %s \"$0\" | " + terminal, lines));
   }
 }
