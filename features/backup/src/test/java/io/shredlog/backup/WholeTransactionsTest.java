@@ -56,6 +56,7 @@ class WholeTransactionsTest {
     private final Caller caller;
     private Transactions coordinator;
     private ProducerEpoch epoch;
+    private boolean hasAborted;
     private final Map<PartitionId, Integer> sent = new HashMap<>();
 
     Writer(Site site) {
@@ -108,11 +109,13 @@ class WholeTransactionsTest {
           () -> site.world.await(appender.append(List.of(batch), true)).getFirst().outcome();
       // After an abort, a batch counts only once it has come twice.
       Outcome first = send.get();
-      assertThat(first == Outcome.TRY_AGAIN ? send.get() : first).isEqualTo(Outcome.OK);
+      assertThat(hasAborted && first == Outcome.TRY_AGAIN ? send.get() : first)
+          .isEqualTo(Outcome.OK);
       return this;
     }
 
     Writer end(boolean commit) {
+      hasAborted |= !commit;
       assertThat(site.world.await(coordinator.end(id, epoch, commit, caller)))
           .isEqualTo(Verdict.OK);
       return this;
