@@ -12,4 +12,4 @@
 
 **Cost.** Such a table takes no amendment before that migration. A row that has come back can't be told from a live one, and goes when its own day expires.
 
-**Expected to fail.** `AnonymousRowsTest` sees the alarm on an existing table, and the row come back. It also shows a fault of the fix: each pass checks the same rule, so none runs on such a table, though the alarm advises one.
+**Expected to fail.** `AnonymousRowsTest` sees the alarm on an existing table, and the row come back. It also caught a fault of the first fix: each pass checked the whole rule, so none ran on such a table. A pass now leaves the new clause out.

@@ -186,6 +186,11 @@ public final class Policy {
     KeyRule.check(compiled);
   }
 
+  /** Refuses a policy under which a table that has it already must not be compacted. */
+  public void requireFitForPasses() {
+    KeyRule.checkOwners(compiled);
+  }
+
   /** The oldest release that can read it, of those that this build runs beside. */
   public Release firstRelease() {
     boolean shortensKeys =

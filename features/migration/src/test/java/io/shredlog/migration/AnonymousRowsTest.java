@@ -38,7 +38,6 @@ class AnonymousRowsTest {
   }
 
   @Test
-  @KnownBug("folds-4")
   void thePassThatTheAlarmAdvisesDropsTheDeletedValue() {
     table.beginPass();
     table.sleep(30);

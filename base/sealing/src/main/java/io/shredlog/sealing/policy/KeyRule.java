@@ -22,6 +22,18 @@ public final class KeyRule {
 
   /** Throws an invalid refusal that says what to change. */
   public static void check(CompiledPolicy policy) {
+    checkOwners(policy);
+    for (Entity entity : policy.entities()) {
+      if (entity.anonymousFor() != null && sealsKeys(policy)) {
+        throw refusal(
+            "the record key is sealed and '%s' takes anonymous events, so a tombstone could expire before the value that it deleted. List `key` as clear in every entity, or drop `anonymous` and give every key an id."
+                .formatted(entity.name()));
+      }
+    }
+  }
+
+  /** The part of the rule without which a pass would do harm. */
+  public static void checkOwners(CompiledPolicy policy) {
     if (!sealsKeys(policy)) {
       return;
     }
@@ -38,11 +50,6 @@ public final class KeyRule {
                 .formatted(first.name()));
       }
       requireOneOwner(entity);
-      if (entity.anonymousFor() != null) {
-        throw refusal(
-            "the record key is sealed and '%s' takes anonymous events, so a tombstone could expire before the value that it deleted. List `key` as clear in every entity, or drop `anonymous` and give every key an id."
-                .formatted(entity.name()));
-      }
       if (!entity.roles().getFirst().equals(first.roles().getFirst())
           || !isAlike(entity.key(), first.key())) {
         throw refusal(

@@ -306,7 +306,7 @@ final class Compactor {
   /** A node of release 0.3.0 may have stored the setting, with none of its checks. */
   private static void requireFitPolicy(StreamInfo stream) {
     if (stream.policy() != null) {
-      Policy.parse(stream.policy()).requireCompactable();
+      Policy.parse(stream.policy()).requireFitForPasses();
     }
   }
 

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 /** What a node that hears no other tells a user whose removal it has missed. */
 class OutOfTouchTest {
   private static AdminHttp connect(LocalCluster cluster) throws Exception {
-    return new AdminHttp(cluster, AdminHttp.trusting(cluster.folder().resolve("config/authority.pem")));
+    return new AdminHttp(
+        cluster, AdminHttp.trusting(cluster.folder().resolve("config/authority.pem")));
   }
 
   @Test
