@@ -158,7 +158,9 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Checks of the promises before 0.3.0](checks-before-0.3.0.md)
 - [One queue of tests](one-queue-of-tests.md)
 - [Showing that a simulation reaches what matters](reaching-the-traps.md)
+- [Tests that were replaced before 0.5.0](tests-replaced-before-0.5.0.md)
 - [The earlier bugs' reproducers, before 0.4.0](reproducers-before-0.4.0.md)
+- [The leads before 0.5.0](leads-before-0.5.0.md)
 - [The recorded history before 0.4.0](checks-before-0.4.0.md)
 - [The simulator's seeds before 0.4.0](seeds-before-0.4.0.md)
 - [Two false alarms in the fault tests](two-false-alarms-in-the-fault-tests.md)

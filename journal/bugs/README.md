@@ -23,9 +23,15 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## backup
 
+- [admitted-13: a backup failed if a migration began during it](backup/admitted-13-backup-overtaken.md)
 - [amend-1, amend-8: a backup after an amendment lost what the amendment meant for earlier events](backup/amend-1-backup-after-amendment.md)
 - [amend-8: a restored cluster's filter missed the events of an amended type](backup/amend-8-restored-types.md)
 - [amend-9: a takeover forgot assignments](backup/amend-9-takeover-forgets-assignments.md)
+- [annals-3: the manual didn't say that any second migration outdates backups](backup/annals-3-same-policy-outdates-backups.md)
+- [buckets-2: a takeover put declarations back](backup/buckets-2-declarations-put-back.md)
+- [buckets-3: a damaged newest backup stopped a takeover from a sound one](backup/buckets-3-damaged-newest-backup.md)
+- [buckets-5: a `--start latest` group that began after the backup skipped new events](backup/buckets-5-later-group-skips.md)
+- [buckets-10: a backup to a misspelt S3 URL was complete, and replaced the last real one](backup/buckets-10-misspelt-destination.md)
 - [crates-1: a takeover forgot a policy that was attached while the keepers were away](backup/crates-1-policy-lost-in-a-takeover.md)
 - [crates-3: after an amendment, a restore served an erased person's assigned event](backup/crates-3-assignment-and-amendment.md)
 - [crates-5: after a takeover, expired events stayed when their hold was released](backup/crates-5-expired-events-after-a-takeover.md)
@@ -50,6 +56,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [hunch-151: a backup that was newer than a takeover's passed for sound without a search](backup/hunch-151-newer-backup-passed-unsearched.md)
 - [hunch-170: a stream that was made again as sealed came back as plaintext](backup/hunch-170-remade-stream-came-back-as-plaintext.md)
 - [hunch-171: a resumed import could miss an assignment that a takeover was repeating](backup/hunch-171-import-beside-a-repeated-assignment.md)
+- [ladders-2: 0.3.0's command backed up half of a transaction](backup/ladders-2-old-command-tears-a-transaction.md)
 - [lead-12: a takeover gave a deleted stream another's policy, and someone was falsely `erased`](backup/lead-12-namesakes-policy-gave-a-false-erased.md)
 - [lead-13: a second restore said that a drill held plaintext, and erasures waited for it, when neither was so](backup/lead-13-second-restore-said-plaintext.md)
 - [leads-4: a later backup shared chunks that no longer matched the log](backup/leads-4-dropped-events-return.md)
@@ -62,7 +69,13 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [operator-1: a backup from before an amendment kept an erased person readable](backup/operator-1-backup-before-amendment.md)
 - [operator-2: a takeover on a drill lacked the stream that the drill had skipped](backup/operator-2-takeover-lacks-skipped-stream.md)
 - [operator-4: a group that was tried out on a drill skipped events after the takeover](backup/operator-4-rehearsal-offsets.md)
+- [orphans-1: a takeover left the secrets of the old cluster's assigned events alive](backup/orphans-1-assigned-events-secrets.md)
+- [pacts-6: a backup had half of a transaction that wrote to a new partition](backup/pacts-6-transaction-on-a-new-partition.md)
 - [promises-5: retention on one stream failed every backup](backup/promises-5-retention-fails-backup.md)
+- [proofs-3: a takeover forgot the source of a later import](backup/proofs-3-later-source-forgotten.md)
+- [proofs-4: an override on a drill outlasted a later hold](backup/proofs-4-override-on-a-drill.md)
+- [proofs-5: a stream that was made on a drill took its namesake's writes](backup/proofs-5-stream-made-on-a-drill.md)
+- [proofs-6: a drill's user kept its rights after the takeover](backup/proofs-6-trial-users.md)
 - [registry-3: incremental backups lost events that were assigned out of quarantine](backup/registry-3-shared-chunks.md)
 - [registry-4: a later backup shared chunks that no longer matched the log](backup/registry-4-amended-history.md)
 - [registry-6: a restore that was run again with `--skip-stream` hid a plaintext drill](backup/registry-6-rerun-hides-drill.md)
@@ -85,13 +98,24 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [rescue-14: a takeover brought back a retention that had been lifted, and deleted what it had restored](backup/rescue-14-lifted-retention.md)
 - [rows-3: a backup from before the policy served an erased person's assigned event](backup/rows-3-assignment-since-plaintext-backup.md)
 - [rows-4: a takeover forgot a retention that was lengthened while the keepers were away](backup/rows-4-retention-not-noted.md)
+- [safes-1 and seals-4: a backup kept anonymous events past their expiry](backup/safes-1-anonymous-events-outlive-their-day.md)
+- [safes-3: a takeover forgot a promoted import](backup/safes-3-promoted-import-forgotten.md)
+- [safes-5: a takeover forgot a longer compaction lag](backup/safes-5-longer-lag-forgotten.md)
+- [safes-7: a rule that was tried on a drill overrode the real one](backup/safes-7-trial-rule.md)
+- [safes-8: a takeover forgot `--no-personal-data`](backup/safes-8-classification-forgotten.md)
+- [safes-11: running a takeover again undid `auth remove`](backup/safes-11-repeat-undoes-a-removal.md)
 - [shelves-2: after a takeover, nothing but a write-off ended the wait for guessed keys or kept records](backup/shelves-2-copies-renamed-by-a-takeover.md)
 - [shelves-5: a backup with guessed keys passed for sound](backup/shelves-5-backup-with-guessed-keys.md)
 - [sparks-1: a drill that had taken a namesake's policy could not take over](backup/sparks-1-drill-with-a-namesakes-policy-could-not-take-over.md)
+- [stewards-1: a takeover brought purged plaintext back as `no-personal-data`](backup/stewards-1-purged-plaintext-comes-back.md)
+- [stewards-2: a takeover forgets a later `--start latest` group (partly open)](backup/stewards-2-later-group-forgotten.md)
+- [stewards-4: a takeover put back a deleted stream's declarations](backup/stewards-4-deleted-streams-declarations.md)
+- [stewards-5: a declined takeover said that nothing was changed](backup/stewards-5-nothing-was-changed.md)
 - [storm-22: a clock that was ahead made an earlier release's backup pass for sound](backup/storm-22-backup-dated-by-a-wrong-clock.md)
-- [storm-32: a takeover was refused at its end (open)](backup/storm-32-takeover-refused-its-own-end.md)
+- [storm-32: a takeover was refused at its end](backup/storm-32-takeover-refused-its-own-end.md)
 - [stress-1: one large batch made a backup that could never be restored](backup/stress-1-large-chunk.md)
 - [stress-2: a backup with 300,000 committed offsets could never be restored](backup/stress-2-many-offsets.md)
+- [tellers-2: after a takeover, `retention.bytes` deleted most of a migrated stream](backup/tellers-2-restored-history-over-its-size.md)
 - [tools-2: a drill that was cut off from the keepers served an erased person](backup/tools-2-drill-cut-off.md)
 - [tools-3: `person export` on an outdated drill showed an erased person's values](backup/tools-3-export-on-outdated-drill.md)
 - [tools-4: after a second policy, a drill could never serve or take over again](backup/tools-4-drill-second-policy.md)
@@ -112,6 +136,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [history-6: a list with a stray quotation mark was taken](cli/history-6-stray-quote.md)
 - [hunch-73: `cluster init` accepted one zone if the first node was on loopback](cli/hunch-73-first-node-on-loopback.md)
 - [hunch-200: the manual's inventory could not hold its 45 million people](cli/hunch-200-example-inventory-too-small.md)
+- [ladders-4: a node of 0.3.0 took `--compact` unchecked](cli/ladders-4-compact-through-an-old-node.md)
+- [ladders-6: 0.3.0's command wrote receipts that don't verify](cli/ladders-6-old-command-spoils-receipts.md)
+- [ladders-7: `migrate run --again` was refused without a file](cli/ladders-7-again-needs-a-file.md)
 - [ledger-5: a stray comma that emptied the id left a person unerased](cli/ledger-5-shifted-empty-cell.md)
 - [Lists made by hand, and a no-break space in a policy](cli/hand-made-lists.md)
 - [oath-1, lead-15: `backup create` failed if the profile's first node had just been cut off](cli/oath-1-backup-through-a-cut-off-node.md)
@@ -132,6 +159,11 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [access-10: a new user inherited a removed one's declaration](cluster/access-10-inherited-declaration.md)
 - [access-11: refused logins left no trace](cluster/access-11-unexplained-logins.md)
 - [Background work failed in silence, and two alarms did not last as long as their cause](cluster/silent-loops-and-short-alarms.md)
+- [buckets-1: until `keeper adopt`, a node that was cut off went by old metadata for ever](cluster/buckets-1-no-lease-before-adoption.md)
+- [buckets-4: after a takeover, an older keeper was not shut out](cluster/buckets-4-older-keeper-after-a-takeover.md)
+- [buckets-6: a keeper that the heir couldn't reach kept the lead](cluster/buckets-6-unreachable-keeper-kept-the-lead.md)
+- [buckets-7: dead controllers still witnessed the keepers' disks](cluster/buckets-7-dead-controllers-as-witnesses.md)
+- [buckets-12: after a takeover, an emptied keeper never rejoined](cluster/buckets-12-emptied-keeper-never-rejoined.md)
 - [clocks-3: on a secure cluster, a power cut that cost one zone could not be recovered from](cluster/clocks-3-no-vouching-without-a-lease.md)
 - [clocks-5: a node that was paused just after a cut never noticed](cluster/clocks-5-pause-just-after-a-cut.md)
 - [console-8: `erasure-blocked` vanished for some seconds after the controller had been away](cluster/console-8-alarm-gone-after-election.md)
@@ -169,6 +201,11 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [leads-6: images from before an upgrade undid the switch](cluster/leads-6-images-from-before-an-upgrade.md)
 - [leads-9: after a restore, whoever had lost a right was shut out](cluster/leads-9-locked-out-after-a-restore.md)
 - [ledger-6: just after a cut, `stream delete` didn't wait for the cut-off nodes](cluster/ledger-6-just-cut-off.md)
+- [lenders-1: a new stream silently got one replica](cluster/lenders-1-one-replica.md)
+- [lenders-2: drained founders on new disks founded a second controller](cluster/lenders-2-second-controller.md)
+- [lenders-4: during a backfill, replicas that were doubled up in a zone weren't spread again](cluster/lenders-4-zones-during-a-backfill.md)
+- [lenders-5: a zone that is lost while a replica moves inside it leaves the group with no leader (open)](cluster/lenders-5-zone-lost-during-a-move.md)
+- [lenders-6: `node remove` took a zone's last node without a word](cluster/lenders-6-last-node-of-a-zone.md)
 - [moves-1: a reordered file let an authority name every user](cluster/moves-1-a-reordered-file-widened-an-authority.md)
 - [operations-1: after a restore, the keepers deleted the ledger](cluster/operations-1-keepers-delete-the-ledger.md)
 - [operations-2: a `sealed` consumer's archive kept an erased person readable](cluster/operations-2-former-recipients.md)
@@ -182,6 +219,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [rows-7: with controllers on machines of their own, `import-stopped` ended when a node restarted](cluster/rows-7-import-alarm-with-dedicated-controllers.md)
 - [rows-9: with every replica of a shard of the consumer groups lost, its groups and all backups were stuck](cluster/rows-9-shard-of-groups-lost.md)
 - [rows-10: nobody could run `cluster recover` if the survivor had missed a reset of the only administrator](cluster/rows-10-reset-administrator-locked-out.md)
+- [shifts-2: the cluster was `healthy` for a moment after a keeper started on an empty disk](cluster/shifts-2-healthy-before-any-replica-opened.md)
+- [stewards-3: `node remove` took a zone's last running node if the zone also had a dead one](cluster/stewards-3-dead-zone-mate.md)
 - [storage-1: after a restore, the keepers kept the lost metadata](cluster/storage-1-versions-used-twice.md)
 - [storage-4: a node started on a peer's folder, or another cluster's](cluster/storage-4-foreign-folder.md)
 - [storage-5: a node could host the controller only once in each run](cluster/storage-5-controller-only-once.md)
@@ -203,8 +242,28 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [vigil-2: a leader that woke from a paused machine wrote plaintext after `migrate writers`](cluster/vigil-2-woken-leader-writes-plaintext.md)
 - [vigil-3: a coordinator that woke from a paused machine gave out an old committed offset](cluster/vigil-3-woken-coordinator.md)
 - [vigil-5: nodes that were restored from images, and started before the keepers, served removed users](cluster/vigil-5-restored-before-the-keepers.md)
+- [wards-1: one zone's clocks destroyed kept values and live events](cluster/wards-1-one-zone-decided-the-time.md)
+- [wards-2: with two nodes down, two wrong clocks of seven expired events](cluster/wards-2-silent-clocks-lost-their-votes.md)
+- [wards-3: one wrong clock kept a replaced password working, or refused it early](cluster/wards-3-overlap-by-one-clock.md)
+- [wards-5: the audit trail left out transactional ids, purposes and dates](cluster/wards-5-audit-lacked-new-members.md)
+- [wards-6: `grant describe,monitor --group` let a user delete the groups](cluster/wards-6-monitoring-user-could-delete-groups.md)
+- [wards-9: a password in an issuer's URL stayed in the audit trail](cluster/wards-9-login-in-an-issuers-url.md)
 - [watches-1: a paused node served erased people if the other servers had stopped meanwhile](cluster/watches-1-own-zone-vouched.md)
 - [watches-4: on a full disk, `disk-unvouched` blamed nodes that were not down](cluster/watches-4-unvouched-on-a-full-disk.md)
+
+## compaction
+
+- [folds-1: a pass dropped a tombstone and kept its row](compaction/folds-1-a-pass-dropped-a-tombstone-and-kept-its-row.md)
+- [folds-2: each leader began the greatest lag afresh](compaction/folds-2-each-leader-began-the-greatest-lag-afresh.md)
+- [folds-3: an interrupted pass dropped a value and its tombstone together](compaction/folds-3-an-interrupted-pass-dropped-a-value-and-its-tombstone-together.md)
+- [folds-4: an anonymous tombstone expired before its value](compaction/folds-4-an-anonymous-tombstone-expired-before-its-value.md)
+- [folds-5: kafkajs's retry failed once a pass had covered its batch](compaction/folds-5-kafkajss-retry-failed-once-a-pass-had-covered-its-batch.md)
+- [folds-6: a partly withheld key replaced another row](compaction/folds-6-a-partly-withheld-key-replaced-another-row.md)
+- [proofs-8: a pass that had begun ignored a raised least lag](compaction/proofs-8-a-pass-that-had-begun-ignored-a-raised-least-lag.md)
+- [proofs-10: a further hold didn't end a running pass's override](compaction/proofs-10-a-further-hold-didnt-end-a-running-passs-override.md)
+- [proofs-13: no pass followed a hold's release](compaction/proofs-13-no-pass-followed-a-holds-release.md)
+- [proofs-14: a pass dropped the deletion of a held person's row](compaction/proofs-14-a-pass-dropped-the-deletion-of-a-held-persons-row.md)
+- [tellers-1: a later round dropped a held row's deletion](compaction/tellers-1-a-later-round-dropped-a-held-rows-deletion.md)
 
 ## console
 
@@ -213,6 +272,14 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [console-5: the console said that erasures go on while none could finish](console/console-5-erasures-go-on.md)
 - [console-6: a search for an id showed a stranger's request](console/console-6-match-by-reference.md)
 - [console-7: smaller gaps in the console](console/console-7-smaller-gaps.md)
+- [panels-1: a hold on someone erased in part wasn't shown](console/panels-1-hold-on-what-is-kept.md)
+- [panels-2: a held request for a purpose was shown as never made](console/panels-2-held-purpose-not-shown.md)
+- [panels-3: the size of plaintext included the sealed copy](console/panels-3-sealed-copy-counted-as-plaintext.md)
+- [panels-4: a migration counted offsets as events](console/panels-4-offsets-called-events.md)
+- [panels-6: "Waits for" left out a finding that held the erasure up](console/panels-6-finding-not-among-the-waits.md)
+- [panels-8: the time left ran out early under a low limit](console/panels-8-time-left-ran-out-early.md)
+- [panels-9: someone with only a purpose erased had no row or receipt](console/panels-9-no-row-for-a-purpose.md)
+- [panels-10: someone wholly erased in a list got two answers](console/panels-10-two-answers-for-one-person.md)
 - [screens-3: a search for a held person showed only a stranger's `erased`](console/screens-3-held-request-not-shown.md)
 - [screens-4: the console did not say which streams hold plaintext](console/screens-4-plaintext-not-shown.md)
 - [screens-5: under a low limit, the time left was unknown half of the time](console/screens-5-time-left-under-a-limit.md)
@@ -220,13 +287,20 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## erasure
 
+- [admitted-4: a keep was dated by a time that its node had just doubted](erasure/admitted-4-keep-dated-by-a-doubted-time.md)
 - [apps-6: a purging consumer missed the first erasures, and confirmed them](erasure/apps-6-first-notices.md)
 - [checks-2: an upgraded node asked old keepers about a state that they lack](erasure/checks-2-a-state-that-old-keepers-lack.md)
-- [checks-3: people may be called erased just after an old image returns (open)](erasure/checks-3-erased-beside-an-old-image.md)
+- [checks-3 and annals-1: people were called erased while a node ran on an old image](erasure/checks-3-erased-beside-an-old-image.md)
 - [defaults-4: `POST /v1/erase` skipped the search for other forms](erasure/defaults-4-other-forms-over-http.md)
 - [drifts-2: with one log node, a slow clock still destroyed erasure notices just after a start](erasure/drifts-2-one-log-node-and-a-slow-clock.md)
 - [embers-3: just after a cut, one slow clock had erased people's ids expire at once](erasure/embers-3-notice-dated-by-a-slow-clock.md)
 - [embers-4: one keeper's slow clock had erasure notices deleted as they were written](erasure/embers-4-notice-stamped-by-a-slow-keeper.md)
+- [ends-1: no other form of an id was found where case is ignored](erasure/ends-1-no-forms-where-case-is-ignored.md)
+- [ends-2: an erasure destroyed values that an amendment had given to a kept purpose](erasure/ends-2-amended-values-lost-their-keep.md)
+- [ends-3: a receipt confirmed a purge by a consumer that was never told whose it was](erasure/ends-3-late-consumer-confirmed.md)
+- [ends-4: erasing one purpose during a migration took a living person's other values](erasure/ends-4-withdrawal-took-moving-values.md)
+- [ends-6: a receipt said that no event matched people whose values all had a purpose](erasure/ends-6-events-matched-missed-purposes.md)
+- [ends-9: a spelling with no invoices took the key id that another kept](erasure/ends-9-shared-id-taken-for-unused.md)
 - [erasure-1: `erase` answered `erased` for a person who was released at that moment](erasure/erasure-1-answer-of-one-moment.md)
 - [erasure-4: a request that was answered 503 erased people](erasure/erasure-4-refused-after-commit.md)
 - [erasure-9: a hold or an erasure missed an id with a compatibility ideograph](erasure/erasure-9-compatibility-ideograph.md)
@@ -246,7 +320,19 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [registry-22: `erasures-unread` ended with a change of leader](erasure/registry-22-unread-alarm.md)
 - [registry-23: no alarm said that erasures waited for a migration's next step](erasure/registry-23-waiting-for-a-step.md)
 - [registry-24: `erase` accepted nothing while a key shard was stopped](erasure/registry-24-stopped-key-shard.md)
+- [safes-6: an erasure destroyed kept values in every backup](erasure/safes-6-kept-values-lost-in-backups.md)
+- [safes-9: an erasure on restored images destroyed kept values](erasure/safes-9-kept-values-lost-on-restored-images.md)
 - [screens-6, screens-7: what an erasure waits for was wrong, or buried](erasure/screens-6-what-an-erasure-waits-for.md)
+- [trials-1: including another form of someone held destroyed it at once](erasure/trials-1-other-form-of-someone-held.md)
+- [trials-2: an old image's deleted stream held up no erasure](erasure/trials-2-old-image-of-a-deleted-stream.md)
+- [trials-3: withdrawing a purpose that was being folded into the person destroyed her own values](erasure/trials-3-purpose-folded-into-the-person.md)
+- [trials-5: `person export` left out an id's other forms, and didn't say so](erasure/trials-5-export-silent-on-other-forms.md)
+- [trials-6: a final receipt counted a key twice where case is ignored](erasure/trials-6-key-counted-twice.md)
+- [trials-7: the end of one keep destroyed values that were moving to another](erasure/trials-7-end-of-a-keep-took-moving-values.md)
+- [trials-8: kept values went on another spelling's earlier date](erasure/trials-8-another-spellings-date.md)
+- [trials-12: nothing was kept of someone whose invoice was under a written-off quarantine key](erasure/trials-12-written-off-quarantine-counted-as-sealed.md)
+- [trials-13: a consumer that rebuilt its copy with kept values was later confirmed](erasure/trials-13-rebuilt-consumer-confirmed.md)
+- [wards-7: one keeper's clock silenced `erasure-delayed`](erasure/wards-7-future-date-silenced-alarms.md)
 
 ## import
 
@@ -275,7 +361,19 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [feeds-8: after promotion, a group with a member here was no longer followed](import/feeds-8-group-with-members-not-followed.md)
 - [feeds-9: a position that was deleted at the source stayed here](import/feeds-9-deleted-position-stays.md)
 - [feeds-11: an import with a policy stopped for good on small Protobuf events](import/feeds-11-import-batch-too-large-sealed.md)
-- [final-6: an imported grant allows what the source denied (open)](import/final-6-grants-imply-what-was-denied.md)
+- [ferries-1: `import-finish` asked the wrong one of two sources with one id](import/ferries-1-twin-sources.md)
+- [ferries-2: a later topic with a deleted one's name was left behind](import/ferries-2-remade-topic.md)
+- [ferries-3: a `!` in a later run left nothing out](import/ferries-3-later-exclusion.md)
+- [ferries-4: a share group was stranded unseen](import/ferries-4-share-group.md)
+- [ferries-5: a Streams job that moved while the import lagged lost state](import/ferries-5-end-of-a-lagging-copy.md)
+- [ferries-6: a topic that was imported twice still held up erasures](import/ferries-6-imported-twice.md)
+- [ferries-7: a new partition's first events were skipped](import/ferries-7-new-partition-trimmed.md)
+- [ferries-8: `--acls` listed only ten ACLs for each reason](import/ferries-8-ten-acls.md)
+- [ferries-9: the plan passed though promotion would be refused](import/ferries-9-plan-missed-doubts.md)
+- [ferries-10: resuming a stream by name took it out of its job](import/ferries-10-resumed-by-name.md)
+- [ferries-11: the advice about compaction left a table that lost its rows](import/ferries-11-compact-kept-retention.md)
+- [ferries-12: `--acls` gave back a revoked grant](import/ferries-12-revoked-grant-came-back.md)
+- [final-6: an imported grant allowed what the source denied](import/final-6-grants-imply-what-was-denied.md)
 - [frames-2: with the controller away, a group that moved to an import read nothing](import/frames-2-import-waited-for-the-controller.md)
 - [frames-3: one look by a tool kept a position that the source had deleted](import/frames-3-look-kept-a-position.md)
 - [frames-5: refused promotions raised a false `import-stalled`](import/frames-5-refused-promotions.md)
@@ -284,13 +382,23 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [hunch-74: an import told its operator to amend the policy for an event that was too large](import/hunch-74-advice-for-a-huge-event.md)
 - [hunch-76: `source-written` named events that had been copied](import/hunch-76-write-during-promotion.md)
 - [hunch-190: `stream promote --source-lost` guessed where a partition with no leader ended](import/hunch-190-promotion-of-a-silent-partition.md)
+- [hurry-1: a group that was deleted just after its first commit got the source's old position back](import/hurry-1-deleted-group-follows-the-source.md)
+- [ladders-5: a sound import stopped for good at the upgrade](import/ladders-5-doubt-taken-for-proof.md)
 - [lead-25: a promotion was refused soon after a restart](import/lead-25-promotion-after-a-restart.md)
 - [migration-3: promotion accepted an import that had lost its events](import/migration-3-promoted-after-recovery.md)
 - [migration-8: an erasure stopped an import with a false mismatch](import/migration-8-erasure-in-flight.md)
 - [migration-14: an import changed a header name that was not UTF-8](import/migration-14-header-names.md)
+- [movers-2: a repeat without `--policies` copied held-back topics in plaintext](import/movers-2-repeat-dropped-policies.md)
+- [movers-6: a second team's login stalled the first team's import](import/movers-6-second-login.md)
 - [moves-2: a consumer that moved by the manual was refused](import/moves-2-a-moved-consumer-was-refused.md)
 - [pipes-1: after a second import, a Sarama group skipped the first events of an empty partition](import/pipes-1-empty-partition-of-a-second-import.md)
 - [pipes-4: a group that had moved to an import still lost its position](import/pipes-4-joined-by-a-pattern.md)
+- [porters-1: a remade topic lost its policy](import/porters-1-a-remade-topic-lost-its-policy.md)
+- [porters-2: a team's `!` and `--policies` didn't bind the earlier job](import/porters-2-another-logins-orders-did-not-bind-a-job.md)
+- [proofs-1: the runbook deleted topics that were never imported](import/proofs-1-runbook-deleted-other-topics.md)
+- [proofs-2: a retention that was lengthened at the source was ignored](import/proofs-2-lengthened-retention.md)
+- [proofs-7: a repeat brought a deleted stream back, in plaintext](import/proofs-7-deleted-stream-came-back.md)
+- [proofs-12: promotion by name skipped the check of compaction](import/proofs-12-promotion-by-name.md)
 - [relays-1: Java's default `client.id` wasn't named after its group if it had an instance id](import/relays-1-default-id-with-an-instance.md)
 - [remade-5: a group that had moved lost its position when its old group was deleted](import/remade-5-moved-group-withdrawn.md)
 - [tables-1, tables-3: `--keep-all` didn't know of compaction](import/tables-1-keep-all-missed-tombstones.md)
@@ -301,8 +409,10 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## kafka-protocol
 
+- [admitted-11: a busy librdkafka client waited for a dead controller](kafka-protocol/admitted-11-a-busy-librdkafka-client-waited-for-a-dead-controller.md)
 - [apps-9: joining a classic group that was forming ended the consumer](kafka-protocol/apps-9-forming-group.md)
 - [atoms-5: kafkajs committed a transaction without one of its events](kafka-protocol/atoms-5-kafkajs-skips-a-partition.md)
+- [buckets-11: a withdrawn signing key logged in after a takeover](kafka-protocol/buckets-11-stale-keys-after-a-takeover.md)
 - [clients-1: librdkafka stalled when its coordinator moved](kafka-protocol/clients-1-offsets-from-moved-coordinator.md)
 - [clients-2: one pattern filled the heap of every coordinator in turn](kafka-protocol/clients-2-costly-pattern.md)
 - [clients-4: answers with append times outgrew the fetch's limit](kafka-protocol/clients-4-append-time-limit.md)
@@ -319,12 +429,15 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [feeds-7: kafka-python stalled for as long as its node was cut off](kafka-protocol/feeds-7-kafka-python-stalls-at-cut-off-node.md)
 - [feeds-10: a filtered kafkajs consumer had no commit until its first wanted event](kafka-protocol/feeds-10-no-commit-before-first-event.md)
 - [final-4: transactions that had ended counted towards the limit](kafka-protocol/final-4-ended-transactions-took-a-place.md)
-- [final-7: a producer under a quota stored events twice (open)](kafka-protocol/final-7-a-quota-made-a-producer-repeat.md)
+- [final-7: under a quota, the generated settings stored events twice](kafka-protocol/final-7-a-quota-made-a-producer-repeat.md)
 - [flocks-1: a group that waited for its `--start` skipped what came meanwhile](kafka-protocol/flocks-1-events-skipped-while-waiting-for-a-start.md)
 - [frames-1: a filtered kafkajs group's seek to the end sent it back to where it had joined](kafka-protocol/frames-1-seek-taken-for-a-reset.md)
 - [frames-4: a skip that was soon undone never reached the audit trail](kafka-protocol/frames-4-undone-skip-not-recorded.md)
 - [gates-1: librdkafka's admin calls failed for minutes after the last log node died](kafka-protocol/gates-1-librdkafka-waited-for-a-dead-controller.md)
 - [gates-2: an idle kafka-python client could not delete a busy stream](kafka-protocol/gates-2-second-try-doubted-too.md)
+- [guilds-1: kafka-python's deserializer is handed a record that nobody sent (open)](kafka-protocol/guilds-1-placeholder-reaches-a-deserializer.md)
+- [guilds-2: while a transaction was open, resetting a group to a time skipped events](kafka-protocol/guilds-2-reset-to-a-time.md)
+- [guilds-7: a new Streams job that is declared with `--start` stalls in its first rebalance (open)](kafka-protocol/guilds-7-streams-first-rebalance.md)
 - [hunch-48: a request whose batches were too large together was stored in part, at every try](kafka-protocol/hunch-48-too-large-together.md)
 - [hunch-71: a deletion by topic id could take a later stream of that name](kafka-protocol/hunch-71-deletion-by-topic-id.md)
 - [hunch-72: a classic member could subscribe to a hidden stream in a group of the newer protocol](kafka-protocol/hunch-72-classic-member-of-a-newer-group.md)
@@ -339,6 +452,10 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [kafka-11: a deleted stream's offsets were listed for its successor](kafka-protocol/kafka-11-inherited-offsets.md)
 - [kafka-13: a repeated batch was told the wrong append time](kafka-protocol/kafka-13-repeat-time.md)
 - [kafka-14: committed offsets could expire](kafka-protocol/kafka-14-expiring-commits.md)
+- [movers-1: an issuer's only key still worked after its withdrawal](kafka-protocol/movers-1-last-key-withdrawn.md)
+- [movers-3: a self-signed namesake renewed an expired authority](kafka-protocol/movers-3-namesake-renewed-an-authority.md)
+- [movers-4: revoking an intermediate locked out its successor's clients](kafka-protocol/movers-4-successor-locked-out.md)
+- [movers-5: a right token was refused when a key id was used again](kafka-protocol/movers-5-key-id-used-again.md)
 - [pipes-7: an idempotent librdkafka producer was refused by a remade stream](kafka-protocol/pipes-7-hole-outlived-its-stream.md)
 - [promises-3: a node that was cut off stalled the clients that asked it](kafka-protocol/promises-3-cut-off-node.md)
 - [relays-2, lead-5, lead-6: a filtered group with no commit skipped events](kafka-protocol/relays-2-rebalance-before-first-commit.md)
@@ -347,10 +464,18 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [squalls-1: after one bad event, librdkafka's equal events were refused](kafka-protocol/squalls-1-equal-events-refused.md)
 - [squalls-3: kafkajs runs out of retries in an outage of the keepers](kafka-protocol/squalls-3-kafkajs-runs-out-of-retries.md)
 - [storm-31: a transactional producer was refused without end after its leader came back](kafka-protocol/storm-31-refused-until-it-aborted.md)
+- [strains-3: small appends on many connections stopped their leader](kafka-protocol/strains-3-small-appends.md)
 - [stress-5: committed offsets grew until the cluster hung](kafka-protocol/stress-5-endless-offsets.md)
 - [stress-10: idle connections used up a node's files](kafka-protocol/stress-10-open-files.md)
 - [taps-5: static members that went back to the classic protocol left a partition with no reader](kafka-protocol/taps-5-static-member-goes-back.md)
 - [tides-1: a static member that changed protocol while its classic group first formed stopped the group](kafka-protocol/tides-1-protocol-change-stops-a-forming-group.md)
+- [wilds-1: one unreadable key kept a withdrawn key valid](kafka-protocol/wilds-1-unreadable-key.md)
+- [wilds-2: a dropped authority's connected clients kept their access](kafka-protocol/wilds-2-dropped-authority.md)
+- [wilds-3: a certificate for another service locked out a password](kafka-protocol/wilds-3-foreign-certificate.md)
+- [wilds-5: a mirror deleted what was to be kept for ever](kafka-protocol/wilds-5-for-ever-shown-as-default.md)
+- [wilds-8: a token was refused for an optional header, or a second audience](kafka-protocol/wilds-8-optional-header.md)
+- [wilds-9: an issuer that was out of reach raised no alarm](kafka-protocol/wilds-9-no-alarm-for-an-issuer.md)
+- [wilds-12: find-hanging failed for a broker](kafka-protocol/wilds-12-find-hanging-failed-for-a-broker.md)
 - [wire-1: hanging up on FindCoordinator stopped kafkajs for good](kafka-protocol/wire-1-kafkajs-coordinator.md)
 - [wire-2: a pattern that ignores case hung the coordinator](kafka-protocol/wire-2-folded-pattern.md)
 - [wire-3: a renumbered batch was also stored from a stalled connection](kafka-protocol/wire-3-renumbered-and-late.md)
@@ -363,11 +488,15 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [A keeper with a full disk answered with an internal error](keeper/keeper-full-disk.md)
 - [core-8: without the controller, the first event that needed the quarantine key stopped its producer](keeper/core-8-quarantine-without-controller.md)
 - [embers-6: Large erasure lists cost the ledger leader after leader on crowded cores, and appends stopped](keeper/embers-6-large-lists-unseat-the-ledgers-leader.md)
+- [ends-5: the receipt of someone wholly erased said that a purpose was kept](keeper/ends-5-receipt-kept-a-strangers-purpose.md)
+- [ends-7: a repeated request for a purpose got no receipt](keeper/ends-7-no-receipt-for-a-repeated-purpose.md)
+- [ends-10: requests that one release freed all got the latest one's date](keeper/ends-10-one-date-for-a-release.md)
 - [erasure-2: an erasure that met a release put the hold back, unseen](keeper/erasure-2-hold-put-back.md)
 - [erasure-3: releasing one large hold overfilled the ledger](keeper/erasure-3-shared-notice.md)
 - [erasure-5: a release that arrived late lifted a later hold](keeper/erasure-5-late-release.md)
 - [gates-3: a long list of held people stops appends for some seconds](keeper/gates-3-long-list-of-held-people.md)
 - [history-9: `lost-shares` named every keeper's disk after one was replaced](keeper/history-9-false-lost-shares.md)
+- [keepsakes-4: a held request destroyed invoices that had moved to a newly kept purpose](keeper/keepsakes-4-held-terms-missed-a-move.md)
 - [known-3: losing exactly half of the keepers could lock the master key](keeper/known-3-half-of-the-keepers.md)
 - [leads-5: two survivors held one root, and the ledger named the next](keeper/leads-5-earlier-root.md)
 - [ledger-3: a request that 0.2.0 kept missed the person's newer key](keeper/ledger-3-old-kept-request.md)
@@ -385,6 +514,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [stress-9: half a million holds stopped retention](keeper/stress-9-holds-in-pages.md)
 - [tally-2: no server started on a disk with no byte free](keeper/tally-2-start-on-a-full-disk.md)
 - [tools-14: a takeover in the middle of an upgrade stopped the older keepers](keeper/tools-14-older-keepers.md)
+- [trials-9: a held request ran on the settings of its release](keeper/trials-9-held-request-lost-its-terms.md)
+- [trials-10: an erased purpose was `held` when asked for again](keeper/trials-10-erased-purpose-became-held.md)
+- [trials-11: `erasure/wait` went back from `erased` to `erased-in-part`](keeper/trials-11-wait-went-back.md)
 
 ## key-shards
 
@@ -398,21 +530,24 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [hunch-182: a recovered shard kept the slots that it had given up in memory](key-shards/hunch-182-given-up-slots-stayed-in-memory.md)
 - [hunch-183: a shard's proof of keys outlived the keepers](key-shards/hunch-183-a-proof-outlived-the-keepers.md)
 - [lead-1: a note from a history that was given up undid a key shard's recovery](key-shards/lead-1-old-note-cut-a-recovery.md)
+- [lenders-3: one dead key-shard node fills its zone's other, which stops erasures and new people (open)](key-shards/lenders-3-zone-mate-filled.md)
 - [stress-7: erasures that the keepers accepted stopped a node for good (also known-11)](key-shards/stress-7-room-on-nodes.md)
 - [tally-3: with both majorities lost, `key-shard recover` hung and blamed the ledger](key-shards/tally-3-key-recovery-waits-for-lost-shares.md)
 - [watches-2: in an upgrade, a key shard's recovery committed replaced keys again](key-shards/watches-2-successor-of-an-earlier-release.md)
 
 ## migration
 
+- [admitted-3: replicas that had missed an abort passed an amended stream as sound](migration/admitted-3-replica-answered-before-the-abort.md)
 - [amend-4: what 0.2.0 left in the clear was served after the upgrade, and its person became `erased`](migration/amend-4-sealed-wrongly-by-0.2.0.md)
 - [amend-5: an assignment that 0.2.0's second migration ignored was not mended](migration/amend-5-ignored-assignment-not-mended.md)
 - [amend-7: an added entity made valueless records' keys personal, and live ones stayed clear](migration/amend-7-valueless-key-left-clear.md)
 - [amend-11: every erasure in a first migration undid a quarantine key's write-off](migration/amend-11-scrub-undid-write-off.md)
-- [checks-4: `consumer-missed-type` is raised beside transactions (open)](migration/checks-4-missed-type-alarm-beside-transactions.md)
+- [checks-4: `consumer-missed-type` is raised beside transactions](migration/checks-4-missed-type-alarm-beside-transactions.md)
 - [cinders-1: receipts left out the consumers of a stream that was deleted before the switch](migration/cinders-1-stream-deleted-before-the-switch.md)
 - [core-2: a leader with no room for the new stream stranded its consumers](migration/core-2-leader-without-ranges.md)
 - [core-4: an amendment between two replicas' scrubs made them differ for good](migration/core-4-scrubs-under-two-versions.md)
 - [crates-2: in a second migration, an `open` consumer began to get nulls at its cutover](migration/crates-2-nulls-at-a-second-cutover.md)
+- [ends-8: an assignment to someone who had withdrawn a purpose destroyed the event](migration/ends-8-assigned-to-someone-who-withdrew.md)
 - [erasure-6: `stream delete` trusted a search from before an assignment (also history-1)](migration/erasure-6-stale-search.md)
 - [erasure-7: `quarantine destroy` destroyed a held person's event (also history-2)](migration/erasure-7-quarantine-of-the-held.md)
 - [erasure-10: `person export` said nothing of quarantined events](migration/erasure-10-export-silent-on-quarantine.md)
@@ -439,6 +574,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [hunch-154: erasures waited for the misplaced values of a deleted stream until a write-off](migration/hunch-154-amended-copy-of-a-deleted-stream.md)
 - [hunch-160: deleting a stream in mid-migration let erasures finish before its assigned events had gone](migration/hunch-160-assigned-event-of-a-deleted-stream.md)
 - [hush-2: retirement trusted readings from before a restart](migration/hush-2-retired-on-readings-from-before-a-restart.md)
+- [keepsakes-1: a migration destroyed damaged events that name someone who had withdrawn a purpose](migration/keepsakes-1-named-people-of-assigned-events.md)
+- [keepsakes-2: an amendment moved kept values under a key that had gone](migration/keepsakes-2-amendment-skipped-the-loss-check.md)
+- [keepsakes-3: the search for renamed ids passed over version 1 policies](migration/keepsakes-3-version-1-was-not-searched.md)
 - [last-1: after a takeover, the migration that `quarantine assign` asked for was refused](migration/last-1-nothing-to-migrate-after-a-takeover.md)
 - [last-2: a purge during an upgrade made receipts leave out a consumer that read on](migration/last-2-purged-while-still-open.md)
 - [last-3, lead-14: `quarantine destroy` and `--override-holds` took events that an amendment had attributed](migration/last-3-override-took-an-amended-event.md)
@@ -455,6 +593,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [migration-13: added partitions falsified a finished migration's report](migration/migration-13-added-partitions-in-report.md)
 - [migration-15: `migrate retire` on a paused migration never returned](migration/migration-15-retire-while-paused.md)
 - [migration-16: a stage's end could be applied to a new stream of the same name](migration/migration-16-stage-of-a-namesake.md)
+- [moves-1: a migration destroyed kept values by moving them to another kept purpose](migration/moves-1-kept-values-moved-to-an-unused-purpose.md)
 - [quorum-3: a partition that missed one of two amendments destroyed a living person's values](migration/quorum-3-missed-amendment.md)
 - [quorum-5: a restored partition deleted its plaintext though the keys of its sealed copy were lost](migration/quorum-5-retired-without-keys.md)
 - [rescue-2: the search after an upgrade passed an event that may hide someone](migration/rescue-2-finding-missed-by-search.md)
@@ -469,11 +608,14 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [runbook-11: writing off a quarantine key covered every later event too](migration/runbook-11-written-off-quarantine.md)
 - [runbook-13: migrating again with an amended policy did nothing](migration/runbook-13-amended-policy-migrated-nothing.md)
 - [sealing-14: a padded length made a mismatch that nothing cleared](migration/sealing-14-padded-varint-mismatch.md)
+- [seals-2: a second migration over midnight reported false mismatches](migration/seals-2-false-mismatch-after-midnight.md)
 - [seams-1: a replica that had moved away from a node that was down was not searched](migration/seams-1-moved-replica-was-not-searched.md)
 - [shelves-1: deleting a stream with guessed keys stopped every erasure](migration/shelves-1-guessed-keys-outlive-their-stream.md)
 - [shelves-4: erasures didn't wait for a `sealed` consumer that came during the second migration, or had gone before it](migration/shelves-4-sealed-consumers-missed.md)
 - [shelves-6: erasures didn't wait for kept records if the second migration began before the upgrade](migration/shelves-6-second-migration-at-the-upgrade.md)
 - [shelves-7: `person export` didn't decode a message that `message_indexes` names](migration/shelves-7-export-ignored-message-indexes.md)
+- [shifts-1: two starved nodes took each other's audits](migration/shifts-1-starved-nodes-lent-to-each-other.md)
+- [slots-1: an overdue audit waited while slow sealing had every slot](migration/slots-1-overdue-audit-had-no-slot.md)
 - [sparks-3: a restored event was in no quarantine list once one of its people was erased](migration/sparks-3-restored-event-in-no-list.md)
 - [sparks-4: an assignment destroyed the values of the person it was made to](migration/sparks-4-assignment-beside-the-erased.md)
 - [storage-6: deleting a replica in mid-backfill halted nodes](migration/storage-6-deletion-raced-writers.md)
@@ -481,6 +623,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [storm-25: an erasure does not wait for a range file that a stopped task left behind](migration/storm-25-unrecorded-range-file.md)
 - [taps-4: an erasure during a second migration of Protobuf raised a false mismatch](migration/taps-4-erased-field-left-out.md)
 - [tools-1: `healthy` did not wait for migrated history](migration/tools-1-healthy-without-history.md)
+- [trials-4: a migration that added a purpose destroyed assigned events](migration/trials-4-migration-destroyed-assigned-events.md)
+- [trials-14: `person export` gave a quarantined event blank, and didn't say why](migration/trials-14-export-silent-on-quarantined-event.md)
 - [vaults-1: deleting a stream in its first migration let erasures finish while a stopped node had it](migration/vaults-1-scrubbed-disk-at-a-deletion.md)
 - [vaults-2: a stream that was deleted before the upgrade's search ended left its sealed consumers out of receipts](migration/vaults-2-deleted-before-its-search.md)
 - [vigil-6: repeating `migrate rollback` discarded the whole backfill](migration/vigil-6-repeated-rollback.md)
@@ -494,10 +638,14 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [estate-6: a user with no grant saw every stream's name and size](node/estate-6-streams-named-in-metrics.md)
 - [ledger-1: a request that its sender had given up on was carried out later](node/ledger-1-release-read-late.md)
 - [registry-15: a person whose id has half a surrogate pair could not be erased](node/registry-15-half-a-surrogate.md)
+- [wards-4: a cut-off node showed its status to a removed administrator](node/wards-4-cut-off-node-answered-a-removed-user.md)
+- [wards-8: `/metrics/cluster` showed a stream without `monitor`](node/wards-8-metrics-without-monitor.md)
 
 ## partitions
 
 - [atoms-1 to atoms-4: reads that meet an open transaction](partitions/atoms-1-atoms-2-atoms-3-atoms-4-behind-an-open-transaction.md)
+- [buckets-8: a restored commit counted for nobody](partitions/buckets-8-restored-commit.md)
+- [buckets-9: the lag was wrong for a commit inside a takeover's gap](partitions/buckets-9-commit-inside-a-gap.md)
 - [clients-3: a filtered replay made no progress beside readers of the tail](partitions/clients-3-shared-name-replay.md)
 - [clients-6: good events were refused after 32,768 bad ones](partitions/clients-6-epoch-wrap.md)
 - [clients-10: a refused request was partly written at the marker](partitions/clients-10-partly-written.md)
@@ -512,9 +660,11 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [feeds-3: a wanted event that a hold kept made a filtered consumer skip it](partitions/feeds-3-kept-event-counted-as-deleted.md)
 - [feeds-4: a filtered Sarama consumer skipped wanted events after retention](partitions/feeds-4-sarama-resets-below-start.md)
 - [final-2: one refused event stalled a transactional librdkafka producer](partitions/final-2-librdkafka-stalls-after-a-refusal.md)
-- [final-5: a pass of compaction that can't fit stops its nodes' appends (open)](partitions/final-5-pass-fills-the-disks.md)
+- [final-5: a pass of compaction that can't fit stops its nodes' appends](partitions/final-5-pass-fills-the-disks.md)
 - [flocks-2: a member with nothing to commit gave its group a false lag](partitions/flocks-2-idle-member-gave-its-group-a-false-lag.md)
 - [flocks-4: a consumer that stopped before its first commit had no lag](partitions/flocks-4-exit-before-the-first-commit.md)
+- [guilds-4: once compaction was turned on, a filtered consumer skipped wanted events](partitions/guilds-4-filter-reset-by-compaction.md)
+- [guilds-6: migrating a table that was within `retention.bytes` deleted most of its rows](partitions/guilds-6-migrated-table-over-its-size.md)
 - [haste-2: on busy cores, a migration makes producers retry](partitions/haste-2-slow-keepers-move-leaders.md)
 - [history-4: a cached page outlived an assignment and its erasure](partitions/history-4-page-from-before-an-assignment.md)
 - [hunch-62: retention that was switched on just after a hold could miss it](partitions/hunch-62-retention-just-after-a-hold.md)
@@ -532,6 +682,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [known-10: retention deleted events that might be a held person's](partitions/known-10-retention-of-unknown-people.md)
 - [known-11: memory that nothing bounded on a log node](partitions/known-11-unbudgeted-reads.md)
 - [known-13: seven smaller faults that the manual admitted](partitions/known-13-smaller-faults.md)
+- [ladders-1: a commit from before an upgrade counted for nobody](partitions/ladders-1-commit-from-before-the-switch.md)
 - [lead-22: a long trim made a filtered group skip an event](partitions/lead-22-long-trim-behind-a-filter.md)
 - [lead-23: a stream that was made again reused offsets, after a thousand other deletions](partitions/lead-23-forgotten-names.md)
 - [leads-1: a kafkajs send was acknowledged and never stored](partitions/leads-1-repeat-of-expired.md)
@@ -541,9 +692,14 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [load-2: a burst drowned in its own retries, and a flood shut out a quiet producer](partitions/load-2-burst-drowned-in-its-retries.md)
 - [migration-6: a filtered consumer lost a whole type at its cutover](partitions/migration-6-type-lost-at-cutover.md)
 - [operator-5: a partition that was added after the images gave out its offsets again](partitions/operator-5-added-partition-offsets.md)
+- [panels-5: a dead consumer looked well behind an event that was stamped ahead](partitions/panels-5-age-by-timestamp-alone.md)
+- [panels-7: a consumer that had read everything was shown as behind](partitions/panels-7-aborted-offsets-were-lag.md)
 - [pipes-6: a running consumer on `latest` still lost the first events of a remade stream](partitions/pipes-6-remade-stream-served-too-soon.md)
+- [proofs-9: a misdated file expired by a retention that had been lengthened](partitions/proofs-9-a-misdated-file-expired-by-a-retention-that-had-been-lengthened.md)
+- [proofs-15: a refused alteration advised deleting the stream](partitions/proofs-15-a-refused-alteration-advised-deleting-the-stream.md)
 - [quorum-1: a stream made since the images gave its offsets out again (also quorum-2)](partitions/quorum-1-forgotten-partitions.md)
 - [quorum-6: a recovered partition sealed appends by a policy that had been replaced](partitions/quorum-6-sealed-by-replaced-policy.md)
+- [record-1: an aborted event raised consumer-missed-type](partitions/record-1-an-aborted-event-raised-consumer-missed-type.md)
 - [remade-1: a Sarama group that was set to the start of a remade stream skipped its first events](partitions/remade-1-start-moved-under-a-commit.md)
 - [remade-2: a recovered stream that was deleted and made again gave offsets out again](partitions/remade-2-owed-skip-forgotten.md)
 - [remade-3: a stream that was twice deleted without a leader was made again at the same offsets](partitions/remade-3-two-silent-deletions.md)
@@ -554,10 +710,13 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [runbook-9: a consumer that crashed at one event, over and over, looked well](partitions/runbook-9-crash-loop-looked-well.md)
 - [runbook-12: a stalled consumer of a newly named type raised no alarm](partitions/runbook-12-new-type-never-stalled.md)
 - [sealing-8: a zstd batch was acknowledged that nothing could read](partitions/sealing-8-zstd-window.md)
+- [seals-5: a consumer that had yet to move got expired anonymous values](partitions/seals-5-expired-history-served-until-retirement.md)
 - [squalls-2: a long trim said that its partition was not available](partitions/squalls-2-long-trim-blamed-the-cluster.md)
 - [storm-21: an answer from before an assignment was sent after its person's erasure](partitions/storm-21-answer-from-before-an-assignment.md)
 - [storm-24: a leader whose clock was behind refused events that were stamped rightly](partitions/storm-24-refused-by-a-slow-clock.md)
 - [storm-29: a consumer took minutes to cross a recovery's gap](partitions/storm-29-a-gap-took-minutes-to-cross.md)
+- [strains-1: one consumer of many partitions stopped every log node](partitions/strains-1-pages-of-many-partitions.md)
+- [strains-4: compressed appends stopped their leader](partitions/strains-4-compressed-appends.md)
 - [stress-3: one consumer of many large events stopped every node](partitions/stress-3-many-large-pages.md)
 - [stress-4: two batches that named many people stopped the cluster](partitions/stress-4-many-mentions.md)
 - [stress-8: with two disks full, retention could not make room](partitions/stress-8-two-full-disks.md)
@@ -594,6 +753,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [hunch-152: an image of a disk in doubt could be trusted](raft/hunch-152-image-of-a-disk-in-doubt.md)
 - [known-2: one restored disk could lose committed entries, if a witness had seen a refused connection](raft/known-2-hidden-run.md)
 - [known-5: a replica took messages before it had started](raft/known-5-message-before-start.md)
+- [ladders-3: a node with a full disk exited at its first start on a new release](raft/ladders-3-upgrade-on-a-full-disk.md)
 - [rescue-10: an upgrade from 0.1.0 during a backfill never became `healthy`](raft/rescue-10-lane-unknown-to-first-release.md)
 - [storage-2: a restart just after a restore hid the rollback](raft/storage-2-restart-hides-rollback.md)
 - [storage-3: deleting one empty file dropped acknowledged events](raft/storage-3-deleted-revision.md)
@@ -601,19 +761,26 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [storm-1: a recovery committed entries that a successor had replaced](raft/storm-1-recovery-committed-a-deposed-leaders-entries.md)
 - [storm-23: a disk was struck off while its journal still had the old stream](raft/storm-23-journal-of-a-removed-replica.md)
 - [storm-28: a recovered partition had no leader after further faults](raft/storm-28-recovered-partition-without-a-leader.md)
+- [strains-2: a node whose syncs stalled ran out of memory](raft/strains-2-stalled-syncs.md)
 - [vigil-4: one disk that was restored from an image of a cleanly stopped node lost acknowledged events](raft/vigil-4-image-of-a-clean-stop.md)
 
 ## reader
 
 - [access-2: revoking `quarantine` didn't reach a running reader library](reader/access-2-cached-quarantine-key.md)
 - [amend-6: the reader library still opened an event that 0.2.0 had assigned](reader/amend-6-earlier-assignments.md)
+- [guilds-3: `OpeningDeserializer` gave living people's keys with nulls in them](reader/guilds-3-deserializer-left-blanks-in-keys.md)
+- [guilds-5: after a second migration, the library opened an erased person in an archive](reader/guilds-5-quarantine-key-lent-after-a-migration.md)
+- [guilds-8: a record that the consumer's deserializer rejected was left half open](reader/guilds-8-dead-letter-was-half-open.md)
 - [hunch-63: an erasure could pass a reader whose first renewal went unanswered](reader/hunch-63-first-lease-unanswered.md)
 - [operations-4: the reader library ignored `quarantine assign`](reader/operations-4-assigned-records.md)
 - [pipes-3: the reader library hung for good if its node was cut off in the middle of an answer](reader/pipes-3-reader-hangs-in-an-answer.md)
+- [seals-1: an erased person's rows replaced a living person's](reader/seals-1-an-erased-persons-rows-replaced-a-living-persons.md)
+- [seals-6: the library threw for good on a plaintext record with forwarded headers](reader/seals-6-forwarded-headers-stopped-the-library.md)
 - [taps-1: the reader library could not open a record with a header name that is not UTF-8](reader/taps-1-header-name-not-utf8.md)
 
 ## sealing
 
+- [admitted-6: an event whose id was renamed was taken for anonymous](sealing/admitted-6-renamed-id-was-anonymous.md)
 - [aims-1: events that named someone in an unexpected form were taken as anonymous](sealing/aims-1-named-events-taken-as-anonymous.md)
 - [aims-2: a second migration could still lose what it was moving to a kept purpose](sealing/aims-2-kept-values-lost-in-a-second-migration.md)
 - [aims-3: erasing one purpose took a living person's undeclared field](sealing/aims-3-erasing-a-purpose-took-an-undeclared-field.md)
@@ -623,6 +790,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [apps-4: one erasure stopped a job that copies a stream](sealing/apps-4-copy-of-an-erased-event.md)
 - [apps-5: a renamed person's values went to the other person as drift](sealing/apps-5-renamed-person.md)
 - [defaults-1: a policy with no `version` stored an undeclared field in the clear](sealing/defaults-1-no-version.md)
+- [ends-11: under `ignore-case`, an undeclared field went under a purpose's key](sealing/ends-11-drift-under-a-purposes-key.md)
 - [erasure-8: erasing a hexadecimal id dropped a living person's later values](sealing/erasure-8-hexadecimal-tombstone.md)
 - [estate-3: one erasure killed a Connect sink](sealing/estate-3-erasure-killed-a-connect-sink.md)
 - [feeds-1: an undeclared Avro or Protobuf field was stored in the clear if it looked empty](sealing/feeds-1-undeclared-empty-values.md)
@@ -667,6 +835,11 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [sealing-15: Avro schemas with references that a registry accepts could not be added](sealing/sealing-15-avro-references.md)
 - [sealing-16: a top-level Avro `"bytes"` from Confluent's serializers counted as damaged](sealing/sealing-16-avro-bytes-with-no-length.md)
 - [sealing-17: a value that is taken unread raised `unknown-schema`](sealing/sealing-17-unread-value-misses-a-schema.md)
+- [seals-3: after withdrawing a purpose, a customer could write no Avro or Protobuf event](sealing/seals-3-blank-values-were-late-writes.md)
+- [seals-7: a key's schema that renamed a person was not refused](sealing/seals-7-renamed-id-in-a-key.md)
+- [seals-8: an id that was renamed inside its person's record made her events anonymous](sealing/seals-8-renamed-id-in-its-own-record.md)
+- [seals-9: a renamed person was not refused if her ids listed a header too](sealing/seals-9-renamed-id-beside-a-header.md)
+- [seals-10: an object in place of the string with an id was anonymous](sealing/seals-10-object-in-place-of-a-string.md)
 - [seams-2: a quarantined field that an amendment gave to someone was served after their erasure](sealing/seams-2-amended-field-outlived-its-owner.md)
 - [shelves-3: an overridden oneof choice came back if its message was given in two parts](sealing/shelves-3-oneof-in-two-parts.md)
 - [Small events that swell: three more ways to run a node out of memory](sealing/swelling-events.md)
@@ -676,4 +849,18 @@ The folder is the component that was chiefly at fault. The word in an id names o
 ## testing
 
 - [flocks-3: the benchmark's look at a commit could store one](testing/flocks-3-check-stored-what-it-looked-for.md)
+- [hurry-2: `ImportFaultsTest` failed once in CI](testing/hurry-2-import-faults.md)
 - [sweep-1 to sweep-3: checks that had lost their grip](testing/sweep-1-a-planted-fault-needed-luck.md)
+
+## transactions
+
+- [pacts-1: a backup made the live cluster lose events of acknowledged transactions](transactions/pacts-1-a-backup-tore-acknowledged-transactions.md)
+- [pacts-2: Java's aborted batch was committed with its next transaction](transactions/pacts-2-javas-aborted-batch-was-committed-with-its-next-transaction.md)
+- [pacts-3: a late abort tore the next transaction](transactions/pacts-3-a-late-abort-tore-the-next-transaction.md)
+- [pacts-4: a late add timed a later transaction out early](transactions/pacts-4-a-late-add-timed-a-later-transaction-out-early.md)
+- [pacts-5: making a stream again fenced its only producer](transactions/pacts-5-making-a-stream-again-fenced-its-only-producer.md)
+- [pacts-7: a late claim fenced its own producer](transactions/pacts-7-a-late-claim-fenced-its-own-producer.md)
+- [proofs-11: kafkajs's first sendOffsets always failed](transactions/proofs-11-kafkajss-first-sendoffsets-always-failed.md)
+- [safes-2: an aborted batch joined a transaction whose end a recovery lost](transactions/safes-2-an-aborted-batch-joined-a-transaction-whose-end-a-recovery-lost.md)
+- [safes-4: a recovered coordinator granted an epoch twice](transactions/safes-4-a-recovered-coordinator-granted-an-epoch-twice.md)
+- [safes-10: an emptied shard's open transactions were neither aborted nor named](transactions/safes-10-an-emptied-shards-open-transactions-were-neither-aborted-nor-named.md)
