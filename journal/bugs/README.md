@@ -40,6 +40,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [crates-9: between `keeper adopt` and the keepers' restart, a restore from images undid migrations](backup/crates-9-restore-during-adoption.md)
 - [crates-10: after a takeover, a migration brought back a withheld event of an erased person](backup/crates-10-migration-after-a-takeover.md)
 - [crates-11: after a takeover, receipts left out a consumer that was declared since the backup](backup/crates-11-later-recipients.md)
+- [drift-2: wrongly sealed events that only an earlier release's backup has hold no erasure up (open)](backup/drift-2-missealed-only-in-a-backup.md)
 - [feeds-2: after a takeover, a filtered kafkajs consumer skipped events that the backup had](backup/feeds-2-deletions-through-backup.md)
 - [heirs-1: a running drill served an erased person's event that was assigned after the restore](backup/heirs-1-running-drill-and-assignment.md)
 - [heirs-4: a backup from after an amendment served an erased person's assigned event](backup/heirs-4-backup-after-an-amendment.md)
@@ -250,6 +251,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [wards-9: a password in an issuer's URL stayed in the audit trail](cluster/wards-9-login-in-an-issuers-url.md)
 - [watches-1: a paused node served erased people if the other servers had stopped meanwhile](cluster/watches-1-own-zone-vouched.md)
 - [watches-4: on a full disk, `disk-unvouched` blamed nodes that were not down](cluster/watches-4-unvouched-on-a-full-disk.md)
+- [wilds-7: a Kubernetes service account can't be a user (open)](cluster/wilds-7-service-accounts.md)
 
 ## compaction
 
@@ -395,6 +397,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [pipes-4: a group that had moved to an import still lost its position](import/pipes-4-joined-by-a-pattern.md)
 - [porters-1: a remade topic lost its policy](import/porters-1-a-remade-topic-lost-its-policy.md)
 - [porters-2: a team's `!` and `--policies` didn't bind the earlier job](import/porters-2-another-logins-orders-did-not-bind-a-job.md)
+- [porters-4: `--acls` declares a consumer again that was removed under 0.4.0 (open)](import/porters-4-removed-consumer-declared-again.md)
 - [proofs-1: the runbook deleted topics that were never imported](import/proofs-1-runbook-deleted-other-topics.md)
 - [proofs-2: a retention that was lengthened at the source was ignored](import/proofs-2-lengthened-retention.md)
 - [proofs-7: a repeat brought a deleted stream back, in plaintext](import/proofs-7-deleted-stream-came-back.md)
@@ -457,6 +460,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [movers-4: revoking an intermediate locked out its successor's clients](kafka-protocol/movers-4-successor-locked-out.md)
 - [movers-5: a right token was refused when a key id was used again](kafka-protocol/movers-5-key-id-used-again.md)
 - [pipes-7: an idempotent librdkafka producer was refused by a remade stream](kafka-protocol/pipes-7-hole-outlived-its-stream.md)
+- [porters-5: an intermediate that leaves its file stays trusted on open connections (open)](kafka-protocol/porters-5-dropped-intermediate.md)
+- [porters-6: a token that was tried before its key was published stays refused (open)](kafka-protocol/porters-6-token-before-its-key.md)
 - [promises-3: a node that was cut off stalled the clients that asked it](kafka-protocol/promises-3-cut-off-node.md)
 - [relays-2, lead-5, lead-6: a filtered group with no commit skipped events](kafka-protocol/relays-2-rebalance-before-first-commit.md)
 - [relays-3: a static member that came back under the newer protocol left partitions with no reader](kafka-protocol/relays-3-static-member-goes-on.md)
@@ -473,6 +478,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [wilds-2: a dropped authority's connected clients kept their access](kafka-protocol/wilds-2-dropped-authority.md)
 - [wilds-3: a certificate for another service locked out a password](kafka-protocol/wilds-3-foreign-certificate.md)
 - [wilds-5: a mirror deleted what was to be kept for ever](kafka-protocol/wilds-5-for-ever-shown-as-default.md)
+- [wilds-6: a certificate with Active Directory's usual subject can't log in (open)](kafka-protocol/wilds-6-several-common-names.md)
 - [wilds-8: a token was refused for an optional header, or a second audience](kafka-protocol/wilds-8-optional-header.md)
 - [wilds-9: an issuer that was out of reach raised no alarm](kafka-protocol/wilds-9-no-alarm-for-an-issuer.md)
 - [wilds-12: find-hanging failed for a broker](kafka-protocol/wilds-12-find-hanging-failed-for-a-broker.md)
@@ -722,6 +728,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [stress-8: with two disks full, retention could not make room](partitions/stress-8-two-full-disks.md)
 - [tables-2: a cached page brought a deleted row back](partitions/tables-2-cached-page-outlived-a-pass.md)
 - [tables-4: a record with an erased key was hidden with other people's values](partitions/tables-4-hidden-rows.md)
+- [tellers-3: small appends that each cover many partitions run their leader out of heap (open)](partitions/tellers-3-many-tiny-batches.md)
 - [wire-5: a filtered kafkajs consumer skipped events at a change of leader](partitions/wire-5-filtered-commit-under-another-leader.md)
 - [zones-2: on hundreds of small nodes, producers retry](partitions/zones-2-retries-in-a-large-cluster.md)
 
@@ -790,6 +797,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [apps-4: one erasure stopped a job that copies a stream](sealing/apps-4-copy-of-an-erased-event.md)
 - [apps-5: a renamed person's values went to the other person as drift](sealing/apps-5-renamed-person.md)
 - [defaults-1: a policy with no `version` stored an undeclared field in the clear](sealing/defaults-1-no-version.md)
+- [drift-1: a second person's renamed top-level id passes for the first person's field (open)](sealing/drift-1-renamed-top-level-id.md)
 - [ends-11: under `ignore-case`, an undeclared field went under a purpose's key](sealing/ends-11-drift-under-a-purposes-key.md)
 - [erasure-8: erasing a hexadecimal id dropped a living person's later values](sealing/erasure-8-hexadecimal-tombstone.md)
 - [estate-3: one erasure killed a Connect sink](sealing/estate-3-erasure-killed-a-connect-sink.md)

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.Release;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding;
@@ -62,6 +63,16 @@ class RenamedIdsTest {
     stream = new FramedStream(ANONYMOUS.formatted("'" + clear + "'", role));
     assertRefusesOnlyTheSecond(
         withHeader(bytes("{'ip':'a'}"), "user", ""), withHeader(bytes("{'ip':'a'}"), "uid", "7"));
+  }
+
+  @Test
+  @KnownBug("drift-1")
+  void aSecondPersonsRenamedTopLevelIdIsNotTheFirstPersons() {
+    stream =
+        new FramedStream(NAMED.formatted(BUYER + "{id: $.courier_id, owns: [$.courier_phone]}"));
+
+    assertThat(stream.flaw(event(bytes("{'buyer':1,'driver_id':7,'driver_phone':'555'}"))))
+        .isNotNull();
   }
 
   @Test
