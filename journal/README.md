@@ -165,6 +165,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [The simulator's seeds before 0.4.0](seeds-before-0.4.0.md)
 - [Two false alarms in the fault tests](two-false-alarms-in-the-fault-tests.md)
 - [What simulation found](simulation-findings.md)
+- [What the fixes for 0.5.0 cost the main job](the-cost-of-0.5.0s-fixes.md)
 - [What the promise check missed, and its earlier runs](promise-runs.md)
 
 ## Benchmarks on one machine

@@ -1,0 +1,12 @@
+# What the fixes for 0.5.0 cost the main job
+
+`./shredlog bench main-job --size machine --events 4000000` ran three times on each commit, in turn, on one otherwise idle machine of 32 cores. Every run passed every gate.
+
+| | 0.4.0 (`63a9f430`) | `7fa4525f` |
+|---|---|---|
+| Events a second for each core | 6,768; 7,731; 8,484 | 8,702; 7,759; 8,754 |
+| Append p99, ms | 453; 410; 360 | 440; 485; 479 |
+| Consumers' lag p99, ms | 778; 696; 639 | 713; 786; 766 |
+
+The rate shows no cost, and no gain either: the old build's two slower runs waited most for their host's CPUs.
+The median append p99 is 17% worse, with ranges that overlap. It was not traced. The new bounds on [small appends](bugs/kafka-protocol/strains-3-small-appends.md) and [unanswered entries](bugs/partitions/strains-4-compressed-appends.md) are on that path.
