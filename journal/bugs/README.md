@@ -221,7 +221,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [rows-9: with every replica of a shard of the consumer groups lost, its groups and all backups were stuck](cluster/rows-9-shard-of-groups-lost.md)
 - [rows-10: nobody could run `cluster recover` if the survivor had missed a reset of the only administrator](cluster/rows-10-reset-administrator-locked-out.md)
 - [shifts-2: the cluster was `healthy` for a moment after a keeper started on an empty disk](cluster/shifts-2-healthy-before-any-replica-opened.md)
-- [stewards-3: `node remove` took a zone's last running node if the zone also had a dead one](cluster/stewards-3-dead-zone-mate.md)
+- [stewards-3: `node remove` took a zone's last running node if the zone also had a dead one (open)](cluster/stewards-3-dead-zone-mate.md)
 - [storage-1: after a restore, the keepers kept the lost metadata](cluster/storage-1-versions-used-twice.md)
 - [storage-4: a node started on a peer's folder, or another cluster's](cluster/storage-4-foreign-folder.md)
 - [storage-5: a node could host the controller only once in each run](cluster/storage-5-controller-only-once.md)

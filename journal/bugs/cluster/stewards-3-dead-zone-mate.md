@@ -1,4 +1,4 @@
-# stewards-3: `node remove` took a zone's last running node if the zone also had a dead one
+# stewards-3: `node remove` took a zone's last running node if the zone also had a dead one (open)
 
 **Found by** the tester of the fixes to takeovers and placement (a model).
 
@@ -6,8 +6,6 @@
 
 **Cause.** [lenders-6](lenders-6-last-node-of-a-zone.md)'s guard counted the dead node as keeping the zone.
 
-**Fix.** Only a running one does.
+**Tried, and undone.** Counting only the nodes that are up also refused a drain just after its replacement had joined, which has yet to report then. `PlacementTest` caught that. The overview of health must first tell such a node from a dead one.
 
-**Test.** `RedundancyTest.aDeadNodeDoesNotStandInForItsZonesLastRunningOne`.
-
-**Cost.** None.
+**Test.** `RedundancyTest.aDeadNodeDoesNotStandInForItsZonesLastRunningOne`, which is expected to fail.

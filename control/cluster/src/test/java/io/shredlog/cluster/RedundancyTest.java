@@ -110,6 +110,7 @@ class RedundancyTest {
   }
 
   @Test
+  @KnownBug("stewards-3")
   void aDeadNodeDoesNotStandInForItsZonesLastRunningOne() {
     start("ccbaa");
     cluster.machine(1).kill();

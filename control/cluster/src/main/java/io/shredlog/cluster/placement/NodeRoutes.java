@@ -20,6 +20,7 @@ import io.shredlog.env.Refusal;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The admin operations that add nodes and take them away. Each may be repeated. */
 public final class NodeRoutes {
@@ -119,7 +120,7 @@ public final class NodeRoutes {
     replicas.forEach(
         (role, most) -> {
           if (node.has(role) && node.disk() != null) {
-            requireOthers(rows, node, role, Math.min(Planner.REPLICAS, most), health);
+            requireOthers(rows, node, role, Math.min(Planner.REPLICAS, most), isUp(node, health));
           }
         });
   }
@@ -127,29 +128,21 @@ public final class NodeRoutes {
   /**
    * The zone of a node that is down may be lost for good, and then that node must be able to go.
    */
-  private static void requireOthers(
-      Rows rows, NodeInfo node, Role role, int needed, Overview health) {
-    List<NodeInfo> others =
+  private static void requireOthers(Rows rows, NodeInfo node, Role role, int needed, boolean up) {
+    List<String> zones =
         NodeInfo.withRole(rows, role).stream()
             .filter(
                 other -> !other.draining() && other.disk() != null && !other.id().equals(node.id()))
+            .map(NodeInfo::zone)
             .toList();
-    if (others.size() < needed) {
+    if (zones.size() < needed) {
       throw Refusal.conflict(
           "Too few other nodes could take the replicas of %s. First cancel any drain, or use `shredlog node add`, and start the new node."
               .formatted(node.name()));
     }
-    List<String> zones =
-        others.stream()
-            .filter(other -> !other.zone().equals(node.zone()) || isUp(other, health))
-            .map(NodeInfo::zone)
-            .distinct()
-            .toList();
-    if (isUp(node, health)
-        && !zones.contains(node.zone())
-        && zones.size() == Planner.REPLICAS - 1) {
+    if (up && !zones.contains(node.zone()) && Set.copyOf(zones).size() == Planner.REPLICAS - 1) {
       throw Refusal.conflict(
-          "%s is the last of its kind that runs in zone %s, and without it one zone would hold most replicas. First use `shredlog node add`, and start the new node."
+          "%s is the last of its kind in zone %s, and without it one zone would hold most replicas. First use `shredlog node add`, and start the new node."
               .formatted(node.name(), node.zone()));
     }
   }
