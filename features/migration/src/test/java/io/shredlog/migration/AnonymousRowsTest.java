@@ -4,7 +4,9 @@ import static io.shredlog.migration.Customers.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.envsim.KnownBug;
+import io.shredlog.records.Event;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +30,14 @@ class AnonymousRowsTest {
 
   @BeforeEach
   void deleteACart() {
-    table.write(record(KEY, "{\"type\":\"cart\",\"items\":\"a hat\"}"), record(KEY, null));
+    table.write(stampedNow("{\"type\":\"cart\",\"items\":\"a hat\"}"), stampedNow(null));
+  }
+
+  /** An old timestamp would make a pass due at once. */
+  private Event stampedNow(String value) {
+    Event event = record(KEY, value);
+    long now = table.site.anyNode().env().clock().epochMillis();
+    return new Event(0, now, event.key(), event.value(), List.of());
   }
 
   @Test
