@@ -9,8 +9,13 @@
 **Fix.** Every recovery of a participant first aborts and names its transactions, and fails if a coordinator with a majority is silent. `recover-all` recovers the coordinators first.
 The first version made three surveys in a row, each of which waits 3 s for a dead node. They now overlap.
 
-**Test.** `TransactionTest.aShardOfGroupsThatStartsEmptyAbortsAndNamesThoseThatAreOpenThere`.
+A coordinator that lacked its majority was at first passed over, since its own recovery would fence everyone. But it may come back by itself. The recovery now leaves it a row in the metadata (`MissedRecovery`), which it reads before it commits a transaction of an earlier term.
 
-**Cost.** A recovery takes up to 5 s longer. A coordinator that lacks its majority during the recovery, and regains it without one, still isn't told.
+| weighed, and dropped | why |
+|---|---|
+| Asking the participants before each commit | A round trip for every commit, and it names no transaction that was committed already. |
+| Refusing the recovery | A coordinator with no survivor would keep every partition down. |
 
-**Expected to fail.** `TransactionTest.aRecoveryAbortsThoseWhoseCoordinatorRegainsItsMajorityOnlyAfterwards`.
+**Tests.** In `TransactionTest`: `aShardOfGroupsThatStartsEmptyAbortsAndNamesThoseThatAreOpenThere`, `aRecoveryAbortsThoseWhoseCoordinatorRegainsItsMajorityOnlyAfterwards` and `thatCoordinatorDoesNotCommitThemAsItsFirstAct`.
+
+**Cost.** A recovery takes up to 5 s longer. A commit that spans a change of coordinator may cost a call to the controller or the keepers. The row is written only once the cluster has switched to 0.5.0.

@@ -54,6 +54,7 @@ public final class LogService implements Partitions {
     transactions =
         new Transactions(node, keys::leased, TransactionLimits.within(node.memoryBytes()));
     transactions.participants().add(new PartitionParticipant.Among(replicas));
+    replicas.onEnd = transactions.participants()::noteEnd;
     appends = new AppendPath(node, keys, replicas);
     fetches = new FetchPath(node, replicas, pauseDetector, appends::recentAppendNanos);
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Placement;
+import io.shredlog.env.NodeId;
 import io.shredlog.partitions.SimProducer.Line;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.raft.GroupId;
@@ -131,6 +132,27 @@ class DelayedRequestsTest implements SimProducer.Wire {
     producer.write(0, order("buyer2"));
     producer.write(0, order("buyer3"));
     assertCommits("buyer2", "buyer3");
+  }
+
+  @Test
+  void aLeaderThatWasSentNoEndDoesNotOpenACommittedTransactionAgain() {
+    producer.init(TIMEOUT, null);
+    producer.write(0, order("ada"));
+    var first = (LocalPartition) log.replica(log.leader());
+    var open =
+        new TransactionCalls.Open(group(), first.participant().openingOf(producer.epoch.id()));
+    producer.end(true);
+    producer.add(0);
+    producer.end(false);
+    int next = log.leader() % 3 + 1;
+    log.world.await(first.replica().transferLeadership(new NodeId(next)));
+    log.world.runUntil("it leads", () -> log.leaderNow().orElse(0) == next);
+
+    log.world.await(log.cluster.context(1).leaders().call(group(), TransactionCalls.OPEN, open));
+    producer.send(0, order("given up"), 9);
+    log.world.runFor(ofSeconds(15));
+
+    assertThat(log.values("reader")).containsExactly(order("ada"));
   }
 
   @Test

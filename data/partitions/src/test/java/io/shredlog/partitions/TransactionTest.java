@@ -19,7 +19,6 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.replica.LocalPartition;
@@ -39,6 +38,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Transactions on a sealed stream, one fault or feature at a time. */
 class TransactionTest {
@@ -528,6 +529,26 @@ class TransactionTest {
     assertReads("ada");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aSurvivorThatIsManyTransactionsBehindEndsItsLastAsThatWasDecided(boolean commit) {
+    producer.write(0, order("ada"));
+    producer.end(true);
+    producer.write(0, order("ben"));
+    log.world.runFor(ofSeconds(1));
+    log.cluster.machine(3).cutPower();
+    assertThat(producer.end(commit)).isEqualTo(Verdict.OK);
+    for (int later = 1; later < 30; later++) {
+      producer.write(1, order("cy"));
+      assertThat(producer.end(later % 10 != 0)).isEqualTo(Verdict.OK);
+    }
+
+    loseAndRecover(List.of(1, 2), group());
+    log.world.runFor(ofSeconds(15));
+
+    assertReads(commit ? new String[] {"ada", "ben"} : new String[] {"ada"});
+  }
+
   @Test
   void aShardOfGroupsThatStartsEmptyAbortsAndNamesThoseThatAreOpenThere() {
     var shard = openOnAShardOfGroups();
@@ -540,8 +561,27 @@ class TransactionTest {
   }
 
   @Test
-  @KnownBug("safes-10")
   void aRecoveryAbortsThoseWhoseCoordinatorRegainsItsMajorityOnlyAfterwards() {
+    recoverAShardOfGroupsWithoutTheCoordinator();
+    log.world.runFor(ofSeconds(15));
+
+    assertThat(producer.add(0)).isEqualTo(Verdict.FENCED);
+    assertThat(log.alarms())
+        .filteredOn(alarm -> alarm.kind().equals("transaction-torn"))
+        .singleElement()
+        .satisfies(alarm -> assertThat(alarm.message()).contains("'job'"));
+  }
+
+  @Test
+  void thatCoordinatorDoesNotCommitThemAsItsFirstAct() {
+    recoverAShardOfGroupsWithoutTheCoordinator();
+
+    assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
+    log.world.runFor(ofSeconds(15));
+    assertReads();
+  }
+
+  private void recoverAShardOfGroupsWithoutTheCoordinator() {
     var shard = openOnAShardOfGroups();
     log.world.runFor(ofSeconds(1));
     List.of(2, 3).forEach(node -> log.cluster.machine(node).kill());
@@ -554,9 +594,6 @@ class TransactionTest {
     log.world.await(
         log.cluster.context(1).admin().call("admin", PartitionRecovery.RECOVER, target));
     log.cluster.startAll();
-    log.world.runFor(ofSeconds(15));
-
-    assertThat(producer.add(0)).isEqualTo(Verdict.FENCED);
   }
 
   private Placement openOnAShardOfGroups() {

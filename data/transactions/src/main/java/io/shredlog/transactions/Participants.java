@@ -30,7 +30,7 @@ public final class Participants {
 
   private final NodeContext node;
 
-  /** The last transaction whose end each has been sent here. Guarded by this. */
+  /** The last transaction of each whose end this node has seen. Guarded by this. */
   private final LinkedHashMap<Writer, TransactionNumber> ended =
       new LinkedHashMap<>(16, 0.75f, true);
 
@@ -55,7 +55,7 @@ public final class Participants {
         .serve(
             TransactionCalls.END,
             (_, call) -> {
-              note(call);
+              noteEnd(call.participant(), call.ending());
               return find(call.participant()).end(call.ending()).thenApply(_ -> Nothing.NOTHING);
             });
     node.env()
@@ -79,10 +79,11 @@ public final class Participants {
         .orElseThrow(() -> Refusal.notLeader(null));
   }
 
-  private synchronized void note(TransactionCalls.End call) {
+  /** A follower notes the ends that it applies, since a late opening may find it leading. */
+  public synchronized void noteEnd(GroupId participant, Ending ending) {
     ended.merge(
-        new Writer(call.participant(), call.ending().producer().id()),
-        call.ending().number(),
+        new Writer(participant, ending.producer().id()),
+        ending.number(),
         (one, other) -> one.isBefore(other) ? other : one);
     if (ended.size() > MOST_WRITERS) {
       ended.pollFirstEntry();

@@ -35,6 +35,7 @@ import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.policy.Amendment;
 import io.shredlog.segmentlog.SegmentLog;
 import io.shredlog.segmentlog.Span;
+import io.shredlog.transactions.Ending;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
@@ -508,6 +509,11 @@ public final class LocalPartition implements Partition {
   }
 
   private final class MachineOwner implements PartitionMachine.Owner {
+    @Override
+    public void ended(Ending ending) {
+      host.onEnd.accept(replica().id(), ending);
+    }
+
     @Override
     public PartitionHistory history() {
       return LocalPartition.this.history();

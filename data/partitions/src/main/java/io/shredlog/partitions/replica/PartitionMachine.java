@@ -9,6 +9,7 @@ import io.shredlog.raft.LogStore;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.StateMachine;
 import io.shredlog.raft.Succession;
+import io.shredlog.transactions.Ending;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
@@ -28,6 +29,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     void attached(Replica<PartitionState> replica);
 
     void committed(EventsEntry events);
+
+    void ended(Ending ending);
 
     /** Something other than the end offset has changed. */
     void changed(PartitionState state);
@@ -140,6 +143,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       firstOffset = begin.offset();
     } else if (control instanceof StateChange.Forget forget) {
       producers.forget(forget);
+    } else if (control instanceof StateChange.End(Ending ending)) {
+      owner.ended(ending);
     }
     applied = transactions.after(control, command.term(), before.after(command.index(), control));
     if (!(control instanceof StateChange.End) && !applied.state().equals(before.state())) {

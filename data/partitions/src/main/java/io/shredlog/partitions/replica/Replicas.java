@@ -23,6 +23,7 @@ import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.segmentlog.JournaledLogs;
+import io.shredlog.transactions.Ending;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -30,6 +31,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The partition replicas on this node, and what they share. Thread-safe. */
@@ -63,6 +65,9 @@ public final class Replicas {
   final PassMemory passMemory;
   final PassRoom passRoom;
   volatile Runnable onEvents = () -> {};
+
+  /** Is told of each transaction's end that a replica applies. */
+  public volatile BiConsumer<GroupId, Ending> onEnd = (_, _) -> {};
 
   private final Map<Key, LocalPartition> open = new ConcurrentHashMap<>();
 

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Rows;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Nothing;
@@ -33,6 +34,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Coordinates one shard's transactions during one term of leadership, on the replica's loop.
@@ -55,6 +57,7 @@ final class Coordinator {
   record Host(NodeContext node, BooleanSupplier leased, TransactionLimits limits) {}
 
   private final Host host;
+  private final int shard;
   private final IdTable table;
   private final Replica<Nothing> replica;
   private final long term;
@@ -69,8 +72,10 @@ final class Coordinator {
   private final Map<TransactionNumber, Underway> underway = new LinkedHashMap<>();
 
   private long serial;
+  private CompletableFuture<?> reporting = Futures.done();
 
-  Coordinator(Host host, IdTable table, Replica<Nothing> replica, long term) {
+  Coordinator(Host host, int shard, IdTable table, Replica<Nothing> replica, long term) {
+    this.shard = shard;
     this.host = host;
     this.table = table;
     this.replica = replica;
@@ -273,9 +278,24 @@ final class Coordinator {
           }
 
           return commit
-              ? commit(state.with(latest.decided(true)))
+              ? commit(state, latest)
               : decide(state.heldBy(state.holder().afterAbort()), false);
         });
+  }
+
+  private CompletableFuture<Verdict> commit(IdState state, Transaction open) {
+    if (!isInherited(open)) {
+      return commit(state.with(open.decided(true)));
+    }
+    return host.node
+        .metadata()
+        .recent()
+        .thenComposeAsync(
+            rows ->
+                isTorn(rows, open)
+                    ? fence(state).thenApply(_ -> Verdict.FENCED)
+                    : commit(state.with(open.decided(true))),
+            loop);
   }
 
   private CompletableFuture<Verdict> commit(IdState decided) {
@@ -283,6 +303,18 @@ final class Coordinator {
       return pause.over().thenCompose(_ -> commit(decided));
     }
     return host.leased.getAsBoolean() ? decide(decided, true) : confirmed(Verdict.ASK_AGAIN);
+  }
+
+  private boolean isInherited(Transaction transaction) {
+    return transaction.number().term() != term;
+  }
+
+  /** Whether a participant was recovered while it was open, and this shard had no leader. */
+  private boolean isTorn(Rows rows, @Nullable Transaction open) {
+    return open != null
+        && isInherited(open)
+        && MissedRecovery.of(rows, shard).stream()
+            .anyMatch(missed -> open.participants().contains(missed.recovered().group()));
   }
 
   private CompletableFuture<Verdict> decide(IdState decided, boolean commit) {
@@ -422,6 +454,20 @@ final class Coordinator {
         .time()
         .known()
         .ifPresent(now -> forgetIdleSince(now - host.limits.idleFor().toMillis()));
+    reportMissedRecoveries();
+  }
+
+  private void reportMissedRecoveries() {
+    Rows rows = host.node.metadata().image();
+    List<MissedRecovery> missed = MissedRecovery.of(rows, shard);
+    if (!missed.isEmpty()
+        && reporting.isDone()
+        && table.all().stream().noneMatch(state -> isTorn(rows, state.open()))) {
+      reporting =
+          read(ids -> MissedRecovery.report(host.node, missed, ids.all()))
+              .thenCompose(done -> done);
+      host.node.alarms().watch("name the transactions that a recovery may have torn", reporting);
+    }
   }
 
   private CompletableFuture<?> tendDecided(IdState state, Transaction decided) {
@@ -446,7 +492,9 @@ final class Coordinator {
     // The first tick may have come just after it began.
     boolean late =
         underwayOf(latest).openMillis - TICK.toMillis() >= state.holder().timeoutMillis();
-    return late || !isSound(state.holder()) ? fence(state).thenAccept(_ -> {}) : Futures.done();
+    return late || !isSound(state.holder()) || isTorn(host.node.metadata().image(), latest)
+        ? fence(state).thenAccept(_ -> {})
+        : Futures.done();
   }
 
   private void forgetIdleSince(long millis) {

@@ -25,7 +25,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +55,6 @@ final class TransactionAdmin {
   private static final Method<Abort, Boolean> ABORT =
       Method.of("transaction.abort", Method.Lane.LIVE, Abort.class, Boolean.class).asChange();
   private static final int PAGE = 5000;
-  private static final int MOST_NAMED = 100;
 
   /** Longer than an abort waits for a participant that has no leader. */
   private static final Duration ABORT_TRY = Duration.ofSeconds(4);
@@ -172,7 +170,7 @@ final class TransactionAdmin {
 
   /**
    * Aborts a shard's transactions that are open in a group, and gives its ids that have written
-   * there. A shard that has lost its majority gives nothing: its own recovery will fence them all.
+   * there. A shard that has lost its majority gives nothing.
    */
   private CompletableFuture<Optional<List<IdState>>> abortOpenOn(Placement lost, int shard) {
     var filter = new Filter(null, false, IdState.streamOf(lost));
@@ -246,7 +244,7 @@ final class TransactionAdmin {
           .thenApply(
               ids ->
                   Stream.concat(
-                          naming(
+                          IdState.naming(
                               "Its producers are fenced. The last transaction of each of these ids may be committed in only some of its partitions",
                               ids),
                           Stream.of(
@@ -257,32 +255,27 @@ final class TransactionAdmin {
             IntStream.range(0, TransactionShards.COUNT)
                 .mapToObj(shard -> abortOpenOn(recovered, shard))
                 .toList())
+        .thenCompose(
+            shards ->
+                MissedRecovery.note(
+                        node.metadata(),
+                        IntStream.range(0, shards.size())
+                            .filter(shard -> shards.get(shard).isEmpty())
+                            .mapToObj(shard -> new MissedRecovery(shard, recovered))
+                            .toList())
+                    .thenApply(_ -> shards))
         .thenApply(
             shards ->
                 Stream.concat(
-                        naming(
+                        IdState.naming(
                             "Transactions of these ids may have lost their part here, and kept the rest, unless they were still open and so are aborted",
                             shards.stream()
                                 .flatMap(Optional::stream)
                                 .flatMap(List::stream)
                                 .toList()),
                         Stream.of(
-                                "Some coordinators of transactions have lost their majority too, and can't name their ids. Run `shredlog partition recover-all`, which names and fences them.")
+                                "Some coordinators of transactions have lost their majority too, and can't name their ids. Run `shredlog partition recover-all`, or start their nodes. The alarm `transaction-torn` then names them.")
                             .filter(_ -> shards.contains(Optional.<List<IdState>>empty())))
                     .toArray(String[]::new));
-  }
-
-  private static Stream<String> naming(String doubt, List<IdState> ids) {
-    String names =
-        ids.stream()
-            .sorted(Comparator.comparingLong(IdState::usedAtMillis).reversed())
-            .limit(MOST_NAMED)
-            .map(state -> "'" + state.id() + "'")
-            .collect(Collectors.joining(", "));
-    String more =
-        ids.size() > MOST_NAMED
-            ? ", and %d that were used less recently".formatted(ids.size() - MOST_NAMED)
-            : "";
-    return ids.isEmpty() ? Stream.empty() : Stream.of(doubt + ": " + names + more + ".");
   }
 }

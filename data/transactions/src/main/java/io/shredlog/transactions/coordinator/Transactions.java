@@ -73,7 +73,9 @@ public final class Transactions {
    * As one of many, a shard that was restored from images waits for a recovery, as partitions do.
    */
   private Hosting.Hosted open(Coordinator.Host host, Placement placement, boolean founded) {
-    var table = new IdTable((ids, replica, term) -> new Coordinator(host, ids, replica, term));
+    var table =
+        new IdTable(
+            (ids, replica, term) -> new Coordinator(host, placement.number(), ids, replica, term));
     Replica<Nothing> replica =
         node.groups()
             .open(
