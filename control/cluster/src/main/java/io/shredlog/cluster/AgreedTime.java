@@ -1,19 +1,18 @@
 package io.shredlog.cluster;
 
+import static io.shredlog.cluster.HeardClocks.TRUSTED_NANOS;
+
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
-import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
-import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -27,17 +26,12 @@ public final class AgreedTime {
   public static final String UNKNOWN =
       "This node has yet to hear most nodes' clocks agree on the time. Try again, or start or remove those that are down.";
 
-  private static final Method<Nothing, Long> NOW =
-      Method.of("clock.now", Method.Lane.CONTROL, Nothing.class, Long.class);
   private static final Duration ASK_EVERY = Duration.ofSeconds(5);
   private static final Duration AT_FIRST_ASK_EVERY = Duration.ofMillis(500);
   private static final Duration URGENTLY_ASK_EVERY = Duration.ofMillis(100);
   private static final Duration USUAL_PATIENCE = Duration.ofSeconds(2);
-  private static final long TRUSTED_NANOS = Duration.ofSeconds(15).toNanos();
   private static final Duration MOST_SKEW = Duration.ofMinutes(5);
-
-  /** Another node's clock, and this one's steady time when that was heard. */
-  private record Reading(long epochMillis, long atNanos) {}
+  private static final int MOST_CONTACTS = 15;
 
   /**
    * What the clocks said at a steady time. A majority had reached the earliest, and a majority had
@@ -60,7 +54,8 @@ public final class AgreedTime {
   private final Metadata metadata;
   private final KeeperDirectory keepers;
   private final Alarms alarms;
-  private final Map<NodeId, Reading> readings = new ConcurrentHashMap<>();
+  private final HeardClocks heard;
+  private volatile List<NodeId> contacts = List.of();
   private volatile List<NodeId> panel = List.of();
   private volatile @Nullable Vote lastSound;
 
@@ -69,7 +64,7 @@ public final class AgreedTime {
     this.env = env;
     this.metadata = metadata;
     this.alarms = alarms;
-    env.rpc().serve(NOW, (_, _) -> CompletableFuture.completedFuture(env.clock().epochMillis()));
+    heard = new HeardClocks(env);
     Loop loop = env.threads().controlLoop();
     loop.execute(this::askUntilKnown);
     loop.every(ASK_EVERY, this::ask);
@@ -153,7 +148,7 @@ public final class AgreedTime {
       return CompletableFuture.failedFuture(Refusal.unavailable(UNKNOWN));
     }
     Loop loop = env.threads().controlLoop();
-    loop.execute(this::ask);
+    loop.execute(() -> askUrgently(sinceNanos));
     return loop.sleep(URGENTLY_ASK_EVERY)
         .thenCompose(_ -> awaitSince(suffices, sinceNanos, tries - 1));
   }
@@ -187,17 +182,17 @@ public final class AgreedTime {
   /** This node's clock and those of the others that were heard since then, in order. */
   private long[] timesOf(List<NodeId> seats, long sinceNanos, long now) {
     long[] times = new long[seats.size()];
-    int heard = 0;
+    int count = 0;
     for (NodeId seat : seats) {
-      Reading reading = readings.get(seat);
+      HeardClocks.Reading reading = heard.since(seat, sinceNanos);
       if (seat.equals(env.self())) {
-        times[heard++] = env.clock().epochMillis();
-      } else if (reading != null && reading.atNanos - sinceNanos > 0) {
-        times[heard++] = reading.epochMillis + millisOf(now - reading.atNanos);
+        times[count++] = env.clock().epochMillis();
+      } else if (reading != null) {
+        times[count++] = reading.at(now);
       }
     }
-    Arrays.sort(times, 0, heard);
-    return Arrays.copyOf(times, heard);
+    Arrays.sort(times, 0, count);
+    return Arrays.copyOf(times, count);
   }
 
   private long medianHeard() {
@@ -221,6 +216,14 @@ public final class AgreedTime {
     }
   }
 
+  /** Hearsay takes seconds, so each seat is asked itself. */
+  private void askUrgently(long sinceNanos) {
+    ask();
+    panel.stream()
+        .filter(seat -> !contacts.contains(seat) && heard.since(seat, sinceNanos) == null)
+        .forEach(seat -> heard.askTime(seat).thenRun(this::noteIfSound));
+  }
+
   private void ask() {
     var nodes = new HashMap<NodeId, NodeInfo>();
     keepers.all().forEach(node -> nodes.put(node.id(), node));
@@ -236,24 +239,29 @@ public final class AgreedTime {
                     && !node.id().equals(env.self()));
     // Metadata that lacks this node may lack most of the others too.
     if (nodes.containsKey(env.self())) {
-      panel = ClockPanel.of(env.self(), nodes.values());
+      contacts = ClockPanel.of(env.self(), nodes.values(), MOST_CONTACTS);
+      panel =
+          Releases.allows(metadata.image(), Release.V0_5)
+              ? ClockPanel.of(env.self(), nodes.values(), nodes.size())
+              : contacts;
     }
-    readings.keySet().retainAll(panel);
+    heard.forgetAllBut(nodes.keySet());
     checkOwnClock();
-    panel.stream().filter(seat -> !seat.equals(env.self())).forEach(this::ask);
+    for (NodeId other : contacts) {
+      if (!other.equals(env.self())) {
+        heard.askTime(other).thenRun(this::noteIfSound);
+        if (panel.size() > contacts.size()) {
+          heard.askHearsay(other).thenRun(this::noteIfSound);
+        }
+      }
+    }
   }
 
-  private void ask(NodeId other) {
-    env.rpc()
-        .call(other, NOW, Nothing.NOTHING, ASK_EVERY)
-        .thenAccept(
-            millis -> {
-              readings.put(other, new Reading(millis, env.clock().nanos()));
-              Vote vote = voteSince(env.clock().nanos() - TRUSTED_NANOS);
-              if (vote != null && vote.isSound()) {
-                lastSound = vote;
-              }
-            });
+  private void noteIfSound() {
+    Vote vote = voteSince(env.clock().nanos() - TRUSTED_NANOS);
+    if (vote != null && vote.isSound()) {
+      lastSound = vote;
+    }
   }
 
   private boolean isSkewed(long agreed) {

@@ -16,14 +16,12 @@ import java.util.SplittableRandom;
  * majority, and the others make one without it.
  */
 final class ClockPanel {
-  private static final int MOST_SEATS = 15;
-
   private record Seat(NodeInfo node, int nthOfZone) {}
 
   private ClockPanel() {}
 
-  /** In a large cluster each node draws other members, so that none is asked by all. */
-  static List<NodeId> of(NodeId self, Collection<NodeInfo> nodes) {
+  /** Where not all have a seat, each node draws other members, so that none is asked by all. */
+  static List<NodeId> of(NodeId self, Collection<NodeInfo> nodes, int mostSeats) {
     List<NodeInfo> drawn =
         nodes.stream().sorted(Comparator.comparingLong(node -> lot(self, node.id()))).toList();
     Map<String, Integer> zones = new HashMap<>();
@@ -31,7 +29,7 @@ final class ClockPanel {
     drawn.forEach(node -> seats.add(new Seat(node, zones.merge(node.zone(), 1, Integer::sum))));
     seats.sort(Comparator.comparingInt(Seat::nthOfZone));
     // The last seat is always one of the zone that has the most.
-    while (seats.size() > MOST_SEATS
+    while (seats.size() > mostSeats
         || isTooMany(seats.getLast().nthOfZone, seats.size(), zones.size())) {
       seats.removeLast();
     }

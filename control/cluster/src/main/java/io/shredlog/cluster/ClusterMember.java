@@ -349,6 +349,7 @@ public final class ClusterMember {
             streams,
             new ConsumerRouter(loop, metadata, health, access, settings.secure()),
             new AdminApi());
+    health.dateBy(context.time());
     StreamRoutes.serve(context.admin(), metadata, streams, setup.policies());
     ConsumerRoutes.serve(context.admin(), metadata, setup.policies());
     AuditTrail.start(context, setup.logs());

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -60,6 +61,47 @@ class AgreedTimeTest {
       assertNoNodeIsMisledFor(12);
       assertEveryNodeHasATime();
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 100", "11, 100", "11, -100"})
+  void norInAClusterWhoseNodesEachAskOnlySome(int ofEachZone, int days) {
+    var random = new Random(ofEachZone);
+    start(1, "abc".repeat(ofEachZone), "aabbcc");
+    var ids = new ArrayList<>(cluster.ids());
+    Collections.shuffle(ids, random);
+    jump(ids.subList(0, ids.size() / 2), Duration.ofDays(days));
+    assertThat(world.await(cluster.context(ids.getFirst()).time().awaitKnown()))
+        .isCloseTo(trueMillis(), within(SLACK_MILLIS));
+    assertNoNodeIsMisledFor(20);
+    assertEveryNodeHasATime();
+
+    inZone("b").forEach(id -> cluster.machine(id).kill());
+    assertNoNodeIsMisledFor(20);
+    cluster.startAll();
+    assertNoNodeIsMisledFor(20);
+    assertEveryNodeHasATime();
+  }
+
+  @Test
+  void aMachineWhoseClocksStoodStillPutsNoOtherClockBack() {
+    world = new SimWorld(1);
+    var origin = new NodeId(1);
+    List<HeardClocks> nodes =
+        Stream.of(1, 2, 3, 4).map(id -> new HeardClocks(world.machine(id).boot())).toList();
+    world.await(nodes.get(1).askTime(origin));
+    world.machine(2).driftClock(0.001);
+    world.runFor(Duration.ofMinutes(1));
+    world.await(nodes.get(2).askTime(origin));
+    world.runFor(Duration.ofSeconds(1));
+    world.machine(2).driftClock(1);
+
+    HeardClocks hearer = nodes.get(3);
+    world.await(hearer.askHearsay(new NodeId(3)));
+    HeardClocks.Reading right = hearer.since(origin, Long.MIN_VALUE / 2);
+    world.await(hearer.askHearsay(new NodeId(2)));
+
+    assertThat(hearer.since(origin, Long.MIN_VALUE / 2)).isNotNull().isEqualTo(right);
   }
 
   @Test

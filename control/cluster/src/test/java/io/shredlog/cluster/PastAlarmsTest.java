@@ -29,6 +29,23 @@ class PastAlarmsTest {
     assertThat(alarms()).isEmpty();
   }
 
+  @Test
+  void soItDoesIfTheClockIsWrongWhenItIsRaisedOrAtAStart() {
+    var alarm = Alarm.of("damaged-range", "Check the disk.").onStream("s");
+    world.runFor(ofSeconds(6));
+    cluster.machine(2).jumpWallClock(ofMinutes(-60));
+    cluster.context(2).alarms().remember(alarm, ofMinutes(1));
+    world.runFor(ofSeconds(5));
+
+    for (int restart = 0; restart < 3; restart++) {
+      cluster.machine(2).jumpWallClock(ofMinutes(60));
+      restart();
+      assertThat(alarms()).contains(alarm);
+    }
+    world.runFor(ofSeconds(30));
+    assertThat(alarms()).doesNotContain(alarm);
+  }
+
   private void restart() {
     cluster.machine(2).kill();
     cluster.start(2);

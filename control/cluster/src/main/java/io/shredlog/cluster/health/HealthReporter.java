@@ -2,6 +2,7 @@ package io.shredlog.cluster.health;
 
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
+import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.DiskReserve;
@@ -83,11 +84,16 @@ public final class HealthReporter implements Alarms {
         new FailingWork(env.clock(), this, () -> NodeInfo.nameOf(metadata.image(), env.self()));
     this.lookedAtNanos = new AtomicLong(env.clock().nanos());
     this.past = new PastAlarms(env);
-    past.load(this::remember);
+    past.load(this::raise);
     this.reportDueNanos = env.clock().nanos();
     env.threads().controlLoop().after(PERIOD, this::tick);
     env.rpc()
         .serve(HealthCalls.IS_WHOLE, (_, _) -> env.threads().live().submit(() -> lagging() == 0));
+  }
+
+  /** Says what time alarms about past events go by. */
+  public void dateBy(AgreedTime time) {
+    past.dateBy(time::known);
   }
 
   /** Says how to count the replicas that lack something which their logs don't show. */
@@ -262,6 +268,7 @@ public final class HealthReporter implements Alarms {
       raise(diskFull(), PERIOD.multipliedBy(2));
     }
     failing.lookForHangs();
+    past.date(this::remember);
     var report =
         new Report(
             own(),

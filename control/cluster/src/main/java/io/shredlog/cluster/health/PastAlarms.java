@@ -8,8 +8,11 @@ import io.shredlog.env.StoredFormat;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Keeps alarms about past events on the node's disk, so that a restart ends none. Thread-safe. */
 final class PastAlarms {
@@ -29,6 +32,9 @@ final class PastAlarms {
   private final Env env;
   private final Map<String, Past> kept = new ConcurrentSkipListMap<>();
   private List<Past> written = List.of();
+  // An earlier run's, until the cluster's time says what they have left.
+  private List<Past> undated = List.of();
+  private volatile Supplier<OptionalLong> agreedTime = OptionalLong::empty;
 
   PastAlarms(Env env) {
     this.env = env;
@@ -41,16 +47,34 @@ final class PastAlarms {
     } catch (StoredFormat.DamagedException _) {
       // The node's log still has them.
     }
-    long now = env.clock().epochMillis();
-    for (Past past : written) {
-      if (past.millisLeft(now) > 0) {
+    undated = written;
+    giveUndated(env.clock().epochMillis(), raise);
+  }
+
+  void dateBy(Supplier<OptionalLong> time) {
+    agreedTime = time;
+  }
+
+  /** Gives them once more when the cluster's time is known, since this clock may be wrong. */
+  synchronized void date(BiConsumer<Alarm, Duration> remember) {
+    OptionalLong now = agreedTime.get();
+    if (now.isPresent()) {
+      giveUndated(now.getAsLong(), remember);
+      undated = List.of();
+    }
+  }
+
+  private void giveUndated(long now, BiConsumer<Alarm, Duration> raise) {
+    for (Past past : undated) {
+      if (past.millisLeft(now) > 0 && !has(past.alarm().identity())) {
         raise.accept(past.alarm(), Duration.ofMillis(past.millisLeft(now)));
       }
     }
   }
 
   void add(Alarm alarm, Duration lasts) {
-    kept.put(alarm.identity(), new Past(alarm, env.clock().epochMillis(), lasts.toMillis()));
+    long now = agreedTime.get().orElseGet(env.clock()::epochMillis);
+    kept.put(alarm.identity(), new Past(alarm, now, lasts.toMillis()));
   }
 
   boolean has(String identity) {
@@ -60,7 +84,7 @@ final class PastAlarms {
   /** Saves those that are still shown, if they have changed. Blocks. */
   synchronized void save(Map<String, ?> shown) {
     kept.keySet().removeIf(identity -> !shown.containsKey(identity));
-    List<Past> now = List.copyOf(kept.values());
+    List<Past> now = Stream.concat(kept.values().stream(), undated.stream()).toList();
     try {
       if (!now.equals(written)) {
         FORMAT.write(env.disk(), PATH, new Saved(now));
