@@ -12,4 +12,15 @@
 
 **Cost.** Such a table takes no amendment before that migration. A row that has come back can't be told from a live one, and goes when its own day expires.
 
-**Expected to fail.** `AnonymousRowsTest` sees the alarm on an existing table, and the row come back. It also caught a fault of the first fix: each pass checked the whole rule, so none ran on such a table. A pass now leaves the new clause out.
+## Tables that 0.4.0 made
+
+The first fix left those with only the alarm. It also ran no pass on them, since each pass checked the whole rule. A pass now leaves the new clause out.
+
+**Fix.** Before a day's key is destroyed, each such partition's leader looks for a record under it that no pass has covered, and that would expire before an earlier one (`EarlyExpiries`). If it finds one it begins a pass, and the key waits (`AnonymousTables`).
+A pass on a timer alone would miss an expiry that falls in an outage or a migration. Waiting for a pass every day would delay keys needlessly where all lifetimes are equal.
+
+**Test.** `AnonymousRowsTest`. Without the fix, the migration that the alarm advises also brought the row back.
+
+**Cost.** One read of such a table for each day that expires. Streams with the same `expire` share the day's key, so their anonymous events wait too. After ten minutes that raises `keep-overdue`.
+
+**Still open.** A backup that has a value and its tombstone loses the tombstone on its day, and then nothing tells which row that deleted. The backup can't be changed, and keeping the key for it would break the promise that anonymous events expire in backups too. `CompactedBackupTest.aRowStaysDeletedInABackupThoughItsAnonymousTombstoneExpires` is expected to fail. Leaving replaced records out of new backups would mend those, and was not tried.

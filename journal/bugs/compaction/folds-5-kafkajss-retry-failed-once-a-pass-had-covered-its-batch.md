@@ -8,8 +8,11 @@
 
 **Fix.** Before a pass covers such a producer's last batch, the leader notes a keyed hash of it in memory. Taking a gap for a match would acknowledge other events and lose them, and delaying the pass would break the greatest lag.
 
-**Test.** `CompactionTest.kafkajssRetryIsToldFromOtherEventsThoughAPassHasCoveredItsBatch`.
+At first only the leader had the hash, so the retry still failed under the next. Now it sends each to the other replicas' memory, with the batch's people, and a leader that has restarted asks them. The first version also kept a plaintext batch's hash after a policy was attached and its person erased.
 
-**Cost.** A pass reads one more batch for each such producer. If the leader changes, loses its lease, or someone in the batch is erased between the pass and the retry, the error is still final: a stored hash would outlive erasures.
+**Tests.** `CompactionTest.kafkajssRetryIsToldFromOtherEventsThoughAPassHasCoveredItsBatch` and `kafkajssRetryOfACoveredBatchSucceedsUnderTheNextLeaders`.
 
-**Expected to fail.** `CompactionTest.kafkajssRetryOfACoveredBatchSucceedsUnderTheNextLeader`.
+**Cost.** A pass reads each such producer's last batch twice, and calls each replica.
+
+**Still open.** The error is final if no replica has the hash any more: all have restarted or lost their lease, a policy was attached, or someone in the batch was erased. After an erasure no fix is possible, since whatever tells that batch from another also tests a guess at the erased values. For restarts the hash would have to be stored under the keys of all the batch's people, and scrubbed where the stream is plaintext. That was not tried.
+`CompactionTest.kafkajssRetryOfACoveredBatchSucceedsAfterEveryReplicaHasRestarted` is expected to fail.

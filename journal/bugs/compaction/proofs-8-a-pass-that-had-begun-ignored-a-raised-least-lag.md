@@ -12,4 +12,4 @@
 
 **Cost.** A call to the controller for each 512 KiB that a pass writes. Ending early is a new rule, so until the cluster has switched to 0.5.0 such a pass waits.
 
-**Expected to fail.** Events that a pass had covered, and that a raised least lag then keeps, make no pass due when they come of age: `CompactionChangesTest.aReleasedVersionThatARaisedLeastLagKeptGoesWhenItComesOfAge`.
+**What that left.** Covered events that a raised least lag then kept made no pass due when they came of age. A pass now records their first and last timestamps. The next is due when the last is old enough, or the first reaches the greatest lag, so that they don't each cost one. `CompactionChangesTest.aReleasedVersionThatARaisedLeastLagKeptGoesWhenItComesOfAge` shows it.

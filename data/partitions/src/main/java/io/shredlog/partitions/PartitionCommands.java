@@ -1,7 +1,9 @@
 package io.shredlog.partitions;
 
+import io.shredlog.keeper.AnonymousTables;
 import io.shredlog.partitions.compaction.CompactionRoutes;
 import io.shredlog.raft.Replica;
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.KeyId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -28,6 +30,9 @@ public interface PartitionCommands {
 
   /** How compaction stands. If forced, a pass over all that is old enough is begun first. */
   CompletableFuture<CompactionRoutes.Progress> compaction(boolean force);
+
+  /** See {@link AnonymousTables#AWAITED}. */
+  CompletableFuture<AnonymousKey[]> awaitedDays(List<AnonymousKey> due);
 
   /** Completes once every batch that has been given offsets is applied here. */
   CompletableFuture<Void> settle();

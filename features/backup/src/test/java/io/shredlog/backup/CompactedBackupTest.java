@@ -13,6 +13,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.migration.api.Step;
@@ -309,5 +310,38 @@ class CompactedBackupTest {
     assertThat(owner.hasAlarm("compaction-overdue")).isTrue();
     alter(owner, null, "delete");
     owner.eventually("the alarm ends", () -> !owner.hasAlarm("compaction-overdue"));
+  }
+
+  @Test
+  @KnownBug("folds-4")
+  void aRowStaysDeletedInABackupThoughItsAnonymousTombstoneExpires() {
+    String policy =
+        """
+        version: 2
+        type: $.type
+        entities:
+          cart: {anonymous: {expire: 30d}, people: [{id: "key:$.user", owns: [key, $.items]}]}
+          no_value: {anonymous: {expire: 1d}, people: [{id: "key:$.user", owns: [key]}]}
+        """;
+    Site owner = Site.owner(new SimWorld(9), 1 << 20);
+    var compacted = Map.of("cleanup.policy", "compact");
+    owner.world.await(
+        owner
+            .node()
+            .streams()
+            .create(
+                new Streams.NewStream(
+                    STREAM, 2, StreamInfo.Contents.SEALED, policy, 0, 0, false, compacted)));
+    long now = owner.node().env().clock().epochMillis();
+    for (String value : new String[] {"{\"type\":\"cart\",\"items\":1}", null}) {
+      Event row = Event.of(0, "{\"user\":null}", value);
+      var stamped = new Event(0, now, row.key(), row.value(), List.of());
+      owner.eventually("it is written", () -> owner.tryAppend(stamped) == Outcome.OK);
+    }
+    owner.backUp(store);
+    owner.world.machines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(3)));
+    owner.sleep(Duration.ofSeconds(90));
+
+    assertThat(eventsIn(owner.attached().restore(store))).isEmpty();
   }
 }

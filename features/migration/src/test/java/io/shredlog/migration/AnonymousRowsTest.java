@@ -3,7 +3,6 @@ package io.shredlog.migration;
 import static io.shredlog.migration.Customers.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.List;
@@ -26,7 +25,7 @@ class AnonymousRowsTest {
       """;
   private static final String KEY = "{\"user\":null,\"session\":\"s1\"}";
 
-  private final Customers table = new Customers(1, POLICY);
+  private Customers table = new Customers(1, POLICY);
 
   @BeforeEach
   void deleteACart() {
@@ -54,12 +53,56 @@ class AnonymousRowsTest {
   }
 
   @Test
-  @KnownBug("folds-4")
   void theRowStaysDeletedWhenItsTombstoneExpires() {
-    table.site.world.machines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(3)));
-    table.sleep(45);
+    passDays(3);
+
+    assertThat(table.read()).isEmpty();
+  }
+
+  @Test
+  void theTombstoneWaitsUnderAnAlarmForAPassThatCannotRun() {
+    table.alter(null, "min.compaction.lag.ms=" + Duration.ofDays(10).toMillis());
+
+    passDays(3);
+    assertThat(table.read()).isEqualTo(table.written);
+    table.site.awaitAlarm("keep-overdue");
+
+    passDays(8);
+    assertThat(table.read()).isEmpty();
+  }
+
+  @Test
+  void theRowStaysDeletedThroughTheMigrationThatTheAlarmAdvises() {
+    table.site.readers(
+        """
+        version: 2
+        type: $.type
+        entities:
+          cart: {clear: [key, $]}
+          no_value: {clear: [key]}
+        """);
+
+    passDays(3);
+    table.site.writers().backfill().cutover().retire();
+    passDays(0);
 
     assertThat(Customers.fold(table.read().stream().filter(one -> one.key() != null).toList()))
         .isEmpty();
+  }
+
+  @Test
+  void recordsThatExpireInTheirOrderWaitForNoPass() {
+    table = new Customers(2, POLICY.replace("30d", "1d"), "min.compaction.lag.ms=8640000000");
+    deleteACart();
+
+    passDays(3);
+
+    assertThat(table.read()).isEmpty();
+    assertThat(table.progress().passes()).isZero();
+  }
+
+  private void passDays(int days) {
+    table.site.world.machines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(days)));
+    table.sleep(90);
   }
 }

@@ -11,7 +11,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.cluster.AlteredNodes;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.List;
@@ -113,10 +112,10 @@ class CompactionChangesTest {
     assertThat(table.read()).map(Event::offset).containsExactly(3L);
   }
 
-  @Test
-  @KnownBug("proofs-8")
-  void aReleasedVersionThatARaisedLeastLagKeptGoesWhenItComesOfAge() {
-    var table = new Customers(12, CLEAR_KEYS, "max.compaction.lag.ms=120000");
+  @ParameterizedTest
+  @ValueSource(strings = {"max.compaction.lag.ms=120000", ON_DEMAND})
+  void aReleasedVersionThatARaisedLeastLagKeptGoesWhenItComesOfAge(String setting) {
+    var table = new Customers(12, CLEAR_KEYS, setting);
     HoldsTest.hold(table.site, 7, "CASE-7");
     table.write(stampedNow(table, row(7, 0)), stampedNow(table, row(7, 1)));
     table.compact().alter(null, "min.compaction.lag.ms=120000");

@@ -17,6 +17,7 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.NodeId;
 import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.ErasureState;
@@ -470,13 +471,45 @@ class CompactionTest {
     }
   }
 
+  @ParameterizedTest
+  @NullSource
+  @ValueSource(strings = BY_KEY)
+  void kafkajssRetryOfACoveredBatchSucceedsUnderTheNextLeaders(String policy) {
+    var table = new Customers(26, policy);
+    sendAsKafkajs(table, row(1, 0), row(2, 0));
+    table.write(row(1, 1), row(2, 1));
+    int first = table.compact().site.leader(0);
+    table.site.machine(first).kill();
+    table.sleep(10);
+
+    assertThat(sendAsKafkajs(table, row(1, 0), row(2, 0))).returns(0L, Appender.Result::baseOffset);
+    assertThat(sendAsKafkajs(table, row(1, 0), row(2, 2)).outcome())
+        .isEqualTo(Outcome.OUT_OF_ORDER);
+
+    table.site.cluster.startAll();
+    table.sleep(10);
+    table.site.world.await(table.leader().replica().transferLeadership(new NodeId(first)));
+    table.sleep(1);
+    assertThat(table.site.leader(0)).isEqualTo(first);
+    assertThat(sendAsKafkajs(table, row(1, 0), row(2, 0))).returns(0L, Appender.Result::baseOffset);
+
+    if (policy == null) {
+      table.site.readers(BY_KEY);
+    }
+    table.site.erase(ErasureState.KEY_DESTROYED, "1");
+    assertThat(sendAsKafkajs(table, row(1, 0), row(2, 0)).outcome())
+        .as("a guess at erased values")
+        .isEqualTo(Outcome.OUT_OF_ORDER);
+  }
+
   @Test
   @KnownBug("folds-5")
-  void kafkajssRetryOfACoveredBatchSucceedsUnderTheNextLeader() {
+  void kafkajssRetryOfACoveredBatchSucceedsAfterEveryReplicaHasRestarted() {
     var table = new Customers(26, null);
     sendAsKafkajs(table, row(1, 0), row(1, 1));
     table.compact();
-    table.site.machine(table.site.leader(0)).kill();
+    Quayside.LOG_NODES.forEach(node -> table.site.machine(node).kill());
+    table.site.cluster.startAll();
     table.sleep(10);
 
     assertThat(sendAsKafkajs(table, row(1, 0), row(1, 1))).returns(0L, Appender.Result::baseOffset);

@@ -61,16 +61,17 @@ public final class NotedDays {
         .notes(PREFIX)
         .thenCompose(
             notes ->
-                Repeat.forEach(
-                    node.env().threads().live(),
-                    notes.keySet().stream()
-                        .flatMap(
-                            name ->
-                                AnonymousKey.of(KeyId.fromHex(name.substring(PREFIX.length())))
-                                    .stream())
-                        .filter(key -> key.dueMillis() <= reachedMillis)
-                        .toList(),
-                    this::destroy));
+                new AnonymousTables(node)
+                    .unneeded(
+                        notes.keySet().stream()
+                            .flatMap(
+                                name ->
+                                    AnonymousKey.of(KeyId.fromHex(name.substring(PREFIX.length())))
+                                        .stream())
+                            .filter(key -> key.dueMillis() <= reachedMillis)
+                            .toList(),
+                        reachedMillis))
+        .thenCompose(keys -> Repeat.forEach(node.env().threads().live(), keys, this::destroy));
   }
 
   private CompletableFuture<Void> destroy(AnonymousKey key) {

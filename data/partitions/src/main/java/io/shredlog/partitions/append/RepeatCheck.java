@@ -42,12 +42,11 @@ record RepeatCheck(LocalPartition partition, Submission batch, AppendPath path) 
   }
 
   private CompletableFuture<Boolean> isSame(long base, int largestEventBytes) {
-    return path.env
-        .threads()
-        .bulk()
-        .compose(
-            () ->
-                partition.hadBeforeCompaction(base, batch.bytes, largestEventBytes)
+    return partition
+        .hadBeforeCompaction(base, batch.bytes, largestEventBytes)
+        .thenCompose(
+            had ->
+                had
                     ? CompletableFuture.completedFuture(true)
                     : sameFrom(base, base, largestEventBytes));
   }

@@ -10,6 +10,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.keeper.AnonymousTables;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.raft.GroupId;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +68,11 @@ public final class CompactionRoutes {
             ASK,
             (_, asked) ->
                 partitions.requireLed(asked.group()).commands().compaction(asked.force()));
+    node.env()
+        .rpc()
+        .serve(
+            AnonymousTables.AWAITED,
+            (_, asked) -> partitions.requireLed(asked.group()).commands().awaitedDays(asked.due()));
   }
 
   private static CompletableFuture<Progress[]> ask(NodeContext node, String name, boolean force) {

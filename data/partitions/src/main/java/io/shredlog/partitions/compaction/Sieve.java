@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One pass over a partition, in rounds. Each {@linkplain #map maps} as many further keys as fit in
@@ -52,6 +53,9 @@ public final class Sieve {
    */
   public record Terms(long mapFrom, long covered, long youngFrom, long firstSuperseder) {}
 
+  /** The timestamps of the covered records that stay because the least lag has been raised. */
+  public record Young(long earliestMillis, long latestMillis) {}
+
   private final Terms terms;
   private final Partition partition;
   private final PartitionState state;
@@ -78,6 +82,7 @@ public final class Sieve {
   private boolean keptForHold;
   private boolean keptAsWritten;
   private boolean metYoung;
+  private @Nullable Young young;
   private long firstSuperseder;
   private long firstTombstone;
   private long mappedTo;
@@ -230,7 +235,20 @@ public final class Sieve {
 
   /** An assigned event has a copy elsewhere, which only retention drops. */
   private boolean isPinned(int event, long offset) {
-    return isHeld(offset) || isYoung(event) || !partition.assignedTo(offset).isEmpty();
+    return isHeld(offset) || !partition.assignedTo(offset).isEmpty() || isKeptYoung(event);
+  }
+
+  private boolean isKeptYoung(int event) {
+    if (!isYoung(event)) {
+      return false;
+    }
+    long millis = rows.events.timestamp(event);
+    young =
+        young == null
+            ? new Young(millis, millis)
+            : new Young(
+                Math.min(young.earliestMillis, millis), Math.max(young.latestMillis, millis));
+    return true;
   }
 
   private boolean isHeld(long offset) {
@@ -292,6 +310,10 @@ public final class Sieve {
   /** Whether the map stopped at an event that is too young. */
   public boolean metYoung() {
     return metYoung;
+  }
+
+  public @Nullable Young young() {
+    return young;
   }
 
   /** Whether a legal hold has kept a record that could otherwise go. */

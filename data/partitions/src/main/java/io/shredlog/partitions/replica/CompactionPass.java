@@ -43,7 +43,6 @@ final class CompactionPass {
       PartitionMachine machine,
       Sequencer sequencer,
       CopyRoom room,
-      CompactedBatches batches,
       LongSupplier ledMillis) {}
 
   private final Office office;
@@ -163,7 +162,7 @@ final class CompactionPass {
         .room
         .take(() -> bulk.compose(() -> weigh(sieve, round)))
         .thenComposeAsync(
-            _ -> office.batches.note(office.machine.producers().all(), round.through()),
+            _ -> partition.compactedBatches.note(office.machine.producers().all(), round.through()),
             partition.replica().loop())
         .thenComposeAsync(_ -> sieve.sift(round, this::write), bulk)
         .thenApplyAsync(_ -> endOf(sieve, round), bulk)
@@ -198,6 +197,7 @@ final class CompactionPass {
         round.spentBelow(),
         sieve.firstSuperseder(),
         sieve.keptAsWritten() ? CompactionState.KEPT_FOR_NOTHING : holds,
+        sieve.young(),
         sieve.metYoung());
   }
 

@@ -2,10 +2,12 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.partitions.PartitionState;
+import io.shredlog.partitions.compaction.Sieve;
 import io.shredlog.segmentlog.Span;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a partition is due a pass of compaction, and how far that goes. */
 final class CompactionSchedule {
@@ -63,5 +65,16 @@ final class CompactionSchedule {
     boolean spent =
         compaction.hasTombstoneCoveredBy(ledMillis.getAsLong() - cleanup.tombstoneMillis());
     return dirty || spent ? OptionalLong.of(goal) : OptionalLong.empty();
+  }
+
+  /**
+   * Whether the covered records that a raised least lag has kept are due a pass. One serves them
+   * all, unless the greatest lag comes first.
+   */
+  static boolean haveComeOfAge(Sieve.@Nullable Young young, Cleanup cleanup, long nowMillis) {
+    return young != null
+        && (young.latestMillis() < nowMillis - cleanup.leastLagMillis()
+            || young.earliestMillis()
+                < nowMillis - Math.max(cleanup.leastLagMillis(), cleanup.mostLagMillis()));
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.partitions.compaction.Sieve;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -19,6 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param rewrites how many entries have changed what is left
  * @param keptFor if the last round kept records only for the legal holds, a hash of those holds,
  *     and otherwise 0. It decides only when a pass is due.
+ * @param young what the last round kept only for its youth. It too decides only when a pass is due.
  * @param dirt the age of uncovered events that their timestamps don't tell
  */
 record CompactionState(
@@ -30,9 +32,10 @@ record CompactionState(
     long passes,
     long rewrites,
     int keptFor,
+    Sieve.@Nullable Young young,
     @Nullable Dirt dirt) {
   static final CompactionState NONE =
-      new CompactionState(0, List.of(), 0, Long.MAX_VALUE, null, 0, 0, 0, null);
+      new CompactionState(0, List.of(), 0, Long.MAX_VALUE, null, 0, 0, 0, null, null);
 
   /** Stands for no holds: the last round kept what an interrupted one had written. */
   static final int KEPT_FOR_NOTHING = -1;
@@ -51,6 +54,11 @@ record CompactionState(
   /** A pass has covered every offset below this. */
   long through() {
     return covered.isEmpty() ? 0 : covered.getLast().through;
+  }
+
+  /** No record below this supersedes one that a coming pass will drop, unless a hold ends. */
+  long settledBelow() {
+    return young != null || keptFor == KEPT_FOR_NOTHING ? mapFrom : through();
   }
 
   /** The offset below which every tombstone had been covered by a time. */
@@ -93,6 +101,7 @@ record CompactionState(
         next == null ? passes + 1 : passes,
         rewrites,
         round.keptFor(),
+        round.young(),
         dirt);
   }
 
@@ -106,6 +115,7 @@ record CompactionState(
         passes,
         rewrites,
         keptFor,
+        young,
         led.dirt());
   }
 
@@ -127,7 +137,7 @@ record CompactionState(
 
   private CompactionState with(@Nullable Pass next, long rewritten) {
     return new CompactionState(
-        ledMillis, covered, mapFrom, firstTombstone, next, passes, rewritten, keptFor, dirt);
+        ledMillis, covered, mapFrom, firstTombstone, next, passes, rewritten, keptFor, young, dirt);
   }
 
   /**

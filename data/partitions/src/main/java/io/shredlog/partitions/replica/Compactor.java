@@ -8,14 +8,19 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
+import io.shredlog.keeper.AnonymousTables;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.compaction.CompactionPause;
 import io.shredlog.partitions.compaction.CompactionRoutes;
+import io.shredlog.partitions.compaction.EarlyExpiries;
 import io.shredlog.partitions.compaction.Sieve;
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.Policy;
-import io.shredlog.sealing.policy.KeyRule;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -39,8 +44,6 @@ final class Compactor {
   private static final long LOOK_AT_HOLDS_MILLIS = Duration.ofSeconds(5).toMillis();
   private static final String NO_MEMORY = "Other passes have all of the memory for keys.";
 
-  final CompactedBatches batches;
-
   private final Replicas host;
   private final NodeContext node;
   private final LocalPartition partition;
@@ -50,6 +53,7 @@ final class Compactor {
   private final Workers bulk;
   private final CompactionSchedule schedule;
   private final DirtAge dirtAge;
+  private final EarlyExpiries earlyExpiries;
   private final CompactionPass.Office office;
 
   private final long electedAtNanos;
@@ -82,17 +86,12 @@ final class Compactor {
     bulk = node.env().threads().bulk();
     schedule = new CompactionSchedule(host.layout.segmentBytes(), this::ledMillis);
     CompactionState inherited = machine.applied().compaction();
-    batches = new CompactedBatches(node.env(), partition);
+
     dirtAge = new DirtAge(partition, inherited.dirt());
+    earlyExpiries = new EarlyExpiries(partition, bulk);
     office =
         new CompactionPass.Office(
-            host,
-            partition,
-            machine,
-            sequencer,
-            new CopyRoom(host, partition),
-            batches,
-            this::ledMillis);
+            host, partition, machine, sequencer, new CopyRoom(host, partition), this::ledMillis);
     firstSuperseder = inherited.pass() == null ? Long.MAX_VALUE : inherited.mapFrom();
     electedAtNanos = node.env().clock().nanos();
     ledBeforeMillis = inherited.ledMillis();
@@ -151,8 +150,7 @@ final class Compactor {
   private void warnOfAnonymousKeys(StreamInfo stream) {
     PartitionState.AttachedPolicy attached = partition.state().policy();
     if (attached != null && !attached.equals(checkedPolicy)) {
-      Policy policy = Policy.parse(attached.text());
-      hasAnonymousKeys = !policy.anonymous().isEmpty() && KeyRule.sealsKeys(policy.compiled());
+      hasAnonymousKeys = AnonymousTables.keysExpire(Policy.parse(attached.text()));
       checkedPolicy = attached;
     }
     if (hasAnonymousKeys) {
@@ -160,7 +158,7 @@ final class Compactor {
           .raise(
               Alarm.of(
                       "table-anonymous",
-                      "The table has sealed keys and takes anonymous events, so a deleted row can come back when its tombstone expires. Run `shredlog stream compact`, and then migrate it to a policy with clear keys, or without `anonymous`.")
+                      "The table has sealed keys and takes anonymous events, so a deleted row can come back from a backup once its tombstone has expired. Run `shredlog stream compact`, and then migrate it to a policy with clear keys, or without `anonymous`.")
                   .onStream(stream.name()));
     }
   }
@@ -190,13 +188,18 @@ final class Compactor {
   }
 
   private OptionalLong due(Cleanup cleanup, long limit, long nowMillis) {
-    return schedule.due(
-        cleanup,
-        machine.applied(),
-        partition.log().spans(),
-        partition.history().bytes(),
-        limit,
-        dirtAge.millis(machine.applied(), ledMillis(), nowMillis));
+    OptionalLong goal =
+        schedule.due(
+            cleanup,
+            machine.applied(),
+            partition.log().spans(),
+            partition.history().bytes(),
+            limit,
+            dirtAge.millis(machine.applied(), ledMillis(), nowMillis));
+    CompactionState state = machine.applied().compaction();
+    return goal.isEmpty() && CompactionSchedule.haveComeOfAge(state.young(), cleanup, nowMillis)
+        ? OptionalLong.of(state.through())
+        : goal;
   }
 
   private CompletableFuture<Long> firstTooYoung(Cleanup cleanup, long nowMillis) {
@@ -245,6 +248,33 @@ final class Compactor {
               return begin(OptionalLong.of(limit));
             },
             loop);
+  }
+
+  /** See {@link AnonymousTables#AWAITED}. */
+  CompletableFuture<AnonymousKey[]> awaited(List<AnonymousKey> due) {
+    return earlyExpiries
+        .lastOffsets(due)
+        .thenComposeAsync(
+            lastOffsets -> {
+              var awaited = new LinkedHashMap<>(lastOffsets);
+              long settled = machine.applied().compaction().settledBelow();
+              awaited.values().removeIf(offset -> offset < settled);
+              return (awaited.isEmpty() ? Futures.done() : cover(Collections.min(awaited.values())))
+                  .thenApply(_ -> awaited.keySet().toArray(AnonymousKey[]::new));
+            },
+            loop);
+  }
+
+  /** Begins a pass, if none is under way and one could now cover an offset. */
+  private CompletableFuture<?> cover(long offset) {
+    StreamInfo stream = StreamInfo.require(node.metadata().image(), partition.id().stream());
+    CompactionState state = machine.applied().compaction();
+    if (partition.state().migrating() || state.pass() != null || offset < state.through()) {
+      return Futures.done();
+    }
+    return firstTooYoung(Cleanup.of(stream.topicSettings()), node.time().bestGuess())
+        .thenComposeAsync(
+            limit -> begin(limit > offset ? OptionalLong.of(limit) : OptionalLong.empty()), loop);
   }
 
   CompactionRoutes.Progress progress() {

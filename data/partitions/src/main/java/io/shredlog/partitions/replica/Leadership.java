@@ -46,7 +46,7 @@ final class Leadership {
   /** Upkeep, once a second while the stream exists. */
   void tick(StreamInfo stream, long nowNanos) {
     sequencer.begin();
-    trimmer.compactor.batches.forgetErased();
+
     PartitionState state = partition.state();
     if (sequencer.hasBegun() && !state.migrating() && partition.lacksTrim()) {
       trimmer.repeat(partition.orders().trimOf(state));

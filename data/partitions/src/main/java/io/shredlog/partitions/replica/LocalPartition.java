@@ -65,6 +65,7 @@ public final class LocalPartition implements Partition {
   private final PartitionCommands commands;
   private final PartitionFiles files;
   private final PartitionParticipant participant;
+  final CompactedBatches compactedBatches;
   private final PartitionMachine machine;
   private final Repair repair;
   private final Successions successions;
@@ -104,6 +105,7 @@ public final class LocalPartition implements Partition {
     var reader = new LogReader(log);
     reads = new PartitionReader(host, env, this, reader, machine, null);
     participant = new PartitionParticipant(host, this, machine);
+    compactedBatches = new CompactedBatches(host, this);
     commands = new Proposals(env, this, machine);
     files = new SegmentFiles(env, log, reader, machine);
   }
@@ -251,10 +253,9 @@ public final class LocalPartition implements Partition {
   }
 
   /** See {@link CompactedBatches#had}. */
-  public boolean hadBeforeCompaction(long baseOffset, ByteBuffer batch, int largestEventBytes) {
-    Leadership leader = leadership;
-    return leader != null
-        && leader.trimmer.compactor.batches.had(baseOffset, batch, largestEventBytes);
+  public CompletableFuture<Boolean> hadBeforeCompaction(
+      long baseOffset, ByteBuffer batch, int largestEventBytes) {
+    return compactedBatches.had(baseOffset, batch, largestEventBytes);
   }
 
   /**
@@ -484,6 +485,7 @@ public final class LocalPartition implements Partition {
 
   /** Upkeep, once a second on the replica's loop. */
   void tick() {
+    compactedBatches.prune(machine.producers());
     dropHeadIfDue();
     // On a follower too, this lets go of an old image.
     StreamInfo stream = orders().stream();

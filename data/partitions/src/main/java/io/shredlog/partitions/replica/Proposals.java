@@ -9,6 +9,7 @@ import io.shredlog.partitions.PartitionCommands;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.compaction.CompactionRoutes;
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Policy;
 import java.util.List;
@@ -70,6 +71,15 @@ final class Proposals implements PartitionCommands {
           return (force ? compactor.force() : Futures.done())
               .thenApplyAsync(_ -> compactor.progress(), loop);
         });
+  }
+
+  @Override
+  public CompletableFuture<AnonymousKey[]> awaitedDays(List<AnonymousKey> due) {
+    return partition
+        .replica()
+        .confirmLeadership()
+        .thenComposeAsync(
+            _ -> partition.trimmer().compactor.awaited(due), partition.replica().loop());
   }
 
   @Override

@@ -106,6 +106,7 @@ public final class Replicas {
     onEvents = listener;
     outbound.start();
     termNotes.start();
+    CompactedBatches.serve(node.env().rpc(), group -> require(group).compactedBatches);
     node.env()
         .rpc()
         .serve(

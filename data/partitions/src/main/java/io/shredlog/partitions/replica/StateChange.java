@@ -8,6 +8,7 @@ import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.StoredPage;
+import io.shredlog.partitions.compaction.Sieve;
 import io.shredlog.raft.Entry;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.transactions.Ending;
@@ -172,6 +173,7 @@ sealed interface StateChange {
       long spentBelow,
       long timedFrom,
       int keptFor,
+      Sieve.@Nullable Young young,
       boolean last)
       implements StateChange {}
 
