@@ -4,14 +4,12 @@
 
 **How it showed.** Two damaged events named her, and one was assigned to someone else. A migration that added the purpose made both null.
 
-**Cause.** The check looked only at an assigned event's given owners.
+**Cause.** A damaged or assigned event needs all its people's keys, for every purpose of its entity. The check before a migration looked only at the given owners of assigned events.
 
-**Fix.** It looks at everyone whose key the event is under.
+**Fix.** Before a policy adds a key to an entity, each partition's leader opens its events and compares each value's keys under both policies (`LossSearch`). The migration or amendment is refused if a readable value would be taken along by a key that has gone. That also covers a kept undeclared field. The check of assigned events is gone.
 
-**Test.** `AssignedPurposesTest.alsoIfTheEventOnlyNamesThePersonAndAnAmendmentBringsThePurpose`.
+**Test.** `AssignedPurposesTest`, and `MovingValuesTest.aKeptUndeclaredValueGainsNoKeyThatHasGone`.
 
-**Cost.** The check reads every assigned event.
+**Cost.** Such a migration reads the stream once more before it begins, and needs 0.5.0 on every node. Over HTTP the request answers 503 until the search has ended.
 
-**Still open.** A damaged event that is not assigned is still destroyed. Nothing lists such events, so a refusal needs a search of the whole stream before the readers step. That was not attempted.
-
-**Expected to fail.** `AssignedPurposesTest.aDamagedEventThatIsNotAssignedOutlivesSuchAMigrationOrItsRefusal`.
+**Not taken.** A first fix looked at everyone in assigned events, and missed the others. Sealing the event without the withdrawn key would keep whatever it has for that purpose readable. A finding in the backfill comes too late, since no amendment can take a purpose back.

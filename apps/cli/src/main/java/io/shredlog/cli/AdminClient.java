@@ -176,7 +176,9 @@ public final class AdminClient {
       try {
         return call(route, request);
       } catch (Refusal refusal) {
-        if (!refusal.retriable() || System.nanoTime() - deadline > 0) {
+        if (RefusalReason.UNFINISHED.explains(refusal)) {
+ deadline = System.nanoTime() + OUTAGE_PATIENCE.toNanos();
+ } else if (!refusal.retriable() || System.nanoTime() - deadline > 0) {
           throw refusal;
         }
         Waiting.pause(Duration.ofMillis(200));

@@ -20,7 +20,9 @@ public enum RefusalReason {
   /** See {@link RequestScope}. The refusal is {@code TIMED_OUT} if a change had been sent. */
   TOO_LATE(", so its sender may have given up. Send it again."),
   /** A keeper needs no deposit of metadata, as it follows the controller itself. */
-  ADOPTED("This keeper has been adopted.");
+  ADOPTED("This keeper has been adopted."),
+  /** A long check has made progress, and goes on from there if the request is repeated. */
+  UNFINISHED(" Send the request again at once, and that goes on.");
 
   final String ending;
 

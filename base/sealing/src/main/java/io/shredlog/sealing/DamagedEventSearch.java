@@ -22,7 +22,7 @@ final class DamagedEventSearch {
    * @param fits whether they declare all of its fields
    */
   private record Reading(
-      List<KeyId> people, Map<KeyId, KeyId> formerIds, boolean fits, boolean mayHideSomeone) {}
+      List<KeyId> people, Map<KeyId, KeyId> formerIds, Map<KeyId, KeyId> ownIds, boolean fits, boolean mayHideSomeone) {}
 
   private final Classifier classifier;
   private final Walk walk;
@@ -71,7 +71,8 @@ final class DamagedEventSearch {
     }
     readings.forEach(reading -> reading.people().forEach(cast.people::add));
     readings.forEach(reading -> cast.formerIds.putAll(reading.formerIds()));
-    return readings.stream().anyMatch(Reading::mayHideSomeone);
+    readings.forEach(reading -> cast.ownIds.putAll(reading.ownIds()));
+return readings.stream().anyMatch(Reading::mayHideSomeone);
   }
 
   private Reading read(
@@ -106,7 +107,7 @@ final class DamagedEventSearch {
     KeyBatch named = walk.cast.people;
     return new Reading(
         IntStream.range(0, named.size()).mapToObj(named::id).toList(),
-        Map.copyOf(walk.cast.formerIds),
+        Map.copyOf(walk.cast.formerIds), Map.copyOf(walk.cast.ownIds),
         !hasUndeclared(walk),
         hides);
   }

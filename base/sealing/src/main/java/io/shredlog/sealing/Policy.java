@@ -258,6 +258,16 @@ public final class Policy {
     return PurposeMoves.between(earlier.compiled, compiled);
   }
 
+  /** See {@link PurposeMoves#addsKeys}. */
+  public boolean addsKeysTo(Policy earlier) {
+    return PurposeMoves.addsKeys(earlier.compiled, compiled);
+  }
+
+  /** Whether it makes one person of spellings that the earlier policy told apart. */
+  public boolean joinsSpellingsOf(Policy earlier) {
+    return ignoresCase() && !earlier.ignoresCase();
+  }
+
   /** What this amendment means for the events that an earlier version of it has sealed. */
   public Amendment.Effect effectOn(Policy earlier) {
     return effectOn(earlier, false);

@@ -644,7 +644,7 @@ public final class SealPlan {
     return false;
   }
 
-  private boolean isEmpty(int hole) {
+  boolean isEmpty(int hole) {
     int length = holes.length(hole);
     return length <= 0
         || (holes.kind(hole).isJson()
@@ -708,12 +708,26 @@ public final class SealPlan {
     return holes;
   }
 
+  /** The keys that a hole of this owner is sealed under. */
+  List<KeyId> keysOf(int event, int owner) {
+    return IntStream.range(firstRow(event, owner), endRow(event, owner))
+        .mapToObj(row -> new KeyId(people[2 * row], people[2 * row + 1]))
+        .toList();
+  }
+
+  private int firstRow(int event, int owner) {
+    return firstPerson(event) + rowsAPerson(event) * Math.max(owner, 0);
+  }
+
+  private int endRow(int event, int owner) {
+    return owner == PersonalSpans.EVERYONE ? firstPerson(event + 1) : firstRow(event, owner) + rowsAPerson(event);
+  }
+
   /** Whether an envelope's keys are exactly those that a hole of this owner is sealed under. */
   boolean areKeysOf(int event, int owner, Opening opening, int envelope) {
-    int first = firstPerson(event) + rowsAPerson(event) * Math.max(owner, 0);
-    int count =
-        owner == PersonalSpans.EVERYONE ? firstPerson(event + 1) - first : rowsAPerson(event);
-    boolean same = count == opening.keyCount(envelope);
+    int first = firstRow(event, owner);
+int count = endRow(event, owner) - first;
+boolean same = count == opening.keyCount(envelope);
     for (int key = 0; same && key < count; key++) {
       same =
           opening.hasKey(envelope, key, people[2 * (first + key)], people[2 * (first + key) + 1]);

@@ -1,5 +1,7 @@
 package io.shredlog.backup;
 
+import io.shredlog.keeper.ErasureState;
+import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.ERASED_IN_PART;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,7 +30,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** No key is destroyed while something stored has values under it that are to stay. */
 class MovingValuesTest {
   private static final String HEAD = Site.POLICY.replace(", $.city]", "]");
-  private static final String TAX = HEAD + role("tax", "$.city");
+  private static final String ANY_CASE = "ids: ignore-case\n";
+private static final String TAX = HEAD + role("tax", "$.city");
 
   private final MemoryStore store = new MemoryStore();
 
@@ -54,6 +57,11 @@ class MovingValuesTest {
     site.call(
         ErasureRoutes.ERASE,
         new ErasureRoutes.Erase(List.of(id), null, KEY_DESTROYED, true, null, purpose, true, null));
+  }
+
+  private static void eraseExactly(Site site, String id, ErasureState until) {
+    site.call(ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of(id), null, null, true, null, null, null, null));
+    site.awaitErasure(id, until);
   }
 
   private static void assertRefused(Site site, String wayOn) {
@@ -134,6 +142,58 @@ class MovingValuesTest {
     eraseOnly(site, "ada", "warranty");
     site.migrate(TAX, Step.READERS, Step.RETIRE);
     assertThat(site.cities()).containsExactly(false, true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norToAKeyThatAnotherSpellingsErasureHasEnded(boolean isErased) {
+    Site site = withPurposes(TAX).visit("Ada", "ben");
+    eraseExactly(site, "ada", ERASED);
+    if (isErased) {
+      eraseExactly(site, "Ada", ERASED_IN_PART);
+    }
+    assertCaseCountsUntilAnOverride(site);
+  }
+
+  @Test
+  void orHasGivenAnEarlierDate() {
+    Site site = withPurposes(TAX).visit("Ada", "ada");
+    eraseExactly(site, "ada", ERASED_IN_PART);
+    site.sleep(Duration.ofSeconds(2));
+    eraseExactly(site, "Ada", ERASED_IN_PART);
+    assertCaseCountsUntilAnOverride(site);
+  }
+
+  private static void assertCaseCountsUntilAnOverride(Site site) {
+    assertThatThrownBy(() -> site.migrate(ANY_CASE + TAX, Step.READERS, Step.RETIRE))
+        .hasMessageContainingAll("offset 0", "--override-keep");
+    assertThat(site.cities()).containsExactly(true, true);
+    eraseOnly(site, "Ada", "tax");
+eraseOnly(site, "ada", "tax");
+    site.migrate(ANY_CASE + TAX, Step.READERS, Step.RETIRE);
+  }
+
+  @Test
+  void caseIsNotIgnoredWhileThatWouldEraseSomeoneHeld() {
+    Site site = Site.owner(1, Site.STRICTER).visit("Ada");
+    eraseExactly(site, "ada", ERASED);
+    site.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("Ada"), "case"));
+    assertThatThrownBy(() -> site.migrate(ANY_CASE + Site.STRICTER, Step.READERS, Step.RETIRE))
+        .hasMessageContaining("legal hold");
+    assertThat(site.cities()).containsExactly(true);
+    site.call(ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of("Ada"), null));
+    site.migrate(ANY_CASE + Site.STRICTER, Step.READERS, Step.RETIRE);
+    assertThat(site.cities()).containsExactly(false);
+  }
+
+  @Test
+  void aKeptUndeclaredValueGainsNoKeyThatHasGone() {
+    String old = HEAD.substring(0, HEAD.indexOf("      - id")) + role("tax", "$.name");
+    Site site = sealedUnder(old);
+    site.erase("ada", ERASED_IN_PART);
+    String next = old + role("ads", "$.likes");
+    assertThatThrownBy(() -> site.migrate(next, Step.READERS, Step.RETIRE)).hasMessageContaining("offset 0");
+    assertThat(site.cities()).containsExactly(true, true);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.shredlog.migration;
 
+import io.shredlog.migration.audit.LossSearch;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.Loop;
@@ -106,6 +107,7 @@ public final class MigrationService {
     DiskForecast.serve(node, histories);
     MisplacedSearch.serve(node, keys, histories);
     RemainsSearch.serve(node, keys, histories);
+new LossSearch(node, keys, histories).serve();
     Readiness.serve(node.env(), histories);
     if (node.self().has(Role.CONTROLLER)) {
       coordinate(node);

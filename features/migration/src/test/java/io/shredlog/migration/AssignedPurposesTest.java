@@ -1,5 +1,10 @@
 package io.shredlog.migration;
 
+import io.shredlog.env.RefusalReason;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import io.shredlog.cluster.ConsumerInfo;
+import java.time.Duration;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -91,17 +96,41 @@ class AssignedPurposesTest {
   }
 
   @Test
-  @KnownBug("keepsakes-1")
   void aDamagedEventThatIsNotAssignedOutlivesSuchAMigrationOrItsRefusal() {
     String damaged = "{\"id\":7,\"name\":\"Ada\",\"name\":\"Ada L\"}";
     begin(PLAIN, damaged);
     assertThat(exported("7")).containsExactly(damaged);
-    try {
-      migrate(WITH_ADS);
-    } catch (Refusal refusal) {
-      assertThat(refusal).hasMessageContaining("offset 0");
-    }
+    assertThatThrownBy(() -> migrate(WITH_ADS)).hasMessageContaining("offset 0");
     assertThat(exported("7")).as("after the migration").containsExactly(damaged);
+
+    quayside.erase(KEY_DESTROYED, "7");
+    migrate(WITH_ADS);
+  }
+
+  @Test
+  void soDoesOneOfSomeoneWhomOnlyTheNewPolicyFindsInIt() {
+    begin(PLAIN, "{\"id\":8,\"fan\":7,\"name\":\"Be");
+    String next = PLAIN + "      - {id: $.fan, purpose: ads, owns: [$.likes]}\n";
+    assertThatThrownBy(() -> migrate(next)).hasMessageContaining("offset 0");
+  }
+
+  @Test
+  void aSearchThatOutlastsItsRequestGoesOnWithTheNext() {
+    begin(PLAIN, NAME);
+    String large = "{\"id\":8,\"name\":\"" + "x".repeat(400_000) + "\"}";
+    IntStream.range(0, 8).forEach(_ -> quayside.append(0, List.of(Event.of(0, null, large))));
+    quayside.append(0, List.of(Event.of(0, null, "{\"id\":7,\"name\":\"Ad")));
+    // Each call then has time for one page.
+    var asked = new AtomicLong();
+    quayside.world.network().intercept((_, _, method, _) -> {
+      if (method.equals("migration.losses")) { asked.set(quayside.world.nanos()); }
+      boolean isEarly = quayside.world.nanos() - asked.get() < Duration.ofSeconds(2).toNanos();
+      return method.equals("ledger.held") && isEarly ? null : Duration.ZERO;
+    });
+    var readers = new MigrationRoutes.Readers(STREAM, WITH_ADS, ConsumerInfo.Reads.OPEN);
+
+    assertThatThrownBy(() -> quayside.world.await(quayside.anyNode().admin().call("tester", MigrationRoutes.READERS, readers))).matches(RefusalReason.UNFINISHED::explains);
+    assertThat(quayside.refusal(MigrationRoutes.READERS, readers)).contains("offset 9");
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.shredlog.migration.audit;
 
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
@@ -83,7 +85,7 @@ public final class MisplacedSearch {
 
   static final int PAGE_BYTES = 384 << 10;
   static final Duration ENOUGH_TIME = Duration.ofSeconds(2);
-  private static final Duration TRANSACTION_POLL = Duration.ofMillis(100);
+  static final Duration TRANSACTION_POLL = Duration.ofMillis(100);
 
   private final NodeContext node;
   private final Keys keys;
@@ -234,7 +236,7 @@ public final class MisplacedSearch {
             })
         .thenComposeAsync(_ -> keys.open(opening, people, true, opened, bulk), bulk)
         .thenRun(this::judge)
-        .exceptionallyCompose(this::skipUnopenable)
+        .exceptionally(this::skipUnopenable)
         .whenComplete((_, _) -> people.clear());
   }
 
@@ -248,15 +250,18 @@ public final class MisplacedSearch {
   }
 
   /** Nobody can read an event that does not open, so the search goes round it. */
-  private CompletableFuture<Void> skipUnopenable(Throwable error) {
-    if (!(Futures.cause(error) instanceof UnopenableException broken) || broken.offset() < next) {
-      return CompletableFuture.failedFuture(error);
+  private @Nullable Void skipUnopenable(Throwable error) {
+    unopenable = unopenableIn(error, next);
+    next += unopenable == next ? 1 : 0;
+    return null;
+  }
+
+  /** The offset of the event that failed a read from an offset. Any other failure is thrown. */
+  static long unopenableIn(Throwable error, long from) {
+    if (Futures.cause(error) instanceof UnopenableException broken && broken.offset() >= from) {
+      return broken.offset();
     }
-    unopenable = broken.offset();
-    if (unopenable == next) {
-      next++;
-    }
-    return Futures.done();
+    throw new CompletionException(Futures.cause(error));
   }
 
   private long endOfRange() {

@@ -1,5 +1,10 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.keeper.LegalHolds;
+import io.shredlog.env.RefusalReason;
+import io.shredlog.migration.audit.LossSearch;
+import java.util.stream.IntStream;
+import java.time.Duration;
 import io.shredlog.cluster.KeyMove;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PurposeNames;
@@ -25,15 +30,19 @@ import java.util.stream.Stream;
 
 /** Refuses a migration that would put values which are to stay under a key that has gone. */
 record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
+  private static final Duration PER_TRY = Duration.ofSeconds(12);
+  private static final Duration LIMIT = Duration.ofSeconds(25);
+
+  /** It leaves a request the time for its change. */
+  private static final Duration SEARCH_TIME = Duration.ofSeconds(5);
+
   /** Whether any policy could do that to the stream. */
   boolean isNeeded() {
-    return stream.policy() != null
-        && !stream.migrating()
-        && !rows.all(PurposeNames.TABLE).isEmpty();
+    return stream.policy() != null && !stream.migrating();
   }
 
   CompletableFuture<?> require(Policy next) {
-    return isNeeded() ? requireOf(next) : Futures.done();
+    return isNeeded() && Restoring.find(rows) == null ? requireOf(next) : Futures.done();
   }
 
   /**
@@ -49,37 +58,58 @@ record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
   }
 
   private CompletableFuture<?> requireOf(Policy next) {
-    if (next.purposes().isEmpty()) {
-      return Futures.done();
-    }
-    return QuarantineReview.requireAssignedSurvive(node, rows, stream, next)
-        .thenCompose(_ -> requireKeptSurvive(next));
-  }
-
-  /** Moving values to a purpose that is not kept says that they need not stay. */
-  private CompletableFuture<Void> requireKeptSurvive(Policy next) {
-    List<KeyMove> moves = PolicyMoves.since(Objects.requireNonNull(stream.policy()), next);
-    // Before the switch, noting the moves is what refuses them.
-    if (moves.isEmpty() || !Releases.allows(rows, Release.V0_5)) {
+    Policy present = Policy.parse(Objects.requireNonNull(stream.policy()));
+    boolean changesKeys = next.addsKeysTo(present) || next.joinsSpellingsOf(present);
+    if (next.purposes().isEmpty() && !next.addsKeysTo(present)) {
+      return changesKeys
+          ? new LegalHolds(node).latest().thenCompose(held -> held.people().isEmpty() ? Futures.done() : search(next, List.of()))
+          : Futures.done();
+    } else if (!rows.all(PurposeNames.TABLE).containsAll(next.purposeNames())) {
+      // The step itself refuses that.
       return Futures.done();
     }
     return new LedgerClient(node)
         .call(LedgerQueries.PURPOSES, Nothing.NOTHING)
-        .thenApply(
-            all ->
-                Stream.of(all)
-                    .filter(Purposes.Setting::isKept)
-                    .map(Purposes.Setting::name)
-                    .toList())
-        .thenCompose(
-            kept ->
-                Repeat.forEach(
-                    node.env().threads().bulk(),
-                    moves.stream()
-                        .filter(
-                            move -> !move.from().equals(KeyMove.OWN) && kept.contains(move.to()))
-                        .toList(),
-                    move -> requireNobodyStranded(move, 0)));
+        .thenApply(all -> Stream.of(all).filter(Purposes.Setting::isKept).map(Purposes.Setting::name).toList())
+        .thenCompose(kept -> requireKeptSurvive(next, kept).thenCompose(_ -> changesKeys ? search(next, kept) : Futures.done()));
+  }
+
+  private CompletableFuture<Void> search(Policy next, List<String> kept) {
+    Releases.require(rows, Release.V0_5, "Changing the keys of sealed values");
+    long deadline = node.env().clock().nanos() + SEARCH_TIME.toNanos();
+    return Futures.all(
+            IntStream.range(0, stream.partitions())
+                .mapToObj(n -> search(new LossSearch.Query(stream.group(n), next.text(), kept), deadline))
+                .toList())
+        .thenAccept(
+            done -> {
+              if (done.contains(false)) {
+                throw Refusal.because(
+                    Refusal.Kind.UNAVAILABLE,
+                    "Stream '%s' is being searched for values that this policy would destroy.".formatted(stream.name()),
+                    RefusalReason.UNFINISHED);
+              }
+            });
+  }
+
+  private CompletableFuture<Boolean> search(LossSearch.Query query, long deadline) {
+    return node.leaders()
+        .call(query.group(), LossSearch.ASK, query, PER_TRY, LIMIT)
+        .thenCompose(done -> done || node.env().clock().nanos() - deadline >= 0 ? CompletableFuture.completedFuture(done) : search(query, deadline));
+  }
+
+  /** Moving values to a purpose that is not kept says that they need not stay. */
+  private CompletableFuture<Void> requireKeptSurvive(Policy next, List<String> kept) {
+    // Before the switch, noting the moves is what refuses them.
+    if (!Releases.allows(rows, Release.V0_5)) {
+      return Futures.done();
+    }
+    return Repeat.forEach(
+        node.env().threads().bulk(),
+        PolicyMoves.since(Objects.requireNonNull(stream.policy()), next).stream()
+            .filter(move -> !move.from().equals(KeyMove.OWN) && kept.contains(move.to()))
+            .toList(),
+        move -> requireNobodyStranded(move, 0));
   }
 
   private CompletableFuture<Void> requireNobodyStranded(KeyMove move, long after) {

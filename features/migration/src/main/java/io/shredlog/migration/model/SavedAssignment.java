@@ -23,14 +23,6 @@ public record SavedAssignment(
     return rows.withPrefix(TABLE, prefixOf(partition.streamId(), partition.id().index()));
   }
 
-  /** A stream's partitions that have any. */
-  public static List<Integer> partitionsOf(Rows rows, StreamInfo stream) {
-    return rows.withPrefix(TABLE, stream.id() + "/").stream()
-        .map(SavedAssignment::partition)
-        .distinct()
-        .toList();
-  }
-
   /** Those that the partition must take before it serves its present generation, or leaves it. */
   public static List<SavedAssignment> lackedBy(Partition partition, Rows rows) {
     PartitionState state = partition.state();

@@ -53,11 +53,6 @@ public final class QuarantineReview {
   private static final Method<Request, Nothing> ASSIGN =
       Method.of("quarantine.assign", Method.Lane.BULK, Request.class, Nothing.class).asChange();
 
-  private record Trial(GroupId group, String policy) {}
-
-  private static final Method<Trial, Nothing> TRY_POLICY =
-      Method.of("quarantine.try-policy", Method.Lane.BULK, Trial.class, Nothing.class);
-
   private static final Duration PER_TRY = Duration.ofSeconds(12);
   private static final Duration LIMIT = Duration.ofSeconds(25);
 
@@ -98,18 +93,6 @@ public final class QuarantineReview {
             QuarantineRoutes.SHOW,
             (by, at) -> node.metadata().recent().thenCompose(_ -> show(by, at)));
     node.admin().serve(QuarantineRoutes.ASSIGN, (_, assignment) -> assign(assignment));
-    node.env()
-        .rpc()
-        .serve(
-            TRY_POLICY,
-            (_, trial) ->
-                node.env()
-                    .threads()
-                    .bulk()
-                    .compose(
-                        () ->
-                            led(trial.group(), List.of())
-                                .requireAssignedSurvive(Policy.parse(trial.policy()))));
     onLeader(LIST, (events, request) -> events.list(request.place()));
     onLeader(SHOW, (events, request) -> events.show(request.place().offset()));
     onLeader(
@@ -120,24 +103,6 @@ public final class QuarantineReview {
                     request.place().offset(),
                     request.ids().stream().map(id -> PersonId.parse(id).forms().getLast()).toList())
                 .thenCompose(_ -> save(request)));
-  }
-
-  /** Refuses a migration whose purposes would destroy a living person's assigned event. */
-  public static CompletableFuture<?> requireAssignedSurvive(
-      NodeContext node, Rows rows, StreamInfo stream, Policy next) {
-    List<Integer> assigned = SavedAssignment.partitionsOf(rows, stream);
-    if (assigned.isEmpty()) {
-      return Futures.done();
-    }
-    Releases.require(rows, Release.V0_5, "Giving purposes to assigned events");
-    return Futures.all(
-        assigned.stream()
-            .map(stream::group)
-            .map(
-                group ->
-                    node.leaders()
-                        .call(group, TRY_POLICY, new Trial(group, next.text()), PER_TRY, LIMIT))
-            .toList());
   }
 
   private CompletableFuture<Nothing> save(Request request) {

@@ -221,39 +221,6 @@ final class QuarantinedEvents {
             ids -> ids.stream().anyMatch(this::isErased) && !ids.stream().allMatch(this::isErased));
   }
 
-  /** Refuses a policy that would put a readable assigned event under a purpose that has gone. */
-  CompletableFuture<Nothing> requireAssignedSurvive(Policy next) {
-    StreamRules rules = partition.rules(Objects.requireNonNull(state.policy()));
-    var view = new View(state.oldestGeneration(), true, true);
-    return Repeat.forEach(
-            env.threads().bulk(),
-            partition.assignedOffsets().stream()
-                .filter(offset -> offset >= state.startOffset())
-                .toList(),
-            offset ->
-                partition
-                    .readInto(page, view, offset, offset + 1, PAGE_BYTES)
-                    .thenRun(() -> requireSurvives(offset, rules, next)))
-        .thenApply(_ -> Nothing.NOTHING);
-  }
-
-  private void requireSurvives(long offset, StreamRules rules, Policy next) {
-    List<KeyId> owners = partition.assignedTo(offset);
-    if (page.events().count() == 0 || owners.contains(Assigned.ONLY_UNNAMED)) {
-      return;
-    }
-    List<KeyId> now = named(rules, owners);
-    List<KeyId> then = named(rules.under(next, schemas), owners);
-    if (now.stream().noneMatch(this::isErased)
-        && rules.withIdsFor(next.purposes(), now).stream()
-            .filter(then::contains)
-            .anyMatch(this::isErased)) {
-      throw Refusal.conflict(
-          "This policy would destroy the event at offset %d of %s. One of its people has withdrawn a purpose that it would get, and an assigned event goes with any of its keys. Leave that purpose out of its entity, or wait until the person is erased or the event is deleted."
-              .formatted(offset, partition.id()));
-    }
-  }
-
   /** Repeats an assignment that a recovery took back. An event that is gone keeps its owners. */
   CompletableFuture<Void> assignAgain(long offset, List<KeyId> owners) {
     return Futures.done()

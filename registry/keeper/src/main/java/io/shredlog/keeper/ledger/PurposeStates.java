@@ -1,5 +1,6 @@
 package io.shredlog.keeper.ledger;
 
+import java.util.OptionalLong;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Purpose;
@@ -53,6 +54,11 @@ public record PurposeStates(
    */
   public static boolean outlives(long ofPurpose, long ofPerson) {
     return ofPurpose <= 0 || ofPurpose > ofPerson;
+  }
+
+  /** The date of a purpose, if it is kept. */
+  public OptionalLong keptUntil(String purpose) {
+    return kept.stream().filter(one -> one.purpose().equals(purpose)).mapToLong(Keeps.Kept::untilMillis).max();
   }
 
   public static PurposeStates of(Erasures erasures, KeyId own) {
