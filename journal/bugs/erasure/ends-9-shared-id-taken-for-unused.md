@@ -12,6 +12,6 @@
 
 **Cost.** Both spellings are `erased-in-part`.
 
-**What stays.** If `ada` is erased alone first, she is wholly erased wherever case is ignored, as the manual says of any spelling. That tombstone is final, and her request can't know of `Ada`'s key.
+**Across requests.** If `ada` is erased alone first, the shared id rightly gets its tombstone: she is `erased`, and nobody can list all her spellings. Two things still went wrong. A migration to `ids: ignore-case` destroyed `Ada`'s kept values, or her held ones, and is now refused by the search of [keepsakes-1](../migration/keepsakes-1-named-people-of-assigned-events.md). And `Ada` was said to keep `tax` everywhere: that date is now marked `match-case`, as in [trials-8](trials-8-another-spellings-date.md). The tests are `MovingValuesTest.norToAKeyThatAnotherSpellingsErasureHasEnded` and `KeptDatesTest.aSpellingIsNotSaidToKeepWhatAnothersErasureHasEnded`.
 
-**Expected to fail.** `KeptDatesTest.aSpellingThatIsErasedAloneTakesNoIdThatAnotherKeeps`.
+**Not taken.** Leaving the shared id alive would keep something of everyone whose id has letters, for years. Falling back on `Ada`'s exact key would store new values of someone who is `erased` in that stream, where an override under another spelling would miss them.

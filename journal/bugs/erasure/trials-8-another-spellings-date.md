@@ -12,8 +12,6 @@
 
 **Cost.** With a kept purpose, an erasure looks its ids up in the ledger once more.
 
-**What stays.** If the second spelling has, or may have, a key of its own, it has two dates. The later is shown, since only then is all of it gone.
+**Two dates.** A second spelling with a key of its own has two dates, and only the later was shown. Neither may change, so answers and one person's receipts now give both, each with the `ids` setting of its streams. Such a receipt has version 7 or 8. A migration that would move values to the earlier date is refused. The tests are `KeptDatesTest.aLaterSpellingWithAKeyOfItsOwnIsShownTheDateOfTheSharedKeyToo` and `MovingValuesTest.orHasGivenAnEarlierDate`.
 
 **A fault of the first fix.** The second spelling's notice then had no `kept`, since the publisher looked only at the exact id. It now asks the ledger about all the person's ids, as `erasure show` does (`ErasureTopicTest.aSecondSpellingsNoticeHasWhatItSharesWithTheFirst`).
-
-**Expected to fail.** `KeptDatesTest.aLaterSpellingWithAKeyOfItsOwnIsShownTheDateOfTheSharedKeyToo`.

@@ -46,8 +46,9 @@ export function forgetErasures() {
   /** @type {HTMLDialogElement} */ (document.getElementById("receipt")).close();
 }
 
-/** @param {{purpose: string, until: string, basis?: string}} kept */
-const keptLine = ({ purpose, until, basis }) => `Kept for ${purpose} until ${time(until)} UTC${basis ? `: ${basis}` : ""}.`;
+/** @param {{purpose: string, until: string, basis?: string, ids?: string}} kept */
+const keptLine = ({ purpose, until, basis, ids }) =>
+  `Kept for ${purpose} until ${time(until)} UTC${ids ? ` in ${ids} streams` : ""}${basis ? `: ${basis}` : ""}.`;
 
 /** @param {string | undefined} purpose @param {string} state */
 const stateCell = (purpose, state) => element("td", `kind ${state === "erased" ? "good" : "warn"}`, purpose ? `${purpose} alone: ${state}` : state);

@@ -180,8 +180,7 @@ public final class ErasureHandler {
         .find(named)
         .thenApplyAsync(
             found ->
-                Kept.listOf(
-                    IntStream.range(0, named.count()).boxed().flatMap(p -> named.kept(p, found))),
+                Kept.latest( IntStream.range(0, named.count()).boxed().flatMap(p -> named.kept(p, found))),
             workers);
   }
 
@@ -263,7 +262,7 @@ public final class ErasureHandler {
     return Futures.all(
             Stream.concat(
                     named.askedAlone(0, found).keySet().stream(),
-                    named.kept(0, found).map(Keeps.Kept::purpose))
+                    named.kept(0, found).map(Kept::purpose))
                 .map(purpose -> people.find(new Purpose(purpose).idsOf(named.ids())))
                 .toList())
         .thenApply(
@@ -301,7 +300,7 @@ public final class ErasureHandler {
               named.held(p, found),
               position,
               alsoMeans(named, p, found),
-              Kept.listOf(named.kept(p, found)),
+              Kept.latest(named.kept(p, found)),
               alone.isEmpty() ? null : alone));
     }
     long last =
@@ -360,7 +359,7 @@ public final class ErasureHandler {
         destroyed == null ? null : Words.time(destroyed.atMillis()),
         erased == null ? null : Words.time(erased.atMillis()),
         run.termsInForce().purpose(),
-        Kept.listOf(story.kept().stream()));
+        Kept.listOf(story.sequels(), false));
   }
 
   private List<String> waitingFor(long position, Progress progress) {

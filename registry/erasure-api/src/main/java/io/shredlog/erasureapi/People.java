@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.keeper.ledger.KeptWhere;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -120,8 +121,15 @@ public final class People {
       return all == null ? Stream.empty() : formsOf(person).mapToObj(all::get);
     }
 
-    Stream<Keeps.Kept> kept(int person, Found found) {
-      return purposes(person, found).flatMap(one -> one.kept().stream());
+    Stream<Kept> kept(int person, Found found) {
+      return purposes(person, found)
+          .flatMap(one -> one.kept().stream())
+          .distinct()
+          .map(kept -> Kept.of(kept, KeptWhere.of(idsOf(person, _ -> true), idsOf(person, form -> found.purposesOf(form).kept().contains(kept)))));
+    }
+
+    private List<KeyId> idsOf(int person, IntPredicate wanted) {
+      return formsOf(person).filter(wanted).mapToObj(this::id).toList();
     }
 
     /** The states of the purposes that were asked for alone, in this very spelling. */

@@ -24,7 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param signature Ed25519, in hexadecimal, over the statement as compact JSON with sorted members
  */
 public record Receipt(Statement statement, String publicKey, String signature) {
-  private static final int LATEST_VERSION = 6;
+  private static final int LATEST_VERSION = 8;
 
   private static final ObjectMapper CANONICAL =
       JsonMapper.builder()
@@ -88,8 +88,7 @@ public record Receipt(Statement statement, String publicKey, String signature) {
    * The lowest that fits, so that older checkers read what they can. Unless a receipt is final, it
    * is even, so a checker that knows only final ones refuses it, and can't mistake it.
    */
-  static int versionOf(boolean isFinal, boolean namesNotified, boolean hasLaterMembers) {
-    return (hasLaterMembers ? 5 : namesNotified ? 3 : 1) + (isFinal ? 0 : 1);
+  static int versionOf(boolean isFinal, boolean namesNotified, boolean hasLaterMembers, boolean namesIds) { return (namesIds ? 7 : hasLaterMembers ? 5 : namesNotified ? 3 : 1) + (isFinal ? 0 : 1);
   }
 
   /** Reads one receipt or a list. Any member that isn't signed, or is repeated, is an error. */

@@ -244,6 +244,7 @@ public final class ReceiptHandler {
     List<String> notified =
         Releases.allows(image, Release.V0_4) ? issuer.purges.notified(story) : List.of();
     List<String> declared = declaredNoPersonalData(image);
+ List<Erasures.Sequel> sequels = Releases.allows(image, Release.V0_5) ? story.sequels() : story.sequels().stream().map(one -> new Erasures.Sequel(one.kept(), one.erased(), null, null)).toList();
     return new Receipt.Statement(
         Receipt.versionOf(
             finished != null,
@@ -251,7 +252,7 @@ public final class ReceiptHandler {
             terms.purpose() != null
                 || !story.sequels().isEmpty()
                 || !issuer.anonymous.isEmpty()
-                || !declared.isEmpty()),
+                || !declared.isEmpty(), sequels.stream().anyMatch(one -> one.ids() != null)),
         issuer.registry,
         run.ref(),
         run.principal(),
@@ -276,12 +277,8 @@ public final class ReceiptHandler {
         terms.purpose(),
         terms.kind() == Terms.Kind.OVERRIDE ? true : null,
         erased == null || story.sequels().isEmpty() ? null : Words.time(erased.atMillis()),
-        Kept.listOf(story.kept().stream()),
-        Kept.latest(
-            story.sequels().stream()
-                .filter(sequel -> sequel.erased() != null)
-                .map(sequel -> Kept.of(sequel.kept(), sequel.erased()))),
-        issuer.anonymous.isEmpty() ? null : issuer.anonymous,
+        Kept.listOf(sequels, false), Kept.listOf(sequels, true),
+issuer.anonymous.isEmpty() ? null : issuer.anonymous,
         declared.isEmpty() ? null : declared);
   }
 

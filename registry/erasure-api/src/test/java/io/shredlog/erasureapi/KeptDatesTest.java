@@ -94,24 +94,29 @@ class KeptDatesTest {
   }
 
   @Test
-  @KnownBug("ends-9")
-  void aSpellingThatIsErasedAloneTakesNoIdThatAnotherKeeps() {
+  void aSpellingIsNotSaidToKeepWhatAnothersErasureHasEnded() {
     registry.enrol("Ada" + FOR + "tax", "ada");
-    desk.erase("T-1", "ada");
-    desk.erase("T-2", "Ada");
-
-    assertThatAdasSharedIdForTaxLives();
+    assertThat(desk.erase("T-1", "ada").state()).isEqualTo(ERASED);
+    assertAdaIsSaidToKeep("2037-01-15 match-case");
   }
 
   @Test
-  @KnownBug("trials-8")
   void aLaterSpellingWithAKeyOfItsOwnIsShownTheDateOfTheSharedKeyToo() {
     registry.enrol(ANY_CASE + "ada" + FOR + "tax", "Ada" + FOR + "tax");
     desk.erase("T-1", "ada");
     desk.pass(100);
-    desk.erase("T-2", "Ada");
-
+    assertAdaIsSaidToKeep("2037-01-15 ignore-case", "2037-04-25 match-case");
     assertThat(desk.keptOf("Ada")).contains("tax 2037-01-15");
+    assertThat(desk.receipts("T-1").getFirst().kept()).allMatch(kept -> kept.ids() == null);
+  }
+
+  /** By the answers to her request and to a repeat of it, by their receipts, and when she is shown. */
+  private void assertAdaIsSaidToKeep(String... daysAndStreams) {
+    for (String ref : List.of("T-2", "T-3")) {
+      assertThat(List.of(desk.erase(ref, "Ada").kept(), registry.show("Ada").people().getFirst().kept(), desk.receipts(ref).getFirst().kept()))
+          .allSatisfy(kept -> assertThat(kept).map(one -> one.until().substring(0, 10) + " " + one.ids()).containsExactly(daysAndStreams));
+      assertThat(desk.receipts(ref).getFirst().version()).isEqualTo(8);
+    }
   }
 
   private void assertThatAdasSharedIdForTaxLives() {

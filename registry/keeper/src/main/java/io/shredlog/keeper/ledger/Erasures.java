@@ -149,8 +149,9 @@ public final class Erasures {
    *
    * @param namedAfter if the notice of its end points to ones whose ids have expired, the position
    *     that those follow
+   * @param ids for a request about one person, see {@link KeptWhere}
    */
-  public record Sequel(Keeps.Kept kept, @Nullable Mark erased, @Nullable Long namedAfter) {}
+  public record Sequel(Keeps.Kept kept, @Nullable Mark erased, @Nullable Long namedAfter, @Nullable String ids) {}
 
   /**
    * The people who were asked for under a reference when they had their erasure entries already.

@@ -1,5 +1,8 @@
 package io.shredlog.keeper.ledger;
 
+import org.jspecify.annotations.Nullable;
+import io.shredlog.sealing.KeyId;
+import java.util.Collection;
 import io.shredlog.cluster.KeyMove;
 import io.shredlog.keeper.ledger.Erasures.Sequel;
 import io.shredlog.keeper.ledger.Keeps.Keep;
@@ -66,35 +69,49 @@ public record Sequels(Erasures erasures) {
 
   /** Those of the people of the run that ends at a position. */
   List<Sequel> ofRun(long through) {
-    return sequels(
-        Stream.concat(
-            erasures.keeps().at(through).stream().map(Share::allOf),
-            sharesOf(erasures.keeps().reachOf(through).shared())));
+    Collection<Keep> own = erasures.keeps().at(through);
+    long[] shared = erasures.keeps().reachOf(through).shared();
+    LongStream person =
+        erasures.runAt(through).people() == 1
+            ? LongStream.concat(LongStream.of(shared), LongStream.rangeClosed(firstHeededBy(through), through))
+            : LongStream.empty();
+    return sequels(Stream.concat(own.stream().map(Share::allOf), sharesOf(shared)), person.toArray());
   }
 
   List<Sequel> of(long[] positions) {
-    return sequels(sharesOf(positions));
+    boolean isOnePerson = idsAt(LongStream.of(positions)).filter(id -> !id.caseBlind()).limit(2).count() == 1;
+    return sequels(sharesOf(positions), isOnePerson ? positions : new long[0]);
+  }
+
+  private Stream<KeyId> idsAt(LongStream positions) {
+    return positions.mapToObj(erasures.erasureEntries()::at);
   }
 
   private Stream<Share> sharesOf(long[] positions) {
     return LongStream.of(positions).boxed().flatMap(this::at);
   }
 
-  private List<Sequel> sequels(Stream<Share> shares) {
+  /** The person is given by their positions, if the shares are only one's. */
+private List<Sequel> sequels(Stream<Share> shares, long[] person) {
     return shares
         .collect(Collectors.toMap(Share::keep, share -> share, Share::and, LinkedHashMap::new))
         .values()
         .stream()
-        .map(this::sequelOf)
+        .map(share -> sequelOf(share, person))
         .toList();
   }
 
-  private Sequel sequelOf(Share share) {
+  private @Nullable String whereOf(Share share, long[] person) {
+    LongStream dated = LongStream.of(person).filter(position -> at(position).anyMatch(one -> one.keep.equals(share.keep) && isLeft(one) == isLeft(share)));
+    return KeptWhere.of(idsAt(LongStream.of(person)).toList(), idsAt(dated).toList());
+  }
+
+  private Sequel sequelOf(Share share, long[] person) {
     Erasures.Run run = erasures.runAt(share.keep.through());
     return new Sequel(
         share.keep.what(),
         erasures.erasedMark(share.keep.through(), share.last),
-        share.byDate && run.context().notice() == null ? run.after() : null);
+        share.byDate && run.context().notice() == null ? run.after() : null, person.length == 0 ? null : whereOf(share, person));
   }
 
   /** Whether anything is kept of the people of a request that was told to wait for a position. */
