@@ -6,12 +6,10 @@
 
 **Cause.** A request that wrote nothing was given another's position, and widened what that position stood for. It then stood for every keep in between, too.
 
-**Fix.** If that position is erased, such a request gets the position of whoever it keeps longest. The ledger stores the very positions that a wait stands for.
+**Fix.** The ledger stores the very positions that a wait stands for. A repeat shares a position only if the same keeps decide both waits. Otherwise it gets a tombstone that is nobody's.
 
-**Test.** `ListsOfPeopleTest.aListOfPeopleWhoWereErasedApartChangesNobodysWait` and `aWaitCountsNoStrangerWhoWasErasedInBetween`.
+**Test.** `ListsOfPeopleTest`: `aListOfPeopleWhoWereErasedApartChangesNobodysWait`, `aWaitCountsNoStrangerWhoWasErasedInBetween` and `theWaitOfARepeatCountsNobodyElseOfTheFirstRequest`.
 
-**Cost.** Eight bytes for each id that a list repeats from another run's keep.
+**Cost.** That tombstone, and eight bytes for each repeated id with a keep. A wait for it comes after earlier requests, so `erase` answers by its people's own positions.
 
-**What stays.** Two requests can still share a position, which then says `erased` only when both are. A tombstone of its own would part them, but would make a repeat wait behind strangers' erasures.
-
-**Expected to fail.** `ListsOfPeopleTest.theWaitOfARepeatCountsNobodyElseOfTheFirstRequest`.
+**Not taken.** A first fix gave the repeat the position of whoever it kept longest, which two requests could still share. Numbers outside the ledger's order would mislead a program that waits only for the highest of its positions.

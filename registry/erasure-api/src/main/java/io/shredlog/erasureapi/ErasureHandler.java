@@ -143,8 +143,7 @@ public final class ErasureHandler {
     Function<Reached, Accepted> answer =
         reached ->
             Accepted.of(
-                held > 0 ? ErasureState.HELD : reached.state(),
-                done.position(),
+                held > 0 ? ErasureState.HELD : reached.state(), done.awaited(),
                 named.count() - held,
                 held,
                 withHolds(reached.waitingFor(), held > 0),
@@ -167,7 +166,7 @@ public final class ErasureHandler {
             progress -> {
               Accepted accepted = answer.apply(reached(done.position(), progress));
               boolean mayKeep =
-                  progress.inPart() || (asker.purpose() == null && PeopleCommands.isSplit(named));
+                  progress.inPart() || done.awaited() != done.position() || (asker.purpose() == null && PeopleCommands.isSplit(named));
               return mayKeep
                   ? keptOf(named).thenApply(accepted::keeping)
                   : CompletableFuture.completedFuture(accepted);

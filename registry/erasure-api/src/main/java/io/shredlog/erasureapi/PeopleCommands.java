@@ -38,17 +38,18 @@ record PeopleCommands(NodeContext node, LedgerClient ledger, People people, Noti
    * Where a request left its people.
    *
    * @param position for an erasure, the last erasure entry of those who are not held
+   * @param awaited the position that stands for just them
    * @param standings each person's {@link Standing}
    */
-  record Done(long position, byte[] standings) {
+  record Done(long position, long awaited, byte[] standings) {
     static Done of(Outcome outcome) {
-      return new Done(outcome.position(), Objects.requireNonNull(outcome.people()));
+      return new Done(outcome.position(), outcome.positionToAwait(), Objects.requireNonNull(outcome.people()));
     }
 
     Done followedBy(Done next) {
       byte[] all = Arrays.copyOf(standings, standings.length + next.standings.length);
       System.arraycopy(next.standings, 0, all, standings.length, next.standings.length);
-      return new Done(Math.max(position, next.position), all);
+      return new Done(Math.max(position, next.position), Math.max(awaited, next.awaited), all);
     }
 
     /** The people whose standing has any of these bits. */

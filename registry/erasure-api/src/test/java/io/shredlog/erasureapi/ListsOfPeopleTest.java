@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.cluster.PlaintextCopy;
 import static io.shredlog.erasureapi.SimRegistry.ANY_CASE;
 import static io.shredlog.erasureapi.SimRegistry.FOR;
 import static io.shredlog.keeper.ErasureState.ERASED;
@@ -107,7 +108,7 @@ class ListsOfPeopleTest {
   }
 
   @Test
-  @KnownBug("trials-11")
+  
   void theWaitOfARepeatCountsNobodyElseOfTheFirstRequest() {
     registry.enrol("1" + FOR + "tax", "2" + FOR + "tax");
     desk.erase("T-1", "1", "2");
@@ -115,6 +116,20 @@ class ListsOfPeopleTest {
     desk.ask("T-3", "tax", true, null, "2");
 
     assertThat(desk.stateAt(position)).isEqualTo(ERASED);
+  }
+
+  @Test
+  void aRepeatIsAnsweredAheadOfStrangersAndKeepsItsPositionWhenSentAgain() {
+    registry.enrol("1" + FOR + "tax");
+    long first = desk.erase("T-1", "1", "2").position();
+    registry.list(PlaintextCopy.of("tape", "backup", "a tape", null));
+    desk.erase("T-2", "3");
+
+    ErasureRoutes.Accepted repeat = desk.erase("T-3", "2");
+
+    assertThat(repeat.state()).isEqualTo(ERASED);
+    assertThat(desk.erase("T-3", "2").position()).isEqualTo(repeat.position()).isNotEqualTo(first);
+    assertThat(desk.erase("T-1", "1", "2").position()).isEqualTo(first);
   }
 
   /** Each person has a twin with the same keys. The first are asked for in lists. */

@@ -253,7 +253,7 @@ final class EraseCommand extends ClusterCommand {
   }
 
   private Accepted submit(List<List<String>> batches) {
-    var sum = Accepted.of(ErasureState.ACCEPTED, 0, 0, 0, List.of(), List.of());
+    var sum = Accepted.of(ErasureState.ERASED, 0, 0, 0, List.of(), List.of());
     for (List<String> batch : batches) {
       Accepted one =
           inTime(
@@ -262,8 +262,7 @@ final class EraseCommand extends ClusterCommand {
               "The request may or may not have been accepted: run it again.");
       sum =
           Accepted.of(
-                  ErasureState.ACCEPTED,
-                  Math.max(sum.position(), one.position()),
+                  one.state().reached(ErasureState.ERASED_IN_PART) ? sum.state() : ErasureState.ACCEPTED, Math.max(sum.position(), one.position()),
                   sum.accepted() + one.accepted(),
                   sum.held() + one.held(),
                   List.of(),
@@ -278,7 +277,7 @@ final class EraseCommand extends ClusterCommand {
   }
 
   private Reached await(Accepted accepted) {
-    var reached = new Reached(ErasureState.ACCEPTED, List.of(), accepted.readableIn());
+    var reached = new Reached(accepted.state(), List.of(), accepted.readableIn());
     ErasureState goal = until == ErasureState.ERASED ? ErasureState.ERASED_IN_PART : until;
     while (accepted.position() > 0
         && !isOutOfReach(accepted)

@@ -109,6 +109,7 @@ final class ListErasure {
       standings[p] = requests.standingOf(people.of(p));
     }
     int added = (int) (erasures.erasureEntries().end() - before);
-    return new Outcome(added, kept.cardinality(), last, null, standings);
+    long awaited = writer.awaitedFor(last, atMillis);
+return new Outcome(added, kept.cardinality(), last, null, standings, awaited == last ? null : awaited);
   }
 }

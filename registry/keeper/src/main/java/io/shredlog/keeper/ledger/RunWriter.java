@@ -1,5 +1,8 @@
 package io.shredlog.keeper.ledger;
 
+import java.util.HexFormat;
+import io.shredlog.env.Sha256;
+import java.nio.ByteBuffer;
 import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Holds.Asker;
 import io.shredlog.keeper.ledger.Keeps.Keep;
@@ -37,6 +40,7 @@ final class RunWriter {
   private long ownAfter = -1;
 
   private long last;
+private long @Nullable [] keptOfRepeat;
 
   RunWriter(Erasures erasures, Asker asker, Purposes purposes) {
     this.purposes = purposes;
@@ -119,7 +123,7 @@ final class RunWriter {
   }
 
   /**
-   * Shows it all, and gives the position to wait for.
+   * Shows it all, and gives the last position of its people.
    *
    * @param askedAtMillis from when the kept purposes' time runs
    */
@@ -140,12 +144,38 @@ final class RunWriter {
       }
       return last;
     }
-    long awaited = isRepeat ? new Sequels(erasures).standIn(last, earlier) : last;
-    long[] unheeded = new Sequels(erasures).unheededBy(awaited, earlier);
+    long[] unheeded = isRepeat ? new long[0] : new Sequels(erasures).stillKeeping(earlier);
     if (unheeded.length + ofOthers.length > 0) {
-      keeps.add(new Keeps.Reach(awaited, awaited, ofOthers, unheeded));
+      keeps.add(new Keeps.Reach(last, last, ofOthers, unheeded));
     }
-    return awaited;
+    keptOfRepeat = isRepeat ? earlier : null;
+    return last;
+  }
+
+  /**
+   * After {@link #finish}, a position that stands for just these people. A request that wrote no
+   * entry shares the last one of theirs, unless a wait for that goes by other keeps. It then gets an
+   * entry that is nobody's, and the same one if it is sent again.
+   */
+  long awaitedFor(long last, long atMillis) {
+    if (keptOfRepeat == null) {
+      return last;
+    }
+    var sequels = new Sequels(erasures);
+    long[] kept = sequels.stillKeeping(keptOfRepeat);
+    if (sequels.awaitsJust(last, kept)) {
+      return last;
+    }
+    var name = ByteBuffer.allocate(Long.BYTES * (1 + kept.length));
+    name.asLongBuffer().put(last).put(kept);
+    KeyId mark = KeyId.read(ByteBuffer.wrap(HexFormat.of().parseHex(Sha256.hex(name.array())))).blind();
+    long before = entries.end();
+    var nobody = new Asker(null, asker.principal(), new Terms(Terms.Kind.START, null, null));
+    long position = erasures.addRun(List.of(mark), nobody, Context.NONE, atMillis);
+    if (position > before) {
+      keeps.add(new Keeps.Reach(position, position, new long[0], kept));
+    }
+    return position;
   }
 
   private void addKeep(Purpose purpose, Set<KeyId> ids, long askedAtMillis) {

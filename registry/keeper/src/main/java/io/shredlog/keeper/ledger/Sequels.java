@@ -164,31 +164,20 @@ private List<Sequel> sequels(Stream<Share> shares, long[] person) {
     return first;
   }
 
-  /** Those of some positions that a wait for another doesn't yet go by. */
-  long[] unheededBy(long awaited, long[] positions) {
-    long first = firstHeededBy(awaited);
-    long[] named = erasures.keeps().reachOf(awaited).allNamed().sorted().toArray();
-    return LongStream.of(positions)
-        .filter(
-            one ->
-                (one < first || one > awaited)
-                    && Arrays.binarySearch(named, one) < 0
-                    && keepsAny(one))
-        .toArray();
+  /** Those of some positions of which something is still kept. */
+  long[] stillKeeping(long[] positions) {
+    return LongStream.of(positions).filter(this::keepsAny).toArray();
   }
 
-  /**
-   * The position for a request that wrote no entry. Once its last is erased, someone may have been
-   * told so. That of whoever is kept longest can stand for them all, and changes nobody's wait.
-   */
-  long standIn(long last, long[] kept) {
-    if (last > erasures.erasedThrough() || unheededBy(last, kept).length == 0) {
-      return last;
+  /** Whether a wait for one position goes by what is kept of these, which rise, and of no others. */
+  boolean awaitsJust(long position, long[] keeping) {
+    Keeps.Reach reach = erasures.keeps().reachOf(position);
+    if (keeping.length == 0 || reach.first() < position) {
+      return keeping.length == 0 && !anyAwaitedAt(position);
     }
-    return LongStream.of(kept).reduce((a, b) -> keptUntil(a) > keptUntil(b) ? a : b).orElseThrow();
-  }
-
-  private long keptUntil(long position) {
-    return stillKeptAt(position).mapToLong(Keeps.Kept::untilMillis).max().orElse(Long.MIN_VALUE);
+    return Arrays.equals(
+        keeping,
+        LongStream.concat(LongStream.rangeClosed(firstHeededBy(position), position), reach.allNamed())
+            .filter(this::keepsAny).distinct().limit(keeping.length + 1L).sorted().toArray());
   }
 }
