@@ -177,8 +177,8 @@ public final class AdminClient {
         return call(route, request);
       } catch (Refusal refusal) {
         if (RefusalReason.UNFINISHED.explains(refusal)) {
- deadline = System.nanoTime() + OUTAGE_PATIENCE.toNanos();
- } else if (!refusal.retriable() || System.nanoTime() - deadline > 0) {
+          deadline = System.nanoTime() + OUTAGE_PATIENCE.toNanos();
+        } else if (!refusal.retriable() || System.nanoTime() - deadline > 0) {
           throw refusal;
         }
         Waiting.pause(Duration.ofMillis(200));

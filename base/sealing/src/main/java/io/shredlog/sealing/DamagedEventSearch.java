@@ -22,7 +22,11 @@ final class DamagedEventSearch {
    * @param fits whether they declare all of its fields
    */
   private record Reading(
-      List<KeyId> people, Map<KeyId, KeyId> formerIds, Map<KeyId, KeyId> ownIds, boolean fits, boolean mayHideSomeone) {}
+      List<KeyId> people,
+      Map<KeyId, KeyId> formerIds,
+      Map<KeyId, KeyId> ownIds,
+      boolean fits,
+      boolean mayHideSomeone) {}
 
   private final Classifier classifier;
   private final Walk walk;
@@ -72,7 +76,7 @@ final class DamagedEventSearch {
     readings.forEach(reading -> reading.people().forEach(cast.people::add));
     readings.forEach(reading -> cast.formerIds.putAll(reading.formerIds()));
     readings.forEach(reading -> cast.ownIds.putAll(reading.ownIds()));
-return readings.stream().anyMatch(Reading::mayHideSomeone);
+    return readings.stream().anyMatch(Reading::mayHideSomeone);
   }
 
   private Reading read(
@@ -107,7 +111,8 @@ return readings.stream().anyMatch(Reading::mayHideSomeone);
     KeyBatch named = walk.cast.people;
     return new Reading(
         IntStream.range(0, named.size()).mapToObj(named::id).toList(),
-        Map.copyOf(walk.cast.formerIds), Map.copyOf(walk.cast.ownIds),
+        Map.copyOf(walk.cast.formerIds),
+        Map.copyOf(walk.cast.ownIds),
         !hasUndeclared(walk),
         hides);
   }

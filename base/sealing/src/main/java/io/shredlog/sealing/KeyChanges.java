@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -15,14 +16,14 @@ import org.jspecify.annotations.Nullable;
 /** Finds the values that another policy would seal under other keys. For one thread at a time. */
 public final class KeyChanges {
   /** A key, with its person's own id, and its purpose if it has one. */
-  public record Key(KeyId id, KeyId own, @Nullable Purpose purpose) {}
+  public record OwnedKey(KeyId id, KeyId own, @Nullable Purpose purpose) {}
 
   /**
    * The keys that some value needs, and those that it would need.
    *
    * @param whole whether all of its event would be sealed as one, being damaged or assigned
    */
-  public record Change(long offset, List<Key> from, List<Key> to, boolean whole) {}
+  public record Change(long offset, List<OwnedKey> from, List<OwnedKey> to, boolean whole) {}
 
   private record Span(int end, List<KeyId> keys) {}
 
@@ -54,7 +55,7 @@ public final class KeyChanges {
   }
 
   private List<Change> changesIn(int event, Predicate<KeyId> matters) {
-    TreeMap<Integer, Span> had = spansOf(before, event);
+    NavigableMap<Integer, Span> had = spansOf(before, event);
     var pairs = new LinkedHashSet<Pair>();
     spansOf(after, event)
         .forEach(
@@ -70,8 +71,8 @@ public final class KeyChanges {
     if (pairs.isEmpty()) {
       return List.of();
     }
-    Function<KeyId, Key> then = keysOf(before, event);
-    Function<KeyId, Key> later = keysOf(after, event);
+    Function<KeyId, OwnedKey> then = keysOf(before, event);
+    Function<KeyId, OwnedKey> later = keysOf(after, event);
     return pairs.stream()
         .map(
             pair ->
@@ -84,7 +85,7 @@ public final class KeyChanges {
   }
 
   /** By where they start. */
-  private static TreeMap<Integer, Span> spansOf(SealPlan plan, int event) {
+  private static NavigableMap<Integer, Span> spansOf(SealPlan plan, int event) {
     var spans = new TreeMap<Integer, Span>();
     var keysByOwner = new HashMap<Integer, List<KeyId>>();
     PersonalSpans holes = plan.holesOf(event);
@@ -99,20 +100,20 @@ public final class KeyChanges {
   }
 
   /** A plan doesn't keep whose each key is, so the event is read once more. */
-  private static Function<KeyId, Key> keysOf(SealPlan plan, int event) {
+  private static Function<KeyId, OwnedKey> keysOf(SealPlan plan, int event) {
     var found = new Attribution(plan.rules());
     found.attribute(plan.events(), event, plan.form(), new PersonalSpans());
     var people = new ArrayList<>(found.walk.cast.ownIds.values());
     people.addAll(plan.rules().assigned().ownersAt(plan.events().offset(event)));
-    Map<KeyId, Key> keys = new HashMap<>();
+    Map<KeyId, OwnedKey> keys = new HashMap<>();
     for (Purpose purpose : plan.rules().policy().purposes()) {
       for (KeyId own : people) {
         KeyId id = purpose.idOf(own);
-        keys.put(id, new Key(id, own, purpose));
+        keys.put(id, new OwnedKey(id, own, purpose));
         KeyId former = found.formerIds().getOrDefault(id, id);
-        keys.put(former, new Key(former, own, purpose));
+        keys.put(former, new OwnedKey(former, own, purpose));
       }
     }
-    return id -> keys.getOrDefault(id, new Key(id, id, null));
+    return id -> keys.getOrDefault(id, new OwnedKey(id, id, null));
   }
 }

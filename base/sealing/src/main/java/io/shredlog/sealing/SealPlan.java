@@ -720,14 +720,16 @@ public final class SealPlan {
   }
 
   private int endRow(int event, int owner) {
-    return owner == PersonalSpans.EVERYONE ? firstPerson(event + 1) : firstRow(event, owner) + rowsAPerson(event);
+    return owner == PersonalSpans.EVERYONE
+        ? firstPerson(event + 1)
+        : firstRow(event, owner) + rowsAPerson(event);
   }
 
   /** Whether an envelope's keys are exactly those that a hole of this owner is sealed under. */
   boolean areKeysOf(int event, int owner, Opening opening, int envelope) {
     int first = firstRow(event, owner);
-int count = endRow(event, owner) - first;
-boolean same = count == opening.keyCount(envelope);
+    int count = endRow(event, owner) - first;
+    boolean same = count == opening.keyCount(envelope);
     for (int key = 0; same && key < count; key++) {
       same =
           opening.hasKey(envelope, key, people[2 * (first + key)], people[2 * (first + key) + 1]);

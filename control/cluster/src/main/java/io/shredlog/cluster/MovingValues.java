@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -17,10 +18,10 @@ import org.jspecify.annotations.Nullable;
  * @param open those whose values may be in the copies that are listed
  * @param closed those whose values are left only in disk images that the cluster knows nothing of
  */
-public record MovingValues(SortedSet<KeyMove> open, SortedSet<KeyMove> closed) {
-  /** By stream id. */
+public record MovingValues(String streamId, SortedSet<KeyMove> open, SortedSet<KeyMove> closed) {
+  /** By stream id. A row outlives its stream, as a backup may. */
   private static final Table<MovingValues> TABLE =
-      Table.lastingByStream("moving-values", MovingValues.class);
+      Table.lasting("moving-values", MovingValues.class);
 
   /** What release 0.4.0 noted in their place: each purpose, with the others that its values had. */
   private record Gained(String streamId, Map<String, SortedSet<String>> purposes) {}
@@ -42,21 +43,21 @@ public record MovingValues(SortedSet<KeyMove> open, SortedSet<KeyMove> closed) {
       MovingValues before = of(tx, stream);
       SortedSet<KeyMove> open = followedBy(before.open, moves);
       open.addAll(moves);
-      new MovingValues(open, followedBy(before.closed, moves)).put(tx, stream);
+      new MovingValues(stream.id(), open, followedBy(before.closed, moves)).put(tx);
     }
   }
 
   /** Notes moves that no listed copy is old enough for. */
   public static void addClosed(MetadataEdit tx, StreamInfo stream, Collection<KeyMove> moves) {
     MovingValues before = of(tx, stream);
-    new MovingValues(before.open, both(before.closed, moves)).put(tx, stream);
+    new MovingValues(stream.id(), before.open, both(before.closed, moves)).put(tx);
   }
 
   /** Call it before listing further copies of a stream, which would bring ended moves back. */
   public static void closeIfEnded(MetadataEdit tx, StreamInfo stream) {
     MovingValues row = tx.get(TABLE, stream.id());
     if (row != null && !row.open.isEmpty() && !hasOutdatedCopy(tx, stream)) {
-      new MovingValues(new TreeSet<>(), both(row.closed, row.open)).put(tx, stream);
+      new MovingValues(stream.id(), new TreeSet<>(), both(row.closed, row.open)).put(tx);
     }
   }
 
@@ -64,7 +65,7 @@ public record MovingValues(SortedSet<KeyMove> open, SortedSet<KeyMove> closed) {
   public static void reopen(MetadataEdit tx, StreamInfo stream) {
     MovingValues row = tx.get(TABLE, stream.id());
     if (row != null && !row.closed.isEmpty()) {
-      new MovingValues(both(row.open, row.closed), new TreeSet<>()).put(tx, stream);
+      new MovingValues(stream.id(), both(row.open, row.closed), new TreeSet<>()).put(tx);
     }
   }
 
@@ -83,6 +84,15 @@ public record MovingValues(SortedSet<KeyMove> open, SortedSet<KeyMove> closed) {
         open.forEach(move -> pending.add(new Pending(stream.name(), move, wayOn)));
       }
     }
+    for (MovingValues row : rows.all(TABLE)) {
+      PlaintextCopy backup = row.open.isEmpty() ? null : outdatedBackup(rows, row.streamId);
+      if (backup != null && StreamInfo.withId(rows, row.streamId) == null) {
+        String name = Objects.requireNonNull(backup.stream());
+        String wayOn =
+            "It is deleted, so `shredlog backup revoke` the backups that `shredlog copy list` shows for it";
+        row.open.forEach(move -> pending.add(new Pending(name, move, wayOn)));
+      }
+    }
     return pending;
   }
 
@@ -98,11 +108,18 @@ public record MovingValues(SortedSet<KeyMove> open, SortedSet<KeyMove> closed) {
     } else if (outstanding(rows, PlaintextCopy.prefixOf(stream.id()))
         .anyMatch(copy -> copy.kind().equals(PlaintextCopy.DISK))) {
       return "Start or recover the nodes whose disks `shredlog copy list` shows for it";
-    } else if (outstanding(rows, PlaintextCopy.BACKUP + "-")
-        .anyMatch(copy -> copy.isBackupOf(stream.id()))) {
+    } else if (outdatedBackup(rows, stream.id()) != null) {
       return "Take a backup, and `shredlog backup revoke` any earlier one that `shredlog copy list` still shows";
     }
     return null;
+  }
+
+  /** One that is written off can still be restored. */
+  private static @Nullable PlaintextCopy outdatedBackup(Rows rows, String streamId) {
+    return rows.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.BACKUP + "-").stream()
+        .filter(copy -> copy.isBackupOf(streamId))
+        .findFirst()
+        .orElse(null);
   }
 
   private static Stream<PlaintextCopy> outstanding(Rows rows, String prefix) {
@@ -124,12 +141,12 @@ public record MovingValues(SortedSet<KeyMove> open, SortedSet<KeyMove> closed) {
             sources.forEach(source -> open.add(new KeyMove(source, purpose)));
           });
     }
-    return new MovingValues(open, new TreeSet<>());
+    return new MovingValues(stream.id(), open, new TreeSet<>());
   }
 
-  private void put(MetadataEdit tx, StreamInfo stream) {
+  private void put(MetadataEdit tx) {
     Releases.require(tx, Release.V0_5, "Changing the purpose of sealed values");
-    tx.put(TABLE, stream.id(), this);
+    tx.put(TABLE, streamId, this);
   }
 
   private static SortedSet<KeyMove> followedBy(

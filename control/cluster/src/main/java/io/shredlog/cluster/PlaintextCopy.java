@@ -99,7 +99,8 @@ public record PlaintextCopy(
   }
 
   boolean isBackupOf(String ofStream) {
-    return kind.equals(BACKUP) && id.endsWith(suffixOf(ofStream));
+    return kind.equals(BACKUP)
+        && (id.endsWith(suffixOf(ofStream)) || id.endsWith(suffixOf(ofStream) + "-" + UNSEARCHED));
   }
 
   /** The id of the topic that a stream was imported from. */
@@ -140,9 +141,13 @@ public record PlaintextCopy(
         newId, kind, "earlier " + description, stream, streamId, null, null, 0, writtenOff);
   }
 
-  /** Whether an import or a migration may still give its events to people, written off or not. */
+  /**
+   * Whether an import, restore or migration may still give its events to people, written off or
+   * not.
+   */
   public boolean mayYetBeSealed(Rows rows) {
     return kind.equals(IMPORT_SOURCE)
+        || kind.equals(BACKUP)
         || (Stream.of(QUARANTINE, GUESSED_KEYS, AMENDED, UNSEARCHED)
                 .anyMatch(ofEvents -> id.startsWith(ofEvents + "-"))
             && streamId != null

@@ -61,6 +61,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class EarlierBackupsTest {
   private static final String QUARANTINING = Site.POLICY + "unattributed: quarantine\n";
 
+  private static final String WITH_COURIERS =
+      Site.POLICY + "      - {id: $.courier.id, owns: [$.courier]}\n";
   private static final String WITH_CALLS =
       Site.POLICY
           + "  call: {clear: [key, $.type, $.id], people: [{id: $.id, owns: [$.name]}]}\n"
@@ -215,6 +217,47 @@ class EarlierBackupsTest {
 
     heir.eventually("they are found", () -> heir.kindsOfCopy().contains(MisplacedValues.KIND));
     heir.eraseAndSeeHeld("ben");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatOnlyABackupOf040StillHasHoldsErasuresUntilItIsRevoked(boolean deletesStream) {
+    // With a file for each append, the trim takes Ben's event off the disks.
+    Site owner = Site.owner(new SimWorld(42), 1).withStream(WITH_COURIERS);
+    loadWithNothingHidden(owner, "{\"type\":\"visit\",\"id\":\"ben\",\"name\":\"BEN\"}");
+    String id = owner.visit("ada").backUp(store).backup().id();
+    owner.call(EventDeletion.TRIM, new EventDeletion.Trim(Site.STREAM, 0, 1, true));
+    if (deletesStream) {
+      owner.world.await(owner.node().streams().delete(Site.STREAM));
+    }
+    switchFrom040(owner, id);
+
+    owner.eraseAndSeeHeld("ben");
+    assertThat(search(owner).run(id)).containsExactly(Site.STREAM);
+    owner.call(BackupRoutes.REVOKE, new BackupRoutes.Of(id));
+    owner.awaitErasure("ben", ErasureState.ERASED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSoundOneNeedsASearchOnlyIfItsPolicyCouldBeMisread(boolean couldBe) {
+    Site owner = Site.owner(43, couldBe ? WITH_COURIERS : Site.POLICY).visit("ada", "ben");
+    String id = owner.backUp(store).backup().id();
+    owner.call(EventDeletion.TRIM, new EventDeletion.Trim(Site.STREAM, 0, 1, true));
+    switchFrom040(owner, id);
+
+    if (couldBe) {
+      owner.eraseAndSeeHeld("ben");
+      assertThat(search(owner).run(id)).isEmpty();
+    }
+    owner.erase("ben", ErasureState.ERASED);
+  }
+
+  private static void switchFrom040(Site owner, String backup) {
+    owner.sleep(Duration.ofSeconds(3));
+    EarlierNotes.ofBackupBy040(owner, backup);
+    owner.edit(tx -> tx.delete(MisplacedValues.TABLE, "third-search-ordered"));
+    owner.sleep(Duration.ofSeconds(5));
   }
 
   @Test

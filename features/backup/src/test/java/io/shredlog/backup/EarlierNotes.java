@@ -18,10 +18,19 @@ final class EarlierNotes {
   private EarlierNotes() {}
 
   static void ofBackup(Site site, String backup) {
+    drop(site, backup, "guardsDestruction");
+  }
+
+  /** As release 0.4.0 wrote them. */
+  static void ofBackupBy040(Site site, String backup) {
+    drop(site, backup, "findsMissingIds");
+  }
+
+  private static void drop(Site site, String backup, String member) {
     Ledger ledger = Ledger.connect(site.node());
     String name = "backup/" + backup + "/begun";
     ObjectNode begun = FORMAT.decode(name, site.world.await(ledger.notes(name)).get(name));
-    begun.get("held").forEach(held -> ((ObjectNode) held).remove("guardsDestruction"));
+    begun.get("held").forEach(held -> ((ObjectNode) held).remove(member));
     site.world.await(ledger.note(name, FORMAT.encode(begun)));
   }
 

@@ -1,21 +1,23 @@
 package io.shredlog.backup;
 
-import io.shredlog.keeper.ErasureState;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.ERASED_IN_PART;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.PurposeHandler;
+import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.MisplacedValues;
+import io.shredlog.partitions.holds.EventDeletion;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -31,7 +33,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class MovingValuesTest {
   private static final String HEAD = Site.POLICY.replace(", $.city]", "]");
   private static final String ANY_CASE = "ids: ignore-case\n";
-private static final String TAX = HEAD + role("tax", "$.city");
+  private static final String TAX = HEAD + role("tax", "$.city");
 
   private final MemoryStore store = new MemoryStore();
 
@@ -60,7 +62,9 @@ private static final String TAX = HEAD + role("tax", "$.city");
   }
 
   private static void eraseExactly(Site site, String id, ErasureState until) {
-    site.call(ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of(id), null, null, true, null, null, null, null));
+    site.call(
+        ErasureRoutes.ERASE,
+        new ErasureRoutes.Erase(List.of(id), null, null, true, null, null, null, null));
     site.awaitErasure(id, until);
   }
 
@@ -169,7 +173,7 @@ private static final String TAX = HEAD + role("tax", "$.city");
         .hasMessageContainingAll("offset 0", "--override-keep");
     assertThat(site.cities()).containsExactly(true, true);
     eraseOnly(site, "Ada", "tax");
-eraseOnly(site, "ada", "tax");
+    eraseOnly(site, "ada", "tax");
     site.migrate(ANY_CASE + TAX, Step.READERS, Step.RETIRE);
   }
 
@@ -192,7 +196,8 @@ eraseOnly(site, "ada", "tax");
     Site site = sealedUnder(old);
     site.erase("ada", ERASED_IN_PART);
     String next = old + role("ads", "$.likes");
-    assertThatThrownBy(() -> site.migrate(next, Step.READERS, Step.RETIRE)).hasMessageContaining("offset 0");
+    assertThatThrownBy(() -> site.migrate(next, Step.READERS, Step.RETIRE))
+        .hasMessageContaining("offset 0");
     assertThat(site.cities()).containsExactly(true, true);
   }
 
@@ -295,6 +300,37 @@ eraseOnly(site, "ada", "tax");
     assertThat(site.attached().restoreAndTakeOver(store).cities()).containsExactly(true, true);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsOneThatIsWrittenOffOrWhoseStreamIsDeleted(boolean deletesStream) {
+    Site site = sealedUnder(Site.STRICTER);
+    String id = site.backUp(store).backup().id();
+    site.migrate(TAX, Step.READERS, Step.RETIRE);
+    if (deletesStream) {
+      site.world.await(site.node().streams().delete(Site.STREAM));
+    } else {
+      site.writeOff("backup-");
+    }
+    site.sleep(Duration.ofSeconds(5));
+
+    assertRefused(site, "backup revoke");
+    site.call(BackupRoutes.REVOKE, new BackupRoutes.Of(id));
+    site.erase("ada", ERASED_IN_PART);
+  }
+
+  @Test
+  void aWrittenOffBackupMayHaveAnyonesInvoices() {
+    Site site = withPurposes(null).visit("ada", "ben");
+    site.backUp(store);
+    site.call(EventDeletion.TRIM, new EventDeletion.Trim(Site.STREAM, 0, 1, true));
+    site.migrate(TAX, Step.READERS, Step.RETIRE);
+    site.writeOff("backup-").erase("ada", ERASED_IN_PART);
+
+    site.loseLogNodes();
+
+    assertThat(site.attached().restoreAndTakeOver(store).cities()).containsExactly(true, true);
+  }
+
   @Test
   void soAreImagesFromTwoMigrationsAgoThatArePutBack() {
     Site site = Site.owner(1, Site.STRICTER).visit("ada");
@@ -319,7 +355,7 @@ eraseOnly(site, "ada", "tax");
     site.backUp(store);
     site.migrate(TAX, Step.READERS, Step.RETIRE);
     String id = StreamInfo.require(site.node().metadata().image(), Site.STREAM).id();
-    var table = Table.lastingByStream("moving-values", String.class);
+    var table = Table.lasting("moving-values", String.class);
     site.world.await(site.node().metadata().update(tx -> tx.delete(table, id)));
     site.sleep(Duration.ofSeconds(2));
     assertRefused(site, "backup revoke");

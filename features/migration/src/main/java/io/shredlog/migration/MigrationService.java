@@ -1,10 +1,10 @@
 package io.shredlog.migration;
 
-import io.shredlog.migration.audit.LossSearch;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.Loop;
 import io.shredlog.keyshards.Keys;
+import io.shredlog.migration.audit.LossSearch;
 import io.shredlog.migration.audit.MisplacedSearch;
 import io.shredlog.migration.audit.RemainsSearch;
 import io.shredlog.migration.backfill.DiskForecast;
@@ -107,7 +107,7 @@ public final class MigrationService {
     DiskForecast.serve(node, histories);
     MisplacedSearch.serve(node, keys, histories);
     RemainsSearch.serve(node, keys, histories);
-new LossSearch(node, keys, histories).serve();
+    new LossSearch(node, keys, histories).serve();
     Readiness.serve(node.env(), histories);
     if (node.self().has(Role.CONTROLLER)) {
       coordinate(node);

@@ -1,24 +1,21 @@
 package io.shredlog.migration;
 
-import io.shredlog.env.RefusalReason;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
-import io.shredlog.cluster.ConsumerInfo;
-import java.time.Duration;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.env.Refusal;
-import io.shredlog.envsim.KnownBug;
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.records.Event;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -122,14 +119,25 @@ class AssignedPurposesTest {
     quayside.append(0, List.of(Event.of(0, null, "{\"id\":7,\"name\":\"Ad")));
     // Each call then has time for one page.
     var asked = new AtomicLong();
-    quayside.world.network().intercept((_, _, method, _) -> {
-      if (method.equals("migration.losses")) { asked.set(quayside.world.nanos()); }
-      boolean isEarly = quayside.world.nanos() - asked.get() < Duration.ofSeconds(2).toNanos();
-      return method.equals("ledger.held") && isEarly ? null : Duration.ZERO;
-    });
+    quayside
+        .world
+        .network()
+        .intercept(
+            (_, _, method, _) -> {
+              if (method.equals("migration.losses")) {
+                asked.set(quayside.world.nanos());
+              }
+              boolean isEarly =
+                  quayside.world.nanos() - asked.get() < Duration.ofSeconds(2).toNanos();
+              return method.equals("ledger.held") && isEarly ? null : Duration.ZERO;
+            });
     var readers = new MigrationRoutes.Readers(STREAM, WITH_ADS, ConsumerInfo.Reads.OPEN);
 
-    assertThatThrownBy(() -> quayside.world.await(quayside.anyNode().admin().call("tester", MigrationRoutes.READERS, readers))).matches(RefusalReason.UNFINISHED::explains);
+    assertThatThrownBy(
+            () ->
+                quayside.world.await(
+                    quayside.anyNode().admin().call("tester", MigrationRoutes.READERS, readers)))
+        .matches(RefusalReason.UNFINISHED::explains);
     assertThat(quayside.refusal(MigrationRoutes.READERS, readers)).contains("offset 9");
   }
 

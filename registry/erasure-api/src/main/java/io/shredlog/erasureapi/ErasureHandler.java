@@ -19,7 +19,6 @@ import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.Holds;
-import io.shredlog.keeper.ledger.Keeps;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Awaited;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
@@ -143,7 +142,8 @@ public final class ErasureHandler {
     Function<Reached, Accepted> answer =
         reached ->
             Accepted.of(
-                held > 0 ? ErasureState.HELD : reached.state(), done.awaited(),
+                held > 0 ? ErasureState.HELD : reached.state(),
+                done.awaited(),
                 named.count() - held,
                 held,
                 withHolds(reached.waitingFor(), held > 0),
@@ -166,7 +166,9 @@ public final class ErasureHandler {
             progress -> {
               Accepted accepted = answer.apply(reached(done.position(), progress));
               boolean mayKeep =
-                  progress.inPart() || done.awaited() != done.position() || (asker.purpose() == null && PeopleCommands.isSplit(named));
+                  progress.inPart()
+                      || done.awaited() != done.position()
+                      || (asker.purpose() == null && PeopleCommands.isSplit(named));
               return mayKeep
                   ? keptOf(named).thenApply(accepted::keeping)
                   : CompletableFuture.completedFuture(accepted);
@@ -179,7 +181,8 @@ public final class ErasureHandler {
         .find(named)
         .thenApplyAsync(
             found ->
-                Kept.latest( IntStream.range(0, named.count()).boxed().flatMap(p -> named.kept(p, found))),
+                Kept.latest(
+                    IntStream.range(0, named.count()).boxed().flatMap(p -> named.kept(p, found))),
             workers);
   }
 

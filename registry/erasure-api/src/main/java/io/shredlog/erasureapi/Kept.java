@@ -16,10 +16,15 @@ import org.jspecify.annotations.Nullable;
  * A purpose that outlives its person's erasure. Times are ISO 8601.
  *
  * @param erasedAt in a receipt, once it has gone
- * @param ids if it holds only for streams whose policy has this setting, as another spelling's erasure has settled the rest
+ * @param ids if it holds only for streams whose policy has this setting, as another spelling's
+ *     erasure has settled the rest
  */
 public record Kept(
-    String purpose, @Nullable String basis, String until, @Nullable String erasedAt, @Nullable String ids) {
+    String purpose,
+    @Nullable String basis,
+    String until,
+    @Nullable String erasedAt,
+    @Nullable String ids) {
   static Kept of(Keeps.Kept kept, @Nullable String ids) {
     return of(new Erasures.Sequel(kept, null, null, ids));
   }
@@ -27,7 +32,12 @@ public record Kept(
   private static Kept of(Erasures.Sequel sequel) {
     Keeps.Kept kept = sequel.kept();
     Erasures.Mark erased = sequel.erased();
-    return new Kept(kept.purpose(), kept.basis(), Words.time(kept.untilMillis()), erased == null ? null : Words.time(erased.atMillis()), sequel.ids());
+    return new Kept(
+        kept.purpose(),
+        kept.basis(),
+        Words.time(kept.untilMillis()),
+        erased == null ? null : Words.time(erased.atMillis()),
+        sequel.ids());
   }
 
   /** What a request still keeps, or else what it kept that has gone. */
@@ -35,7 +45,9 @@ public record Kept(
     return latest(sequels.stream().filter(one -> (one.erased() != null) == gone).map(Kept::of));
   }
 
-  /** Each purpose, basis and kind of stream once, with its latest date; or null if there are none. */
+  /**
+   * Each purpose, basis and kind of stream once, with its latest date; or null if there are none.
+   */
   public static @Nullable List<Kept> latest(Stream<Kept> all) {
     var latest = new TreeMap<String, Kept>();
     all.forEach(
@@ -53,6 +65,10 @@ public record Kept(
 
   /** Such as "tax until 2037-01-05T09:14:03Z (VAT Act, s. 14)". */
   public String words() {
-    return purpose + " until " + until + (basis == null ? "" : " (" + basis + ")") + (ids == null ? "" : ", in streams with `ids: " + ids + "`");
+    return purpose
+        + " until "
+        + until
+        + (basis == null ? "" : " (" + basis + ")")
+        + (ids == null ? "" : ", in streams with `ids: " + ids + "`");
   }
 }

@@ -1,13 +1,12 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.keeper.ledger.KeptWhere;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Workers;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
-import io.shredlog.keeper.ledger.Keeps;
+import io.shredlog.keeper.ledger.KeptWhere;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.keeper.ledger.PersonIds;
@@ -125,7 +124,13 @@ public final class People {
       return purposes(person, found)
           .flatMap(one -> one.kept().stream())
           .distinct()
-          .map(kept -> Kept.of(kept, KeptWhere.of(idsOf(person, _ -> true), idsOf(person, form -> found.purposesOf(form).kept().contains(kept)))));
+          .map(
+              kept ->
+                  Kept.of(
+                      kept,
+                      KeptWhere.of(
+                          idsOf(person, _ -> true),
+                          idsOf(person, form -> found.purposesOf(form).kept().contains(kept)))));
     }
 
     private List<KeyId> idsOf(int person, IntPredicate wanted) {

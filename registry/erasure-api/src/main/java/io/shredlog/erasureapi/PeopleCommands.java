@@ -43,7 +43,8 @@ record PeopleCommands(NodeContext node, LedgerClient ledger, People people, Noti
    */
   record Done(long position, long awaited, byte[] standings) {
     static Done of(Outcome outcome) {
-      return new Done(outcome.position(), outcome.positionToAwait(), Objects.requireNonNull(outcome.people()));
+      return new Done(
+          outcome.position(), outcome.positionToAwait(), Objects.requireNonNull(outcome.people()));
     }
 
     Done followedBy(Done next) {

@@ -88,7 +88,9 @@ public record Receipt(Statement statement, String publicKey, String signature) {
    * The lowest that fits, so that older checkers read what they can. Unless a receipt is final, it
    * is even, so a checker that knows only final ones refuses it, and can't mistake it.
    */
-  static int versionOf(boolean isFinal, boolean namesNotified, boolean hasLaterMembers, boolean namesIds) { return (namesIds ? 7 : hasLaterMembers ? 5 : namesNotified ? 3 : 1) + (isFinal ? 0 : 1);
+  static int versionOf(
+      boolean isFinal, boolean namesNotified, boolean hasLaterMembers, boolean namesIds) {
+    return (namesIds ? 7 : hasLaterMembers ? 5 : namesNotified ? 3 : 1) + (isFinal ? 0 : 1);
   }
 
   /** Reads one receipt or a list. Any member that isn't signed, or is repeated, is an error. */

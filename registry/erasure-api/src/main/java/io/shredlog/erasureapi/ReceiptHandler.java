@@ -244,7 +244,12 @@ public final class ReceiptHandler {
     List<String> notified =
         Releases.allows(image, Release.V0_4) ? issuer.purges.notified(story) : List.of();
     List<String> declared = declaredNoPersonalData(image);
- List<Erasures.Sequel> sequels = Releases.allows(image, Release.V0_5) ? story.sequels() : story.sequels().stream().map(one -> new Erasures.Sequel(one.kept(), one.erased(), null, null)).toList();
+    List<Erasures.Sequel> sequels =
+        Releases.allows(image, Release.V0_5)
+            ? story.sequels()
+            : story.sequels().stream()
+                .map(one -> new Erasures.Sequel(one.kept(), one.erased(), null, null))
+                .toList();
     return new Receipt.Statement(
         Receipt.versionOf(
             finished != null,
@@ -252,7 +257,8 @@ public final class ReceiptHandler {
             terms.purpose() != null
                 || !story.sequels().isEmpty()
                 || !issuer.anonymous.isEmpty()
-                || !declared.isEmpty(), sequels.stream().anyMatch(one -> one.ids() != null)),
+                || !declared.isEmpty(),
+            sequels.stream().anyMatch(one -> one.ids() != null)),
         issuer.registry,
         run.ref(),
         run.principal(),
@@ -277,8 +283,9 @@ public final class ReceiptHandler {
         terms.purpose(),
         terms.kind() == Terms.Kind.OVERRIDE ? true : null,
         erased == null || story.sequels().isEmpty() ? null : Words.time(erased.atMillis()),
-        Kept.listOf(sequels, false), Kept.listOf(sequels, true),
-issuer.anonymous.isEmpty() ? null : issuer.anonymous,
+        Kept.listOf(sequels, false),
+        Kept.listOf(sequels, true),
+        issuer.anonymous.isEmpty() ? null : issuer.anonymous,
         declared.isEmpty() ? null : declared);
   }
 

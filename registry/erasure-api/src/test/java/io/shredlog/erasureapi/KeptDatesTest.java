@@ -10,7 +10,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.sealing.KeyIds;
@@ -110,11 +109,21 @@ class KeptDatesTest {
     assertThat(desk.receipts("T-1").getFirst().kept()).allMatch(kept -> kept.ids() == null);
   }
 
-  /** By the answers to her request and to a repeat of it, by their receipts, and when she is shown. */
+  /**
+   * By the answers to her request and to a repeat of it, by their receipts, and when she is shown.
+   */
   private void assertAdaIsSaidToKeep(String... daysAndStreams) {
     for (String ref : List.of("T-2", "T-3")) {
-      assertThat(List.of(desk.erase(ref, "Ada").kept(), registry.show("Ada").people().getFirst().kept(), desk.receipts(ref).getFirst().kept()))
-          .allSatisfy(kept -> assertThat(kept).map(one -> one.until().substring(0, 10) + " " + one.ids()).containsExactly(daysAndStreams));
+      assertThat(
+              List.of(
+                  desk.erase(ref, "Ada").kept(),
+                  registry.show("Ada").people().getFirst().kept(),
+                  desk.receipts(ref).getFirst().kept()))
+          .allSatisfy(
+              kept ->
+                  assertThat(kept)
+                      .map(one -> one.until().substring(0, 10) + " " + one.ids())
+                      .containsExactly(daysAndStreams));
       assertThat(desk.receipts(ref).getFirst().version()).isEqualTo(8);
     }
   }

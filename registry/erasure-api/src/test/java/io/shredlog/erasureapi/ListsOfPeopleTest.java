@@ -1,13 +1,12 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.PlaintextCopy;
 import static io.shredlog.erasureapi.SimRegistry.ANY_CASE;
 import static io.shredlog.erasureapi.SimRegistry.FOR;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.ERASED_IN_PART;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.envsim.KnownBug;
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.keeper.ErasureState;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -108,7 +107,6 @@ class ListsOfPeopleTest {
   }
 
   @Test
-  
   void theWaitOfARepeatCountsNobodyElseOfTheFirstRequest() {
     registry.enrol("1" + FOR + "tax", "2" + FOR + "tax");
     desk.erase("T-1", "1", "2");

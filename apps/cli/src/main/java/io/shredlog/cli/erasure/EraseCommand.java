@@ -262,7 +262,10 @@ final class EraseCommand extends ClusterCommand {
               "The request may or may not have been accepted: run it again.");
       sum =
           Accepted.of(
-                  one.state().reached(ErasureState.ERASED_IN_PART) ? sum.state() : ErasureState.ACCEPTED, Math.max(sum.position(), one.position()),
+                  one.state().reached(ErasureState.ERASED_IN_PART)
+                      ? sum.state()
+                      : ErasureState.ACCEPTED,
+                  Math.max(sum.position(), one.position()),
                   sum.accepted() + one.accepted(),
                   sum.held() + one.held(),
                   List.of(),

@@ -45,13 +45,16 @@ public final class PurposeMoves {
   /** Whether some entity names its people for a purpose, or for none, as it did not before. */
   public static boolean addsKeys(CompiledPolicy earlier, CompiledPolicy later) {
     return later.entities().stream()
-        .anyMatch(after -> Succession.forerunners(earlier, later, after).stream()
+        .anyMatch(
+            after ->
+                Succession.forerunners(earlier, later, after).stream()
                     .anyMatch(before -> addsKeys(before, after)));
   }
 
   private static boolean addsKeys(Entity before, Entity after) {
     return !(before.purposes().isEmpty() && after.purposes().isEmpty())
-        && after.roles().stream().anyMatch(role -> before.roles().stream().noneMatch(role::hasPurposeOf));
+        && after.roles().stream()
+            .anyMatch(role -> before.roles().stream().noneMatch(role::hasPurposeOf));
   }
 
   private void compareEntities() {

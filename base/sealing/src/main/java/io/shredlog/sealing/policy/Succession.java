@@ -196,8 +196,7 @@ public final class Succession {
   }
 
   /** The earlier policy's entities that may have sealed an event which one of the later takes. */
-  static List<Entity> forerunners(
-      CompiledPolicy earlier, CompiledPolicy later, Entity after) {
+  static List<Entity> forerunners(CompiledPolicy earlier, CompiledPolicy later, Entity after) {
     if (after.name().equals(CompiledPolicy.NO_VALUE)) {
       return List.of(earlier.noValue());
     }

@@ -16,8 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
- * Has the cluster search backups for values that a release before 0.3.0 sealed wrongly. Erasures
- * stop waiting for each stream that has none.
+ * Has the cluster search backups for values that an earlier release sealed wrongly. Erasures stop
+ * waiting for each stream that has none.
  */
 public final class SearchJob {
   private record Searched(String chunk, String policy) {}

@@ -77,10 +77,10 @@ final class BackupCopies {
 
   /** Takes what has been revoked, or found sound, off the list. */
   CompletableFuture<Void> unlistSettled(Catalogue catalogue) {
-    List<String> ids = settled(catalogue, node.metadata().image());
-    return ids.isEmpty()
+    return settled(catalogue, node.metadata().image()).isEmpty()
         ? Futures.done()
-        : node.metadata().update(tx -> ids.forEach(id -> tx.delete(PlaintextCopy.TABLE, id)));
+        : node.metadata()
+            .update(tx -> settled(catalogue, tx).forEach(id -> tx.delete(PlaintextCopy.TABLE, id)));
   }
 
   /** The ids of such rows. No later fact lists one again, so an old catalogue will do. */
@@ -92,14 +92,14 @@ final class BackupCopies {
         if (revoked) {
           ids.add(idOf(backup, held));
         }
-        if (!held.sound() && (revoked || !catalogue.isUnsearched(backup.backup(), held))) {
+        if (revoked || !catalogue.isUnsearched(backup.backup(), held, rows)) {
           ids.add(idOf(backup, held) + UNSEARCHED);
         }
       }
     }
     for (BackupFact.Drill drill : catalogue.all(BackupFact.Drill.class)) {
       drill.held().stream()
-          .filter(held -> !held.sound() && !catalogue.isUnsearched(drill.backup(), held))
+          .filter(held -> !catalogue.isUnsearched(drill.backup(), held, rows))
           .forEach(held -> ids.add(idOf(drill, held) + UNSEARCHED));
     }
     return ids.stream().filter(id -> rows.get(PlaintextCopy.TABLE, id) != null).toList();

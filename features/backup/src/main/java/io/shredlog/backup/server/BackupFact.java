@@ -67,7 +67,11 @@ sealed interface BackupFact {
           MisplacedValues.isSoundToBackUp(rows, stream),
           MisplacedValues.isSound(rows, stream),
           Releases.allows(rows, Release.V0_4),
-          Releases.allows(rows, Release.V0_5) && !SecondSearch.isDue(rows));
+          missingIdsAreFound(rows));
+    }
+
+    static boolean missingIdsAreFound(Rows rows) {
+      return Releases.allows(rows, Release.V0_5) && !SecondSearch.isDue(rows);
     }
 
     /** Whether it has personal values that no person's key protects, by what is known now. */
@@ -270,8 +274,12 @@ sealed interface BackupFact {
     }
   }
 
-  /** A search has found nothing in a backup's stream that an earlier release sealed wrongly. */
-  record Sound(String backup, String streamId) implements BackupFact {
+  /**
+   * A search has found nothing in a backup's stream that an earlier release sealed wrongly.
+   *
+   * @param findsMissingIds whether that includes what only releases from 0.5.0 on can tell
+   */
+  record Sound(String backup, String streamId, boolean findsMissingIds) implements BackupFact {
     @Override
     public String name() {
       return SINCE_0_3 + "sound/" + backup + "/" + streamId;

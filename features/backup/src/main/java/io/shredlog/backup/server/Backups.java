@@ -172,7 +172,13 @@ final class Backups {
               }
             })
         .thenCompose(
-            _ -> Catalogue.write(ledger, new BackupFact.Sound(stream.backup(), stream.streamId())))
+            _ ->
+                Catalogue.write(
+                    ledger,
+                    new BackupFact.Sound(
+                        stream.backup(),
+                        stream.streamId(),
+                        BackupFact.Held.missingIdsAreFound(node.metadata().image()))))
         .thenCompose(_ -> copies.settle())
         .thenApply(catalogue -> info(catalogue, stream.backup()));
   }

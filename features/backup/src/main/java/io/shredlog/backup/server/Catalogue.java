@@ -157,16 +157,25 @@ final class Catalogue {
   }
 
   /** Whether a copy may have values that an earlier release sealed wrongly. */
-  boolean isUnsearched(String backup, Held held) {
-    return held.generation() > 0
-        && !held.sound()
-        && !has(new BackupFact.Sound(backup, held.streamId()));
+  boolean isUnsearched(String backup, Held held, Rows rows) {
+    return held.generation() > 0 && !isSound(backup, held, Held.missingIdsAreFound(rows));
+  }
+
+  /** Whether a copy is known to have none, by what release 0.5.0 can tell or by what any can. */
+  boolean isSound(String backup, Held held, boolean ofMissingIds) {
+    return has(new BackupFact.Sound(backup, held.streamId(), true))
+        || ((held.sound() || wasSearched(backup, held.streamId()))
+            && (held.findsMissingIds() || !ofMissingIds));
+  }
+
+  boolean wasSearched(String backup, String streamId) {
+    return facts.containsKey(new BackupFact.Sound(backup, streamId, true).name());
   }
 
   /** Whether erasures wait for a copy only because of that. They do from the switch to 0.3.0. */
   boolean awaitsSearch(String backup, Held held, Rows rows) {
     return MisplacedValues.knowsInheritance(rows)
-        && isUnsearched(backup, held)
+        && isUnsearched(backup, held, rows)
         && !plaintext(held, rows);
   }
 

@@ -315,8 +315,7 @@ final class Drills {
       }
       if (!settled.contains(id)) {
         boolean sound =
-            request.sound().contains(id)
-                || catalogue.has(new BackupFact.Sound(request.claim().backup(), id));
+            request.sound().contains(id) || catalogue.wasSearched(request.claim().backup(), id);
         boolean isFromBeforeV04 = !one.guardsDestruction();
         // A migration seals everything afresh.
         if (stream.policy() != null

@@ -90,15 +90,22 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
     var sound = new ArrayList<Sound>();
     for (Held held : backup.held()) {
       StreamInfo stream = StreamInfo.withId(rows, held.streamId());
-      if (stream == null || !catalogue.awaitsSearch(backup.backup(), held, rows)) {
+      if (stream == null
+          || stream.policy() == null
+          || !catalogue.awaitsSearch(backup.backup(), held, rows)) {
         continue;
       }
       boolean searched = MisplacedValues.areBackupsSound(rows, stream);
+      boolean switched = Held.missingIdsAreFound(rows);
+      boolean mayMissIds =
+          switched && !held.findsMissingIds() && MisplacedValues.mayBeMisreadBeforeV05(stream);
       // One that is under way may yet take a guessed key.
-      if (GuessedKeys.areGuessedIn(stream)
-          ? searched && catalogue.state(backup) == BackupInfo.State.COMPLETE
-          : searched || held.soundIfFramed()) {
-        sound.add(new Sound(backup.backup(), held.streamId()));
+      boolean shown =
+          GuessedKeys.areGuessedIn(stream)
+              ? searched && catalogue.state(backup) == BackupInfo.State.COMPLETE
+              : searched || (held.soundIfFramed() && !mayMissIds);
+      if (shown || (catalogue.isSound(backup.backup(), held, false) && !mayMissIds)) {
+        sound.add(new Sound(backup.backup(), held.streamId(), switched));
       }
     }
     return sound;

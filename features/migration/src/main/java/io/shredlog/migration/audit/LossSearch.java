@@ -1,30 +1,31 @@
 package io.shredlog.migration.audit;
 
-import org.jspecify.annotations.Nullable;
-import io.shredlog.env.Repeat;
-import java.util.concurrent.CompletableFuture;
-import io.shredlog.keeper.client.LedgerClient;
-import io.shredlog.sealing.Policy;
-import io.shredlog.partitions.PartitionState.AttachedPolicy;
-import io.shredlog.partitions.PartitionState;
-import io.shredlog.env.Refusal;
-import io.shredlog.sealing.KeyChanges;
-import io.shredlog.partitions.EventPage;
-import io.shredlog.sealing.StreamRules;
-import io.shredlog.partitions.View;
-import io.shredlog.partitions.Partition;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Map;
-import io.shredlog.env.Workers;
-import io.shredlog.schemas.HeldSchemas;
-import io.shredlog.keeper.LegalHolds;
-import io.shredlog.migration.history.Histories;
-import io.shredlog.keyshards.Keys;
 import io.shredlog.cluster.NodeContext;
-import java.time.Duration;
 import io.shredlog.env.Method;
-import java.util.List;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Repeat;
+import io.shredlog.env.Workers;
+import io.shredlog.keeper.LegalHolds;
+import io.shredlog.keeper.client.LedgerClient;
+import io.shredlog.keyshards.Keys;
+import io.shredlog.migration.history.Histories;
+import io.shredlog.partitions.EventPage;
+import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionState;
+import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import io.shredlog.partitions.View;
 import io.shredlog.raft.GroupId;
+import io.shredlog.schemas.HeldSchemas;
+import io.shredlog.sealing.KeyChanges;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.StreamRules;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Looks through a partition for {@link Losses}, a while at a time. A search may outlast the request
  * that needs it, so the leader remembers how far it has got for as long as it is asked again.
@@ -63,10 +64,19 @@ public final class LossSearch {
   }
 
   public void serve() {
-    node.env().rpc().serve(ASK, (_, query) -> {
+    node.env()
+        .rpc()
+        .serve(
+            ASK,
+            (_, query) -> {
               long began = now();
               underWay.values().removeIf(one -> began - one.atNanos > REMEMBERED_FOR.toNanos());
-              return holds.latest().thenComposeAsync(held -> new Stint(query, held).run(began + MisplacedSearch.ENOUGH_TIME.toNanos()), bulk);
+              return holds
+                  .latest()
+                  .thenComposeAsync(
+                      held ->
+                          new Stint(query, held).run(began + MisplacedSearch.ENOUGH_TIME.toNanos()),
+                      bulk);
             });
   }
 
@@ -103,14 +113,22 @@ public final class LossSearch {
       present = partition.rules(attached);
       Policy policy = Policy.parse(query.policy);
       tried = present.under(policy, schemas).requirePurposesStarted();
-      losses = new Losses(keys, new LedgerClient(node), policy, policy.joinsSpellingsOf(present.policy()), query.kept, held.people().keySet());
+      losses =
+          new Losses(
+              keys,
+              new LedgerClient(node),
+              policy,
+              policy.joinsSpellingsOf(present.policy()),
+              query.kept,
+              held.people().keySet());
       Progress soFar = underWay.getOrDefault(query, new Progress(0, state.appendedEnd(), 0));
       next = Math.max(soFar.next, state.startOffset());
       end = Math.min(soFar.end, state.appendedEnd());
     }
 
     CompletableFuture<Boolean> run(long deadline) {
-      return Repeat.on(bulk, () -> next >= end ? Repeat.STOP : step().thenApply(_ -> now() - deadline < 0))
+      return Repeat.on(
+              bulk, () -> next >= end ? Repeat.STOP : step().thenApply(_ -> now() - deadline < 0))
           .thenApply(
               _ -> {
                 if (now() - deadline >= 0 || underWay.containsKey(query)) {
@@ -125,8 +143,11 @@ public final class LossSearch {
         return partition.replica().loop().sleep(MisplacedSearch.TRANSACTION_POLL);
       }
       return partition
-          .readInto(page, view, next, unopenable > next ? unopenable : end, MisplacedSearch.PAGE_BYTES)
-          .thenComposeAsync(_ -> losses.anyIn(changes.in(page.events(), present, tried, losses::mayComeWith)), bulk)
+          .readInto(
+              page, view, next, unopenable > next ? unopenable : end, MisplacedSearch.PAGE_BYTES)
+          .thenComposeAsync(
+              _ -> losses.anyIn(changes.in(page.events(), present, tried, losses::mayComeWith)),
+              bulk)
           .thenAccept(
               loss -> {
                 if (loss.isPresent()) {

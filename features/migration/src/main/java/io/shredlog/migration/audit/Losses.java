@@ -1,46 +1,51 @@
 package io.shredlog.migration.audit;
 
-import io.shredlog.sealing.SealPlan;
-import io.shredlog.keeper.ledger.PurposeStates;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.keeper.ledger.PurposeStates;
+import io.shredlog.keyshards.Keys;
+import io.shredlog.sealing.KeyChanges.Change;
+import io.shredlog.sealing.KeyChanges.OwnedKey;
+import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.Purpose;
+import io.shredlog.sealing.SealPlan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import java.util.Objects;
-import io.shredlog.sealing.Purpose;
-import java.util.ArrayList;
-import java.util.OptionalLong;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
-import io.shredlog.sealing.KeyChanges.Change;
-import io.shredlog.sealing.KeyChanges.Key;
-import io.shredlog.sealing.KeyId;
-import java.util.Set;
-import java.util.List;
-import io.shredlog.sealing.Policy;
-import io.shredlog.keeper.client.LedgerClient;
-import io.shredlog.keyshards.Keys;
+
 /**
- * Judges the changes of key that a policy would make: which of them destroy a value that is to stay.
+ * Judges the changes of key that a policy would make: which of them destroy a value that is to
+ * stay.
  *
  * @param joinsSpellings whether it would begin to ignore letter case
  * @param kept the purposes that an erasure would keep
  * @param held the ids under a legal hold
  */
 record Losses(
-    Keys keys, LedgerClient ledger, Policy next, boolean joinsSpellings, List<String> kept, Set<KeyId> held) {
+    Keys keys,
+    LedgerClient ledger,
+    Policy next,
+    boolean joinsSpellings,
+    List<String> kept,
+    Set<KeyId> held) {
   private static final String WITHDRAWN =
       "It would get a key of one of its people that has gone, as when a purpose is withdrawn. A damaged or assigned event, or an undeclared field, goes with any of its keys. Give its entity no further purpose, or wait until the person is erased or the event is deleted.";
   private static final String HELD =
       "Its person is under a legal hold, and another spelling of their id is erased. Keep `ids: match-case` until the hold is released.";
-  private static final String KEPT =
-      "It has values that are to be kept for %s, and another spelling's erasure has ended that key, or given it an earlier date. Keep `ids: match-case`, or first erase them with --purpose %1$s --override-keep.";
 
   /** An event that would be destroyed, and why. */
   record Loss(long offset, String why) {}
 
   /** A value's key, and the one for a purpose that it would share with an erased spelling. */
-  private record Joining(long offset, Key from, Key to, String purpose) {}
+  private record Joining(long offset, OwnedKey from, OwnedKey to, String purpose) {}
 
   /** Whether gaining a key can be a loss. It is quick, and false for most. */
   boolean mayComeWith(KeyId key) {
@@ -62,19 +67,25 @@ record Losses(
         }
       }
     }
-    return joinings.isEmpty() ? CompletableFuture.completedFuture(Optional.empty()) : anyCutShort(joinings);
+    return joinings.isEmpty()
+        ? CompletableFuture.completedFuture(Optional.empty())
+        : anyCutShort(joinings);
   }
 
   private static CompletableFuture<Optional<Loss>> found(Change change, String why) {
     return CompletableFuture.completedFuture(Optional.of(new Loss(change.offset(), why)));
   }
 
-  /** Whether it would go with a key that the policy doesn't give it to, though nobody new is erased. */
+  /**
+   * Whether it would go with a key that the policy doesn't give it to, though nobody new is erased.
+   */
   private boolean isTakenAlong(Change change) {
-    List<Key> erased = erasedAmong(change.to());
-    List<KeyId> owners = change.from().stream().map(Key::own).toList();
-    boolean isUndeclared = change.to().containsAll(change.from()) && change.from().stream().allMatch(key -> key.purpose() != null);
-return (change.whole() || isUndeclared)
+    List<OwnedKey> erased = erasedAmong(change.to());
+    List<KeyId> owners = change.from().stream().map(OwnedKey::own).toList();
+    boolean isUndeclared =
+        change.to().containsAll(change.from())
+            && change.from().stream().allMatch(key -> key.purpose() != null);
+    return (change.whole() || isUndeclared)
         && !erased.isEmpty()
         && erased.stream().allMatch(key -> !isErased(key.own()) || owners.contains(key.own()));
   }
@@ -86,7 +97,7 @@ return (change.whole() || isUndeclared)
   }
 
   /** Whether the first key's own spelling has not lost the second key's purpose itself. */
-  private boolean livesFor(Key from, Key to) {
+  private boolean livesFor(OwnedKey from, OwnedKey to) {
     Purpose purpose = to.purpose();
     return !isErased(purpose == null ? from.own() : purpose.idOf(from.own()));
   }
@@ -94,9 +105,9 @@ return (change.whole() || isUndeclared)
   private List<Joining> joiningsIn(Change change) {
     var joinings = new ArrayList<Joining>();
     // What has several people or purposes goes with the first of them, whatever is kept.
-    Key from = change.from().isEmpty() ? null : change.from().getFirst();
+    OwnedKey from = change.from().isEmpty() ? null : change.from().getFirst();
     if (from != null && isOne(change.from()) && isOne(change.to())) {
-      for (Key to : change.to()) {
+      for (OwnedKey to : change.to()) {
         Purpose purpose = to.purpose();
         if (purpose != null && livesFor(from, to)) {
           joinings.add(new Joining(change.offset(), from, to, purpose.name()));
@@ -106,9 +117,11 @@ return (change.whole() || isUndeclared)
     return joinings;
   }
 
-  private static boolean isOne(List<Key> keys) {
-    Key first = keys.getFirst();
-    return keys.stream().allMatch(key -> key.own().equals(first.own()) && Objects.equals(key.purpose(), first.purpose()));
+  private static boolean isOne(List<OwnedKey> keys) {
+    OwnedKey first = keys.getFirst();
+    return keys.stream()
+        .allMatch(
+            key -> key.own().equals(first.own()) && Objects.equals(key.purpose(), first.purpose()));
   }
 
   private CompletableFuture<Optional<Loss>> anyCutShort(List<Joining> all) {
@@ -118,10 +131,18 @@ return (change.whole() || isUndeclared)
         .thenApply(
             found ->
                 IntStream.range(0, all.size())
-                    .filter(n -> isCutShort(all.get(n), found.purposesOf(2 * n), found.purposesOf(2 * n + 1)))
+                    .filter(
+                        n ->
+                            isCutShort(
+                                all.get(n), found.purposesOf(2 * n), found.purposesOf(2 * n + 1)))
                     .mapToObj(all::get)
-                    .map(one -> new Loss(one.offset, KEPT.formatted(one.purpose)))
+                    .map(one -> new Loss(one.offset, whyKept(one.purpose)))
                     .findFirst());
+  }
+
+  private static String whyKept(String purpose) {
+    return "It has values that are to be kept for %s, and another spelling's erasure has ended that key, or given it an earlier date. Keep `ids: match-case`, or first erase them with --purpose %1$s --override-keep."
+        .formatted(purpose);
   }
 
   /** Someone who lives is erased by the other spelling's request, and takes its date. */
@@ -132,7 +153,7 @@ return (change.whole() || isUndeclared)
         : shared.keptUntil(joining.purpose).orElse(Long.MAX_VALUE) < wanted.orElse(Long.MIN_VALUE);
   }
 
-  private List<Key> erasedAmong(List<Key> some) {
+  private List<OwnedKey> erasedAmong(List<OwnedKey> some) {
     return some.stream().filter(key -> isErased(key.id())).toList();
   }
 

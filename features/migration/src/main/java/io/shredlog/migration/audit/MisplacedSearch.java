@@ -1,7 +1,5 @@
 package io.shredlog.migration.audit;
 
-import java.util.concurrent.CompletionException;
-import org.jspecify.annotations.Nullable;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
@@ -32,6 +30,8 @@ import io.shredlog.sealing.policy.Amendment;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Looks, for a while, through the events of one partition that were sealed before an amendment or

@@ -1,10 +1,5 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.keeper.LegalHolds;
-import io.shredlog.env.RefusalReason;
-import io.shredlog.migration.audit.LossSearch;
-import java.util.stream.IntStream;
-import java.time.Duration;
 import io.shredlog.cluster.KeyMove;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PurposeNames;
@@ -14,18 +9,22 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
+import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.Purposes;
 import io.shredlog.keyshards.Restoring;
+import io.shredlog.migration.audit.LossSearch;
 import io.shredlog.migration.model.PolicyMoves;
-import io.shredlog.migration.quarantine.QuarantineReview;
 import io.shredlog.sealing.Policy;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Refuses a migration that would put values which are to stay under a key that has gone. */
@@ -62,7 +61,10 @@ record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
     boolean changesKeys = next.addsKeysTo(present) || next.joinsSpellingsOf(present);
     if (next.purposes().isEmpty() && !next.addsKeysTo(present)) {
       return changesKeys
-          ? new LegalHolds(node).latest().thenCompose(held -> held.people().isEmpty() ? Futures.done() : search(next, List.of()))
+          ? new LegalHolds(node)
+              .latest()
+              .thenCompose(
+                  held -> held.people().isEmpty() ? Futures.done() : search(next, List.of()))
           : Futures.done();
     } else if (!rows.all(PurposeNames.TABLE).containsAll(next.purposeNames())) {
       // The step itself refuses that.
@@ -70,8 +72,16 @@ record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
     }
     return new LedgerClient(node)
         .call(LedgerQueries.PURPOSES, Nothing.NOTHING)
-        .thenApply(all -> Stream.of(all).filter(Purposes.Setting::isKept).map(Purposes.Setting::name).toList())
-        .thenCompose(kept -> requireKeptSurvive(next, kept).thenCompose(_ -> changesKeys ? search(next, kept) : Futures.done()));
+        .thenApply(
+            all ->
+                Stream.of(all)
+                    .filter(Purposes.Setting::isKept)
+                    .map(Purposes.Setting::name)
+                    .toList())
+        .thenCompose(
+            kept ->
+                requireKeptSurvive(next, kept)
+                    .thenCompose(_ -> changesKeys ? search(next, kept) : Futures.done()));
   }
 
   private CompletableFuture<Void> search(Policy next, List<String> kept) {
@@ -79,14 +89,16 @@ record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
     long deadline = node.env().clock().nanos() + SEARCH_TIME.toNanos();
     return Futures.all(
             IntStream.range(0, stream.partitions())
-                .mapToObj(n -> search(new LossSearch.Query(stream.group(n), next.text(), kept), deadline))
+                .mapToObj(
+                    n -> search(new LossSearch.Query(stream.group(n), next.text(), kept), deadline))
                 .toList())
         .thenAccept(
             done -> {
               if (done.contains(false)) {
                 throw Refusal.because(
                     Refusal.Kind.UNAVAILABLE,
-                    "Stream '%s' is being searched for values that this policy would destroy.".formatted(stream.name()),
+                    "Stream '%s' is being searched for values that this policy would destroy."
+                        .formatted(stream.name()),
                     RefusalReason.UNFINISHED);
               }
             });
@@ -95,7 +107,11 @@ record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
   private CompletableFuture<Boolean> search(LossSearch.Query query, long deadline) {
     return node.leaders()
         .call(query.group(), LossSearch.ASK, query, PER_TRY, LIMIT)
-        .thenCompose(done -> done || node.env().clock().nanos() - deadline >= 0 ? CompletableFuture.completedFuture(done) : search(query, deadline));
+        .thenCompose(
+            done ->
+                done || node.env().clock().nanos() - deadline >= 0
+                    ? CompletableFuture.completedFuture(done)
+                    : search(query, deadline));
   }
 
   /** Moving values to a purpose that is not kept says that they need not stay. */

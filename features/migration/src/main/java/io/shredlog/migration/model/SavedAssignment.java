@@ -1,7 +1,6 @@
 package io.shredlog.migration.model;
 
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;

@@ -27,7 +27,6 @@ import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.PersonId;
-import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.Purpose;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;

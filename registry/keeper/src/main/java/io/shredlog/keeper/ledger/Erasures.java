@@ -151,7 +151,8 @@ public final class Erasures {
    *     that those follow
    * @param ids for a request about one person, see {@link KeptWhere}
    */
-  public record Sequel(Keeps.Kept kept, @Nullable Mark erased, @Nullable Long namedAfter, @Nullable String ids) {}
+  public record Sequel(
+      Keeps.Kept kept, @Nullable Mark erased, @Nullable Long namedAfter, @Nullable String ids) {}
 
   /**
    * The people who were asked for under a reference when they had their erasure entries already.

@@ -18,6 +18,8 @@ public final class KeptWhere {
     if (dated.stream().allMatch(KeyId::caseBlind)) {
       return "ignore-case";
     }
-    return dated.containsAll(person.stream().filter(KeyId::caseBlind).toList()) ? null : "match-case";
+    return dated.containsAll(person.stream().filter(KeyId::caseBlind).toList())
+        ? null
+        : "match-case";
   }
 }

@@ -107,13 +107,23 @@ public final class LedgerCalls {
       int held,
       long position,
       @Nullable ShardExtent extent,
-      byte @Nullable [] people, @Nullable Long awaited) {
- public Outcome(int changed, int held, long position, @Nullable ShardExtent extent, byte @Nullable [] people) { this(changed, held, position, extent, people, null); }
+      byte @Nullable [] people,
+      @Nullable Long awaited) {
+    public Outcome(
+        int changed,
+        int held,
+        long position,
+        @Nullable ShardExtent extent,
+        byte @Nullable [] people) {
+      this(changed, held, position, extent, people, null);
+    }
 
- /** The position that a caller is to wait for, which is rarely a later one. */
- public long positionToAwait() { return awaited == null ? position : awaited; }
+    /** The position that a caller is to wait for, which is rarely a later one. */
+    public long positionToAwait() {
+      return awaited == null ? position : awaited;
+    }
 
- public Outcome(int changed, int held, long position) {
+    public Outcome(int changed, int held, long position) {
       this(changed, held, position, null, null);
     }
 

@@ -110,6 +110,7 @@ final class ListErasure {
     }
     int added = (int) (erasures.erasureEntries().end() - before);
     long awaited = writer.awaitedFor(last, atMillis);
-return new Outcome(added, kept.cardinality(), last, null, standings, awaited == last ? null : awaited);
+    return new Outcome(
+        added, kept.cardinality(), last, null, standings, awaited == last ? null : awaited);
   }
 }

@@ -1,6 +1,5 @@
 package io.shredlog.keeper.ledger;
 
-import java.util.OptionalLong;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Purpose;
@@ -8,6 +7,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +58,10 @@ public record PurposeStates(
 
   /** The date of a purpose, if it is kept. */
   public OptionalLong keptUntil(String purpose) {
-    return kept.stream().filter(one -> one.purpose().equals(purpose)).mapToLong(Keeps.Kept::untilMillis).max();
+    return kept.stream()
+        .filter(one -> one.purpose().equals(purpose))
+        .mapToLong(Keeps.Kept::untilMillis)
+        .max();
   }
 
   public static PurposeStates of(Erasures erasures, KeyId own) {

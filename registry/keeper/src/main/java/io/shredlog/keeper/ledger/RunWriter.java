@@ -1,15 +1,15 @@
 package io.shredlog.keeper.ledger;
 
-import java.util.HexFormat;
 import io.shredlog.env.Sha256;
-import java.nio.ByteBuffer;
 import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Holds.Asker;
 import io.shredlog.keeper.ledger.Keeps.Keep;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Purpose;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -40,7 +40,7 @@ final class RunWriter {
   private long ownAfter = -1;
 
   private long last;
-private long @Nullable [] keptOfRepeat;
+  private long @Nullable [] keptOfRepeat;
 
   RunWriter(Erasures erasures, Asker asker, Purposes purposes) {
     this.purposes = purposes;
@@ -154,8 +154,8 @@ private long @Nullable [] keptOfRepeat;
 
   /**
    * After {@link #finish}, a position that stands for just these people. A request that wrote no
-   * entry shares the last one of theirs, unless a wait for that goes by other keeps. It then gets an
-   * entry that is nobody's, and the same one if it is sent again.
+   * entry shares the last one of theirs, unless a wait for that goes by other keeps. It then gets
+   * an entry that is nobody's, and the same one if it is sent again.
    */
   long awaitedFor(long last, long atMillis) {
     if (keptOfRepeat == null) {
@@ -168,7 +168,8 @@ private long @Nullable [] keptOfRepeat;
     }
     var name = ByteBuffer.allocate(Long.BYTES * (1 + kept.length));
     name.asLongBuffer().put(last).put(kept);
-    KeyId mark = KeyId.read(ByteBuffer.wrap(HexFormat.of().parseHex(Sha256.hex(name.array())))).blind();
+    KeyId mark =
+        KeyId.read(ByteBuffer.wrap(HexFormat.of().parseHex(Sha256.hex(name.array())))).blind();
     long before = entries.end();
     var nobody = new Asker(null, asker.principal(), new Terms(Terms.Kind.START, null, null));
     long position = erasures.addRun(List.of(mark), nobody, Context.NONE, atMillis);

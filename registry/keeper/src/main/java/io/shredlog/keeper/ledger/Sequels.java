@@ -1,17 +1,17 @@
 package io.shredlog.keeper.ledger;
 
-import org.jspecify.annotations.Nullable;
-import io.shredlog.sealing.KeyId;
-import java.util.Collection;
 import io.shredlog.cluster.KeyMove;
 import io.shredlog.keeper.ledger.Erasures.Sequel;
 import io.shredlog.keeper.ledger.Keeps.Keep;
+import io.shredlog.sealing.KeyId;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads what has outlived people's erasure entries. Every answer, about one person, a request or a
@@ -73,13 +73,16 @@ public record Sequels(Erasures erasures) {
     long[] shared = erasures.keeps().reachOf(through).shared();
     LongStream person =
         erasures.runAt(through).people() == 1
-            ? LongStream.concat(LongStream.of(shared), LongStream.rangeClosed(firstHeededBy(through), through))
+            ? LongStream.concat(
+                LongStream.of(shared), LongStream.rangeClosed(firstHeededBy(through), through))
             : LongStream.empty();
-    return sequels(Stream.concat(own.stream().map(Share::allOf), sharesOf(shared)), person.toArray());
+    return sequels(
+        Stream.concat(own.stream().map(Share::allOf), sharesOf(shared)), person.toArray());
   }
 
   List<Sequel> of(long[] positions) {
-    boolean isOnePerson = idsAt(LongStream.of(positions)).filter(id -> !id.caseBlind()).limit(2).count() == 1;
+    boolean isOnePerson =
+        idsAt(LongStream.of(positions)).filter(id -> !id.caseBlind()).limit(2).count() == 1;
     return sequels(sharesOf(positions), isOnePerson ? positions : new long[0]);
   }
 
@@ -92,7 +95,7 @@ public record Sequels(Erasures erasures) {
   }
 
   /** The person is given by their positions, if the shares are only one's. */
-private List<Sequel> sequels(Stream<Share> shares, long[] person) {
+  private List<Sequel> sequels(Stream<Share> shares, long[] person) {
     return shares
         .collect(Collectors.toMap(Share::keep, share -> share, Share::and, LinkedHashMap::new))
         .values()
@@ -102,7 +105,13 @@ private List<Sequel> sequels(Stream<Share> shares, long[] person) {
   }
 
   private @Nullable String whereOf(Share share, long[] person) {
-    LongStream dated = LongStream.of(person).filter(position -> at(position).anyMatch(one -> one.keep.equals(share.keep) && isLeft(one) == isLeft(share)));
+    LongStream dated =
+        LongStream.of(person)
+            .filter(
+                position ->
+                    at(position)
+                        .anyMatch(
+                            one -> one.keep.equals(share.keep) && isLeft(one) == isLeft(share)));
     return KeptWhere.of(idsAt(LongStream.of(person)).toList(), idsAt(dated).toList());
   }
 
@@ -111,7 +120,8 @@ private List<Sequel> sequels(Stream<Share> shares, long[] person) {
     return new Sequel(
         share.keep.what(),
         erasures.erasedMark(share.keep.through(), share.last),
-        share.byDate && run.context().notice() == null ? run.after() : null, person.length == 0 ? null : whereOf(share, person));
+        share.byDate && run.context().notice() == null ? run.after() : null,
+        person.length == 0 ? null : whereOf(share, person));
   }
 
   /** Whether anything is kept of the people of a request that was told to wait for a position. */
@@ -169,7 +179,9 @@ private List<Sequel> sequels(Stream<Share> shares, long[] person) {
     return LongStream.of(positions).filter(this::keepsAny).toArray();
   }
 
-  /** Whether a wait for one position goes by what is kept of these, which rise, and of no others. */
+  /**
+   * Whether a wait for one position goes by what is kept of these, which rise, and of no others.
+   */
   boolean awaitsJust(long position, long[] keeping) {
     Keeps.Reach reach = erasures.keeps().reachOf(position);
     if (keeping.length == 0 || reach.first() < position) {
@@ -177,7 +189,12 @@ private List<Sequel> sequels(Stream<Share> shares, long[] person) {
     }
     return Arrays.equals(
         keeping,
-        LongStream.concat(LongStream.rangeClosed(firstHeededBy(position), position), reach.allNamed())
-            .filter(this::keepsAny).distinct().limit(keeping.length + 1L).sorted().toArray());
+        LongStream.concat(
+                LongStream.rangeClosed(firstHeededBy(position), position), reach.allNamed())
+            .filter(this::keepsAny)
+            .distinct()
+            .limit(keeping.length + 1L)
+            .sorted()
+            .toArray());
   }
 }

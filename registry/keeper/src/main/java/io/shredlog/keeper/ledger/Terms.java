@@ -22,7 +22,9 @@ public record Terms(Kind kind, @Nullable String purpose, @Nullable Long keepUnti
     OVERRIDE,
     /** One purpose of theirs, whose date has come. */
     END_OF_KEEP,
-    /** Nothing. The one entry marks a place: a {@link Purpose#start}, or what a repeat waits for. */
+    /**
+     * Nothing. The one entry marks a place: a {@link Purpose#start}, or what a repeat waits for.
+     */
     START,
     /** Nobody. The one entry is the key of a day's anonymous events. */
     ANONYMOUS
