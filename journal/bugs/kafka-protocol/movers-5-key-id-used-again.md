@@ -11,3 +11,5 @@
 **Test.** `TokenLoginTest.everyNewKeyOfOneIdWorksOnTheFirstConnection`.
 
 **Cost.** Such a login waits for up to 8 s. A node still asks an issuer at most every 2 s.
+
+**kafka-python.** It sends its token with no Kafka header, which took a path of its own that couldn't wait, so wilds-4 remained for it. Such a token is now a request like any other. `TokenLoginTest.aBareTokenWaitsForItsNewKey` shows it.

@@ -10,4 +10,18 @@
 
 **Test.** `CertificateLoginTest.oneThatIsMeantForAnotherServiceLogsInNobodyAndHindersNoPassword`. Only its script covers wilds-10.
 
-**Not covered.** An expired or revoked certificate of a trusted authority still fails the handshake, even beside a right password. Otherwise its usual owner, who has no password, would see only closed connections.
+## An expired or revoked certificate
+
+One of a trusted authority still failed the handshake beside a right password. The handshake is over before a client shows whether it has one, and nothing later can tell a client without SASL that its certificate is bad.
+
+| option | verdict |
+|---|---|
+| Pass every handshake | The usual owner of an expired certificate would see only closed connections. |
+| Answer its Metadata request with a denial | The answer must list brokers, to a client that has not logged in. |
+| Pass it, and fail the next handshake if the client went on without SASL | Chosen: `LoneCertificates`. |
+
+At first the Java client was never told, since it resumed its TLS session. Invalidating the session didn't stop BoringSSL from issuing a ticket, so tickets are turned off for that connection.
+
+**Test.** `CertificateLoginTest.oneThatHasExpiredHindersNoPassword`.
+
+**Limit.** Two clients that show one certificate can't be told apart in the handshake. If one has tried it alone within 3 s, and the node has never seen it beside SASL, the other is refused too.

@@ -2,9 +2,11 @@ package io.shredlog.envos;
 
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslProvider;
+import io.netty.internal.tcnative.SSL;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import java.io.File;
@@ -19,6 +21,7 @@ import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,6 +65,15 @@ public final class NodeTls {
     clientTrust = trust;
     loaded = load();
     return () -> loaded.clients();
+  }
+
+  /** Call it during a handshake, so that this client's next is a whole one. */
+  public static void forbidResumption(SSLEngine engine) {
+    engine.getHandshakeSession().invalidate();
+    // BoringSSL issues tickets even for a session that is invalid.
+    if (engine instanceof ReferenceCountedOpenSslEngine boring) {
+      SSL.setOptions(boring.sslPointer(), SSL.SSL_OP_NO_TICKET);
+    }
   }
 
   /** For the admin port. */

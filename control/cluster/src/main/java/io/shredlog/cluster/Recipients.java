@@ -244,10 +244,14 @@ public final class Recipients {
   private static void awaitPurge(MetadataEdit tx, String streamId, String streamName, String name) {
     tx.put(FORMER, name, new Former(name));
     String description =
-        "wrongly sealed records of %s that %s may have kept, until it has deleted them or fetched them afresh, and you run `shredlog consumer purged %<s`"
-            .formatted(streamName, name);
+        "wrongly sealed records of %s that %s may have kept, until it has deleted them or fetched them afresh, and you run `shredlog consumer purged %s`"
+            .formatted(streamName, name, asShellWord(name));
     String id = keptId(streamId, name);
     new PlaintextCopy(id, KEPT, description, streamName, streamId, null, null, 0, null).listIn(tx);
+  }
+
+  private static String asShellWord(String name) {
+    return name.matches("[\\w.@-]+") ? name : "'" + name.replace("'", "'\\''") + "'";
   }
 
   /** Those that read the stream sealed, or did and have not been purged since. */

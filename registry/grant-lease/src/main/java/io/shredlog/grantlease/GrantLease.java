@@ -47,7 +47,14 @@ public final class GrantLease {
   private record Revocation(String user, long version) {
     static Revocation parse(String name) {
       String[] parts = name.split("/", -1);
-      return new Revocation(parts[parts.length - 2], Long.parseLong(parts[parts.length - 1]));
+      return new Revocation(
+          parts[parts.length - 2].replace("%2F", "/").replace("%25", "%"),
+          Long.parseLong(parts[parts.length - 1]));
+    }
+
+    /** A slash in a user's name must not put its notes among another's. */
+    static String folderOf(String user) {
+      return user.replace("%", "%25").replace("/", "%2F") + "/";
     }
   }
 
@@ -206,7 +213,7 @@ public final class GrantLease {
 
   /** Completes once no node can act on older rights of a user than this node's image gives. */
   public CompletableFuture<Void> endOlderRights(String user) {
-    String ofUser = prefix + user + "/";
+    String ofUser = prefix + Revocation.folderOf(user);
     Image image = metadata.image();
     long version = image.version();
     return metadata

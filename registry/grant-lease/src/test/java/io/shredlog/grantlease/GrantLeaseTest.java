@@ -73,6 +73,18 @@ class GrantLeaseTest {
   }
 
   @Test
+  void aRevocationDropsNoNoteOfAUserWhoseNameGoesOnFromThatOnes() {
+    call(UserRoutes.ADD, new UserRoutes.Wanted("ada/ben"));
+
+    Stream.of("ada/ben", "ada").forEach(user -> call(UserRoutes.REMOVE, new Named(user)));
+
+    assertThat(
+            world.await(Ledger.connect(cluster.context(1)).notes(Ledger.REVOCATION_NOTES)).values())
+        .map(note -> Revocations.Note.read(note).orElseThrow().user())
+        .containsExactlyInAnyOrder("ada/ben", "ada");
+  }
+
+  @Test
   void aNodeThatHasJustCaughtUpDeniesNobodyOnALookUpFromBefore() {
     cluster.machine(4).pause();
     world.runFor(Duration.ofSeconds(6));

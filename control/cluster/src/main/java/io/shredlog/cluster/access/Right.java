@@ -17,7 +17,7 @@ public record Right(Grant grant, String stream) {
   /** Starts the pattern of a {@code describe} grant that is on groups. No stream's name does. */
   public static final String GROUPS = "group:";
 
-  private static final Pattern PATTERN = Pattern.compile("[^*]{1,249}\\*?|\\*");
+  private static final Pattern PATTERN = Pattern.compile("[^*]{1,512}\\*?|\\*");
 
   /** Whether this gives the grant on a stream or, with none named, on the whole cluster. */
   public boolean covers(Grant wanted, @Nullable String name) {

@@ -31,7 +31,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +40,6 @@ import org.jspecify.annotations.Nullable;
  * administrator.
  */
 public final class UserAdmin {
-  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@-]{0,127}");
 
   // A person is in no one stream, so the grants that concern people are on the whole cluster.
   private static final Set<Grant> CLUSTER_WIDE = EnumSet.of(Grant.EXPORT, Grant.ERASE, Grant.ADMIN);
@@ -79,21 +77,16 @@ public final class UserAdmin {
     api.serve(UserRoutes.REVOKE, (by, change) -> users.apply(by).revoke(change));
   }
 
-  private static void requireName(String name) {
-    if (!NAME.matcher(name).matches()) {
-      throw Refusal.invalid("A user's name is up to 128 letters, digits and . _ @ -.");
-    }
-  }
-
   private CompletableFuture<Issued> add(Wanted wanted) {
     String name = wanted.user();
-    requireName(name);
+    UserNames.require(name);
     if (wanted.overlapMillis() != null) {
       throw Refusal.invalid("A new user has no secrets to overlap with.");
     }
     return issue(
         new NewSecrets(env, metadata.image(), wanted),
         (rows, verifiers) -> {
+          UserNames.requireRelease(rows, name);
           User present = rows.get(User.TABLE, name);
           // A transaction that is run again finds its own user.
           if (present != null && !present.verifiers().tokenHash().equals(verifiers.tokenHash())) {
@@ -149,7 +142,8 @@ public final class UserAdmin {
   }
 
   private CompletableFuture<Nothing> remove(String name) {
-    requireName(name);
+    UserNames.require(name);
+    UserNames.requireRelease(metadata.image(), name);
     // A user who is already gone may have been removed by a call that failed to enforce it.
     return metadata
         .latest()

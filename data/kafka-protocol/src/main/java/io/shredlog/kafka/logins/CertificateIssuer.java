@@ -1,6 +1,5 @@
 package io.shredlog.kafka.logins;
 
-import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import java.util.List;
 
@@ -14,16 +13,8 @@ record CertificateIssuer(String name, String ca, List<String> users) implements 
   static final Table<CertificateIssuer> TABLE =
       Table.lasting("certificate-issuers", CertificateIssuer.class);
 
-  /** By {@link Certificates#idOf}. A row stays for good, so no older list can undo it. */
-  static final Table<Boolean> REVOKED = Table.lastingRevocations("certificates", Boolean.class);
-
   @Override
   public String description() {
     return "certificates from " + Certificates.parse(ca).getFirst().getSubjectX500Principal();
-  }
-
-  @Override
-  public boolean upholds(Rows rows, List<String> restsOn) {
-    return restsOn.stream().allMatch(id -> rows.get(REVOKED, id) == null);
   }
 }

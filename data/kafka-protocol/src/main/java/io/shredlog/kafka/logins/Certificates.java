@@ -7,29 +7,22 @@ import io.shredlog.env.Sha256;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.math.BigInteger;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
-import java.security.cert.CRLException;
-import java.security.cert.CRLReason;
 import java.security.cert.CertificateException;
 import java.security.cert.CertificateFactory;
-import java.security.cert.X509CRL;
-import java.security.cert.X509CRLEntry;
 import java.security.cert.X509Certificate;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.Set;
-import javax.naming.InvalidNameException;
+import javax.naming.NamingException;
+import javax.naming.directory.Attribute;
 import javax.naming.ldap.LdapName;
 import javax.naming.ldap.Rdn;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
-import javax.security.auth.x500.X500Principal;
 
-/** Reads certificates and their revocations from PEM text. */
+/** Reads certificates from PEM text. */
 final class Certificates {
   private Certificates() {}
 
@@ -65,77 +58,45 @@ final class Certificates {
     return Sha256.hex(certificate.getPublicKey().getEncoded());
   }
 
-  /** What a list of revocations knows a certificate by. */
-  static String idOf(X509Certificate certificate) {
-    return idOf(certificate.getIssuerX500Principal(), certificate.getSerialNumber());
-  }
-
-  private static String idOf(X500Principal issuer, BigInteger serial) {
-    return Sha256.hex(issuer.getName(X500Principal.CANONICAL).getBytes(UTF_8)).substring(0, 8)
-        + "/"
-        + serial.toString(16);
-  }
-
-  /** The ids in some lists. Refuses one that none of the authorities signed. */
-  static List<String> revokedIn(String pem, List<X509Certificate> authorities) {
-    List<X509CRL> lists;
+  /**
+   * The user that it names: its subject's common name or, in a directory, the one that is farthest
+   * from the domain. Authorities differ in which of any other several they check, so such a subject
+   * goes by all of its name (RFC 4514). No common name can pass for that, which has an equals sign.
+   */
+  static String userOf(X509Certificate certificate) {
+    String subject = certificate.getSubjectX500Principal().getName();
     try {
-      lists =
-          CertificateFactory.getInstance("X.509").generateCRLs(streamOf(pem)).stream()
-              .map(X509CRL.class::cast)
-              .toList();
-    } catch (CertificateException | CRLException _) {
-      lists = List.of();
-    }
-    if (lists.isEmpty()) {
-      throw Refusal.invalid("Give --crl a PEM file of revocation lists.");
-    }
-    var ids = new ArrayList<String>();
-    for (X509CRL list : lists) {
-      if (authorities.stream().noneMatch(authority -> signed(authority, list))) {
-        throw Refusal.invalid(
-            "No certificate in --ca signed the list of %s. Add that one at the end of the file."
-                .formatted(list.getIssuerX500Principal()));
+      List<Rdn> parts = new LdapName(subject).getRdns();
+      boolean reversed = !parts.isEmpty() && isDomain(parts.getLast());
+      List<Rdn> downward = reversed ? parts.reversed() : parts;
+      List<Object> names = commonNames(downward);
+      if (names.size() > 1 && isDomain(downward.getFirst())) {
+        names = commonNames(List.of(downward.getLast()));
       }
-      Objects.requireNonNullElse(list.getRevokedCertificates(), Set.<X509CRLEntry>of()).stream()
-          .filter(entry -> entry.getRevocationReason() != CRLReason.REMOVE_FROM_CRL)
-          .forEach(
-              entry ->
-                  ids.add(
-                      idOf(
-                          Objects.requireNonNullElse(
-                              entry.getCertificateIssuer(), list.getIssuerX500Principal()),
-                          entry.getSerialNumber())));
-    }
-    return ids;
-  }
-
-  private static boolean signed(X509Certificate authority, X509CRL list) {
-    try {
-      list.verify(authority.getPublicKey());
-      return true;
-    } catch (GeneralSecurityException _) {
-      return false;
+      return names.size() == 1 && names.getFirst() instanceof String name && !name.contains("=")
+          ? name
+          : subject;
+    } catch (NamingException _) {
+      return subject;
     }
   }
 
-  /** Its subject's common name, if it has exactly one. */
-  static Optional<String> commonName(X509Certificate certificate) {
-    try {
-      List<Rdn> names =
-          new LdapName(certificate.getSubjectX500Principal().getName())
-              .getRdns().stream().filter(part -> part.toAttributes().get("CN") != null).toList();
-      return names.size() == 1
-              && names.getFirst().size() == 1
-              && names.getFirst().getValue() instanceof String name
-          ? Optional.of(name)
-          : Optional.empty();
-    } catch (InvalidNameException _) {
-      return Optional.empty();
-    }
+  private static boolean isDomain(Rdn part) {
+    return part.size() == 1 && part.getType().equals("DC");
   }
 
-  private static InputStream streamOf(String pem) {
+  private static List<Object> commonNames(List<Rdn> parts) throws NamingException {
+    var names = new ArrayList<Object>();
+    for (Rdn part : parts) {
+      Attribute found = part.toAttributes().get("CN");
+      if (found != null) {
+        names.addAll(Collections.list(found.getAll()));
+      }
+    }
+    return names;
+  }
+
+  static InputStream streamOf(String pem) {
     return new ByteArrayInputStream(pem.getBytes(UTF_8));
   }
 }

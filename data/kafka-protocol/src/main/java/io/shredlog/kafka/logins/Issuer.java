@@ -17,9 +17,6 @@ sealed interface Issuer permits CertificateIssuer, TokenIssuer {
 
   String description();
 
-  /** Whether it has withdrawn nothing that a login rests on. */
-  boolean upholds(Rows rows, List<String> restsOn);
-
   /** Whoever can get a name from an issuer must not thereby become an administrator. */
   default boolean mayName(User user) {
     return user.has(Grant.ADMIN, null)

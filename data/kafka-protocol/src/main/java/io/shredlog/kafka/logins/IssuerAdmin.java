@@ -47,9 +47,11 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
   private CompletableFuture<IssuerRoutes.Shown> add(IssuerRoutes.Mtls asked) {
     requireLogins();
     List<X509Certificate> authorities = Certificates.parse(asked.ca());
-    List<String> revoked =
-        asked.crl() == null ? List.of() : Certificates.revokedIn(asked.crl(), authorities);
-    if (revoked.size() > MOST_REVOKED) {
+    var revoked =
+        asked.crl() == null
+            ? new RevokedCertificates(List.of())
+            : RevokedCertificates.read(asked.crl(), authorities);
+    if (revoked.entries().size() > MOST_REVOKED) {
       throw Refusal.invalid(
           "That list has over %d certificates. Give Kafka's clients an authority of their own."
               .formatted(MOST_REVOKED));
@@ -60,7 +62,7 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
           requireNoOtherTrusts(tx, name, authorities);
           var issuer = new CertificateIssuer(name, asked.ca(), usersOf(tx, name, asked.users()));
           tx.put(CertificateIssuer.TABLE, name, issuer);
-          revoked.forEach(id -> tx.put(CertificateIssuer.REVOKED, id, true));
+          revoked.store(tx);
           return issuer.shown();
         });
   }

@@ -11,13 +11,11 @@ import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Sha256;
 import io.shredlog.kafka.wire.Issuers;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.URI;
 import java.net.URL;
-import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.text.ParseException;
 import java.time.Duration;
@@ -32,7 +30,6 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +48,6 @@ final class SigningKeys {
   private static final Duration REST = Duration.ofSeconds(2);
   private static final int LIMIT_MILLIS = 3000;
   private static final int MOST_BYTES = 256 << 10;
-  private static final int MOST_DOUBTS = 1000;
 
   private final NodeContext node;
   private final Loop loop;
@@ -65,10 +61,11 @@ final class SigningKeys {
   /** The issuers whose latest fetch failed. */
   private final Set<String> failing = new HashSet<>();
 
-  /**
-   * By issuer and token. Each completes once a fetch that began after it was first seen is stored.
-   */
-  private final Map<List<String>, CompletableFuture<Void>> doubts = new HashMap<>();
+  /** By issuer: when the latest fetch that was stored began. */
+  private final Map<String, Long> storedFromNanos = new HashMap<>();
+
+  /** By issuer: the outcome of the next fetch to begin, if any login waits for it. */
+  private final Map<String, CompletableFuture<Void>> wanted = new HashMap<>();
 
   SigningKeys(NodeContext node) {
     this.node = node;
@@ -87,19 +84,15 @@ final class SigningKeys {
   }
 
   /**
-   * Is undecided until these issuers, whose keys did not sign a token, have been asked for newer.
+   * Is undecided until these issuers, whose keys did not sign a token, have been asked for newer
+   * since it came.
    */
-  synchronized void requireAskedFor(List<TokenIssuer> issuers, String token) {
-    if (doubts.size() >= MOST_DOUBTS) {
-      doubts.clear();
-    }
-    String hash = Sha256.hex(token.getBytes(StandardCharsets.UTF_8));
+  synchronized void requireAskedFor(List<TokenIssuer> issuers, long cameAtNanos) {
     var awaited = new ArrayList<CompletableFuture<Void>>();
     for (TokenIssuer issuer : issuers) {
-      var asked =
-          doubts.computeIfAbsent(List.of(issuer.name(), hash), _ -> new CompletableFuture<>());
-      if (!asked.isDone()) {
-        awaited.add(asked);
+      Long asked = storedFromNanos.get(issuer.name());
+      if (asked == null || asked - cameAtNanos < 0) {
+        awaited.add(wanted.computeIfAbsent(issuer.name(), _ -> new CompletableFuture<>()));
         refresh(issuer);
       }
     }
@@ -133,11 +126,12 @@ final class SigningKeys {
     if (!fetches.getOrDefault(name, Futures.done()).isDone()) {
       return;
     }
-    var asked = openDoubts(name);
-    CompletableFuture<?> stored =
+    long beganNanos = System.nanoTime();
+    CompletableFuture<Void> promised = wanted.remove(name);
+    CompletableFuture<Void> stored =
         fetch(issuer.url(), issuer.ca())
             .thenCompose(keys -> store(issuer, keys))
-            .whenComplete((_, failure) -> settle(name, asked, failure));
+            .whenComplete((_, failure) -> settle(name, beganNanos, failure));
     var rested =
         node.alarms()
             .watch("fetch the keys of " + issuer.url(), stored)
@@ -146,30 +140,19 @@ final class SigningKeys {
     fetches.put(name, rested);
     firstTries.computeIfAbsent(
         name, _ -> loop.within(REST, stored, "The issuer is slow.").handle((_, _) -> null));
-    var _ = rested.thenRun(() -> refreshEach(other -> !openDoubts(other).isEmpty()));
-  }
-
-  private synchronized Map<List<String>, CompletableFuture<Void>> openDoubts(String issuer) {
-    return doubts.entrySet().stream()
-        .filter(doubt -> doubt.getKey().getFirst().equals(issuer) && !doubt.getValue().isDone())
-        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
-  }
-
-  private void settle(
-      String issuer,
-      Map<List<String>, CompletableFuture<Void>> asked,
-      @Nullable Throwable failure) {
-    synchronized (this) {
-      if (failure == null) {
-        failing.remove(issuer);
-      } else {
-        failing.add(issuer);
-        doubts.keySet().removeAll(asked.keySet());
-      }
+    var _ = rested.thenRun(() -> refreshEach(wanted::containsKey));
+    if (promised != null) {
+      Futures.forward(stored, promised);
     }
-    CompletableFuture<Void> outcome =
-        failure == null ? Futures.done() : CompletableFuture.failedFuture(failure);
-    asked.values().forEach(doubt -> Futures.forward(outcome, doubt));
+  }
+
+  private synchronized void settle(String issuer, long beganNanos, @Nullable Throwable failure) {
+    if (failure == null) {
+      failing.remove(issuer);
+      storedFromNanos.put(issuer, beganNanos);
+    } else {
+      failing.add(issuer);
+    }
   }
 
   /** Another node's fetch, if it was stored meanwhile, may be the later one. */

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +61,9 @@ record TokenIssuer(
   }
 
   /** A login rests on the key that signed its token, and on the claim that named its user. */
-  @Override
-  public boolean upholds(Rows rows, List<String> restsOn) {
-    return keys.containsKey(restsOn.getFirst()) && userClaim.equals(restsOn.getLast());
+  private boolean upholds(Rows rows, String key) {
+    TokenIssuer now = rows.get(TABLE, name);
+    return now != null && now.keys.containsKey(key) && now.userClaim.equals(userClaim);
   }
 
   TokenIssuer withKeys(SortedMap<String, String> latest) {
@@ -72,7 +73,7 @@ record TokenIssuer(
   /**
    * Gives nothing if none of its keys signed the token, and throws if one did but it is not valid.
    */
-  Optional<Peer.Vouched> vouch(SignedJWT token, long nowMillis)
+  Optional<Peer.Vouched> vouch(SignedJWT token, long nowMillis, Supplier<Rows> latest)
       throws ParseException, BadJWTException {
     var processor = new DefaultJWTProcessor<SecurityContext>();
     processor.setJWSTypeVerifier(
@@ -106,7 +107,8 @@ record TokenIssuer(
           throw new BadJWTException("its expiry is null");
         }
         long until = expiry.toInstant().toEpochMilli();
-        return Optional.of(new Peer.Vouched(name, List.of(key.getKey(), userClaim), until));
+        return Optional.of(
+            new Peer.Vouched(name, () -> upholds(latest.get(), key.getKey()), until));
       } catch (BadJWTException wrongClaims) {
         throw wrongClaims;
       } catch (BadJOSEException | JOSEException _) {

@@ -3,7 +3,6 @@ package io.shredlog.kafka.logins;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.BadJWTException;
-import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.access.User;
 import io.shredlog.env.Refusal;
@@ -28,13 +27,17 @@ public final class TrustedIssuers implements Issuers {
   private static final Logger LOG = LoggerFactory.getLogger(TrustedIssuers.class);
 
   private final NodeContext node;
+  private final BooleanSupplier isCurrent;
+  private final LoneCertificates lone;
   private final ClientTrust trust;
   private final SigningKeys keys;
 
   /** {@code isCurrent} says whether this node is sure to have heard of every issuer. */
   public TrustedIssuers(NodeContext node, BooleanSupplier isCurrent) {
     this.node = node;
-    this.trust = new ClientTrust(node.metadata(), isCurrent);
+    this.lone = new LoneCertificates(node.env().clock());
+    this.trust = new ClientTrust(node.metadata(), node.time());
+    this.isCurrent = isCurrent;
     this.keys = new SigningKeys(node);
   }
 
@@ -46,7 +49,7 @@ public final class TrustedIssuers implements Issuers {
 
   /** For the TLS handshake, in which a client learns that its certificate is refused. */
   public X509TrustManager trust() {
-    return trust;
+    return new HandshakeTrust(trust, one -> isCurrent.getAsBoolean() && lone.has(one));
   }
 
   @Override
@@ -63,14 +66,19 @@ public final class TrustedIssuers implements Issuers {
   @Override
   public Optional<Peer.Login> byCertificate(X509Certificate[] chain) {
     try {
-      return logIn(Certificates.commonName(chain[0]).orElse(null), trust.vouch(chain));
+      return logIn(Certificates.userOf(chain[0]), trust.vouch(chain));
     } catch (CertificateException _) {
       return Optional.empty();
     }
   }
 
   @Override
-  public Optional<Peer.Login> byToken(String text) {
+  public void noteUse(X509Certificate certificate, boolean besideSasl) {
+    lone.note(certificate, besideSasl);
+  }
+
+  @Override
+  public Optional<Peer.Login> byToken(String text, long cameAtNanos) {
     try {
       SignedJWT token = SignedJWT.parse(text);
       JWTClaimsSet claims = token.getJWTClaimsSet();
@@ -78,7 +86,8 @@ public final class TrustedIssuers implements Issuers {
       for (TokenIssuer issuer : node.metadata().image().all(TokenIssuer.TABLE)) {
         if (issuer.url().equals(claims.getIssuer())
             && claims.getAudience().contains(issuer.audience())) {
-          Optional<Peer.Vouched> proof = issuer.vouch(token, node.time().bestGuess());
+          Optional<Peer.Vouched> proof =
+              issuer.vouch(token, node.time().bestGuess(), node.metadata()::image);
           if (proof.isEmpty()) {
             unsigned.add(issuer);
             continue;
@@ -90,7 +99,7 @@ public final class TrustedIssuers implements Issuers {
           }
         }
       }
-      keys.requireAskedFor(unsigned, text);
+      keys.requireAskedFor(unsigned, cameAtNanos);
       logFailure("no trusted issuer vouches for its token, for this audience and user");
     } catch (ParseException _) {
       logFailure("its token is not a signed JWT with text for a user");
@@ -135,12 +144,8 @@ public final class TrustedIssuers implements Issuers {
   }
 
   private boolean isUpheld(Peer.Vouched proof, User user) {
-    Image image = node.metadata().image();
-    Issuer issuer = Issuer.find(image, proof.issuer());
-    return issuer != null
-        && issuer.mayName(user)
-        && issuer.upholds(image, proof.restsOn())
-        && (issuer instanceof TokenIssuer || trust.hasKeyOf(proof));
+    Issuer issuer = Issuer.find(node.metadata().image(), proof.issuer());
+    return issuer != null && issuer.mayName(user) && proof.upheld().getAsBoolean();
   }
 
   static void logFailure(String why) {

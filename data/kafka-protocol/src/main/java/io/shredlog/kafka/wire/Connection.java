@@ -18,7 +18,6 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
@@ -241,6 +240,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
             ? leaving == null
             : last.overlaps()
                 && last.reply != null
+                && !last.reply.isCompletedExceptionally()
                 && turns.size() < Limits.PIPELINED_REQUESTS
                 && turnBytes < Limits.PIPELINED_BYTES;
     FrameReader.Frame frame = mayRead ? frames.next(conversation, last != null) : null;
@@ -249,16 +249,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     quietSinceNanos = System.nanoTime();
     try {
-      Optional<byte[]> token = conversation.answerBareToken(frame.bytes());
-      if (token.isPresent()) {
-        send(
-            List.of(
-                channel.alloc().ioBuffer().writeInt(token.get().length).writeBytes(token.get())),
-            () -> true);
-      } else {
-        turns.add(new Turn(conversation.decode(frame.bytes()), frame));
-        turnBytes += turns.getLast().bytes;
-      }
+      turns.add(new Turn(conversation.decode(frame.bytes()), frame));
+      turnBytes += turns.getLast().bytes;
     } catch (RuntimeException e) {
       frame.claim().close();
       throw e;
@@ -304,7 +296,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return false;
     }
     last.startedNanos = IntakeLoop.requestBegins();
-    last.reply = last.call.start().apply(silences.senderSince(busySinceNanos));
+    try {
+      last.reply = last.call.start().apply(silences.senderSince(busySinceNanos));
+    } catch (Refusal refusal) {
+      // Earlier appends are answered first, or their sender would repeat them.
+      last.reply = CompletableFuture.failedFuture(refusal);
+    }
     if (!last.reply.isDone()) {
       last.reply.whenComplete((_, _) -> advanceLater());
     }
@@ -347,6 +344,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
         leavingSinceNanos = System.nanoTime();
         write(encode(turn, message)).addListener(_ -> close());
       }
+      case Reply.Bare(byte[] token) ->
+          send(
+              List.of(channel.alloc().ioBuffer().writeInt(token.length).writeBytes(token)),
+              () -> true);
       case Reply.Silence _ -> {}
       case Reply.HangUp _ -> close();
       case Reply.Reset _ -> {

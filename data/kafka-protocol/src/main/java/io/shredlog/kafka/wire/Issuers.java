@@ -33,8 +33,11 @@ public interface Issuers {
     return Optional.empty();
   }
 
+  /** Learns whether a client that showed a certificate went on to SASL, or relied on it in vain. */
+  default void noteUse(X509Certificate certificate, boolean besideSasl) {}
+
   /** Whom a bearer token logs in, if anyone. Throws {@link Undecided} while it can't tell. */
-  default Optional<Peer.Login> byToken(String token) {
+  default Optional<Peer.Login> byToken(String token, long cameAtNanos) {
     return Optional.empty();
   }
 

@@ -46,6 +46,8 @@ final class LoginState {
   private volatile Peer.@Nullable Login proven;
   private boolean bareTokens;
   private boolean doubtful;
+  private long tokenCameAtNanos;
+  private @Nullable X509Certificate shown;
 
   LoginState(Passwords passwords) {
     this.passwords = passwords;
@@ -75,6 +77,7 @@ final class LoginState {
   private void certify(SSLSession session) {
     try {
       var chain = session.getPeerCertificates();
+      shown = (X509Certificate) chain[0];
       proven =
           passwords
               .issuers()
@@ -82,6 +85,17 @@ final class LoginState {
               .orElse(null);
     } catch (SSLPeerUnverifiedException _) {
       // It has none, and may use SASL.
+    }
+  }
+
+  /** Call it when the client sends what needs a login, though it has none. */
+  void wasSkipped() {
+    noteUseOfCertificate();
+  }
+
+  private void noteUseOfCertificate() {
+    if (shown != null) {
+      passwords.issuers().noteUse(shown, !mechanism.isEmpty());
     }
   }
 
@@ -112,10 +126,11 @@ final class LoginState {
       throw Refusal.unavailable("This node is out of touch with its cluster.");
     }
     mechanism = request.mechanism();
+    noteUseOfCertificate();
     exchange =
         switch (mechanism) {
           case PLAIN -> new OneRound(passwords)::plain;
-          case BEARER -> new OneRound(passwords)::bearer;
+          case BEARER -> token -> new OneRound(passwords).bearer(token, tokenCameAtNanos);
           default -> new ScramExchange(passwords, ScramMechanism.forMechanismName(mechanism));
         };
     proven = renews ? proven : null;
@@ -124,13 +139,25 @@ final class LoginState {
     return Reply.of(response);
   }
 
+  CompletableFuture<Reply> authenticate(SaslAuthenticateRequestData request) {
+    tokenCameAtNanos = System.nanoTime();
+    return awaitAnswer(request.authBytes()).thenApply(this::replyWith);
+  }
+
+  /** The same for a bare token, whose failure has no answer. */
+  CompletableFuture<Reply> authenticate(byte[] token) {
+    tokenCameAtNanos = System.nanoTime();
+    return awaitAnswer(token)
+        .thenApply(answer -> answer.<Reply>map(Reply.Bare::new).orElseGet(Reply.HangUp::new));
+  }
+
   /**
    * The answer may wait for an issuer, since kafkajs takes a closed connection for a failed login.
    * The connection reads no request meanwhile.
    */
-  CompletableFuture<Reply> authenticate(SaslAuthenticateRequestData request) {
+  private CompletableFuture<Optional<byte[]>> awaitAnswer(byte[] token) {
     try {
-      return CompletableFuture.completedFuture(replyWith(judge(request.authBytes())));
+      return CompletableFuture.completedFuture(challenge(token));
     } catch (Issuers.Undecided undecided) {
       return undecided
           .answered()
@@ -138,7 +165,7 @@ final class LoginState {
               _ -> {
                 throw Refusal.unavailable("This node can't ask the issuer for a token's key.");
               })
-          .thenCompose(_ -> authenticate(request));
+          .thenCompose(_ -> awaitAnswer(token));
     }
   }
 
@@ -167,14 +194,6 @@ final class LoginState {
 
   /** The answer to a client's token, or nothing if the login has failed. */
   Optional<byte[]> challenge(byte[] token) {
-    try {
-      return judge(token);
-    } catch (Issuers.Undecided undecided) {
-      throw Refusal.unavailable(String.valueOf(undecided.getMessage()));
-    }
-  }
-
-  private Optional<byte[]> judge(byte[] token) {
     // Asked first: a node may catch up between a look-up that missed and the answer.
     doubtful |= !passwords.isCurrent();
     Optional<byte[]> answer = answer(token);

@@ -37,11 +37,11 @@ record OneRound(Passwords passwords) {
   }
 
   /** RFC 7628. */
-  Optional<Step> bearer(byte[] token) throws SaslException {
+  Optional<Step> bearer(byte[] token, long cameAtNanos) throws SaslException {
     var sent = new OAuthBearerClientInitialResponse(token);
     return passwords
         .issuers()
-        .byToken(sent.tokenValue())
+        .byToken(sent.tokenValue(), cameAtNanos)
         .flatMap(login -> accept(login, sent.authorizationId()));
   }
 

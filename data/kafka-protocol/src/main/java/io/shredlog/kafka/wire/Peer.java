@@ -1,7 +1,7 @@
 package io.shredlog.kafka.wire;
 
 import java.net.InetAddress;
-import java.util.List;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +23,9 @@ public record Peer(InetAddress address, @Nullable Login login, String library) {
   /**
    * By an outside issuer's certificate or token.
    *
-   * @param restsOn what the issuer may yet withdraw: certificates, or a signing key
+   * @param upheld whether the issuer, as it is now, would still vouch for it
    */
-  public record Vouched(String issuer, List<String> restsOn, long untilMillis) implements Proof {}
+  public record Vouched(String issuer, BooleanSupplier upheld, long untilMillis) implements Proof {}
 
   /** Whether the client is Apache Kafka's own. */
   public boolean isJava() {

@@ -22,6 +22,9 @@ public sealed interface Reply {
    */
   record Perishable(Supplier<ApiMessage> message, BooleanSupplier valid) implements Reply {}
 
+  /** Sends a SASL token with no Kafka header. */
+  record Bare(byte[] token) implements Reply {}
+
   /** Sends the message, then closes the connection. */
   record Last(ApiMessage message) implements Reply {}
 

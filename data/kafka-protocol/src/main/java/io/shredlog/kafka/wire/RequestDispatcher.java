@@ -11,7 +11,6 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -138,17 +137,14 @@ final class RequestDispatcher {
     return new Peer(address, login == null ? null : login.proven(), library);
   }
 
-  /** The answer to a frame that is a bare SASL token, or nothing if the frame is a request. */
-  Optional<byte[]> answerBareToken(ByteBuffer frame) {
-    if (login == null || !login.expectsBareToken()) {
-      return Optional.empty();
-    }
-    return Optional.of(
-        login.challenge(frame.array()).orElseThrow(() -> new BadRequestException("login failed")));
-  }
-
   /** Throws if the frame is malformed, or is not a request that this client may send now. */
   Call decode(ByteBuffer frame) {
+    LoginState state = login;
+    if (state != null && state.expectsBareToken()) {
+      return new Call(
+          new RequestHeader(ApiKeys.SASL_AUTHENTICATE, (short) 0, "", 0),
+          _ -> state.authenticate(frame.array()));
+    }
     RequestHeader header = RequestHeader.parse(frame);
     return OldOffsetCommit.is(header)
         ? decode(OldOffsetCommit.asVersion2(header), OldOffsetCommit.asVersion2(frame))
@@ -175,7 +171,8 @@ final class RequestDispatcher {
     if (api == null || !api.serves(version)) {
       throw new BadRequestException(key + " v" + version + " is not offered");
     }
-    if (!loggedIn()) {
+    if (login != null && !loggedIn()) {
+      login.wasSkipped();
       throw new BadRequestException(key + " came before login");
     }
     producesOrConsumes |= OF_PRODUCERS_AND_CONSUMERS.contains(key);

@@ -46,6 +46,7 @@ class KafkaServerTest {
 
   private final BlockingQueue<CompletableFuture<Reply>> started = new LinkedBlockingQueue<>();
   private final List<AutoCloseable> open = new ArrayList<>();
+  private final AtomicBoolean refusesNext = new AtomicBoolean();
   private KafkaServer server;
   private int spareFiles = Integer.MAX_VALUE;
 
@@ -202,6 +203,22 @@ class KafkaServerTest {
     assertThat(client.bytesUntilClosed()).isZero();
     assertThat(Duration.ofNanos(System.nanoTime() - refusedNanos))
         .isGreaterThanOrEqualTo(Duration.ofMillis(500));
+  }
+
+  @Test
+  void aLoginThatLapsesEndsItsConnectionOnlyOnceEarlierAppendsAreAnswered() throws Exception {
+    RawClient client = start(Limits.standard());
+    RequestHeader stored = client.send(produce(10), 9);
+    CompletableFuture<Reply> reply = next();
+
+    refusesNext.set(true);
+    client.send(produce(10), 9);
+    client.send(produce(10), 9);
+    assertNothingStarts();
+    reply.complete(PRODUCED);
+
+    assertThat(client.receive(stored)).isEqualTo(new ProduceResponseData());
+    assertThat(client.bytesUntilClosed()).isZero();
   }
 
   @Test
@@ -377,6 +394,9 @@ class KafkaServerTest {
   }
 
   private CompletableFuture<Reply> begin() {
+    if (refusesNext.getAndSet(false)) {
+      throw Refusal.unavailable("The token has expired.");
+    }
     var reply = new CompletableFuture<Reply>();
     started.add(reply);
     return reply;

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Client certificates, which OpenSSL issues and revokes. */
 class CertificateLoginTest extends LoginCluster {
   private static final String YEAR = "-days 365";
+  private static final String AS_ASKED = YEAR + " -preserveDN";
 
   @BeforeAll
   static void trustAnAuthority() {
@@ -56,10 +57,7 @@ class CertificateLoginTest extends LoginCluster {
   @ParameterizedTest
   @ValueSource(strings = {"/CN=admin", "/CN=stranger", "/CN=ada/CN=stranger", "/O=ada"})
   void oneThatNamesAnAdministratorOrNoOneUserGetsNoAnswer(String subject) {
-    try (var producer = producer(issue("ours", subject, YEAR), "max.block.ms=2000")) {
-      assertThatThrownBy(() -> producer.partitionsFor("notes"))
-          .isInstanceOf(TimeoutException.class);
-    }
+    assertNoAnswer(issue("ours", subject, YEAR));
   }
 
   @Test
@@ -230,6 +228,119 @@ class CertificateLoginTest extends LoginCluster {
         .contains("notes");
     assertThatThrownBy(() -> kcat("security.protocol=SSL -m 2", identity))
         .hasMessageContaining("Failed to acquire metadata");
+  }
+
+  @Test
+  void anIntermediateThatIsDroppedKeepsOnlyTheConnectionsThatCouldLogInAnew() throws Exception {
+    List.of("trunk", "branch").forEach(CertificateLoginTest::found);
+    certify("trunk", "branch", "/CN=Branch", YEAR, "ca.pem");
+    shell("cat trunk/ca.pem branch/ca.pem >tree.pem");
+    cluster.shredlog().run("auth", "add", "mtls", "--ca", file("tree.pem"));
+    Path alone = issue("branch", "/CN=ada", YEAR);
+    shell("cat %s branch/ca.pem >chained.pem".formatted(alone));
+    var dropped = producer(alone);
+    var chained = producer(file("chained.pem"));
+    send(dropped);
+    send(chained);
+
+    cluster.shredlog().run("auth", "add", "mtls", "--ca", file("trunk/ca.pem"));
+
+    assertWrites(chained);
+    assertDenied(dropped);
+  }
+
+  @Test
+  void aRevokedSerialNumberStaysWithItsAuthorityInAnyFileAndSparesANamesakes() throws Exception {
+    List.of("east", "west", "north").forEach(CertificateLoginTest::found);
+    shell(
+        "for at in east west; do echo 07 >$at/next; sed -i 's/rand_serial.*/serial = next/' $at/conf; done");
+    Path revoked = issue("east", "/CN=ada", YEAR);
+    var shredlog = cluster.shredlog();
+    shredlog.run("auth", "add", "mtls", "--ca", file("west/ca.pem"));
+    var east =
+        shredlog.json(
+            "auth",
+            "add",
+            "mtls",
+            "--ca",
+            file("east/ca.pem"),
+            "--crl",
+            listRevoking("east", revoked));
+
+    assertWrites(producer(issue("west", "/CN=ada", YEAR)));
+
+    shredlog.run("auth", "remove", east.get("name").asString(), "--yes");
+    shell("cat north/ca.pem east/ca.pem >merged.pem");
+    shredlog.run("auth", "add", "mtls", "--ca", file("merged.pem"));
+    assertShutOut(producer(revoked));
+    assertWrites(producer(issue("east", "/CN=ada", YEAR)));
+  }
+
+  @Test
+  void anEntryThatTakesACertificateOffAListRevokesNothing() throws Exception {
+    found("lenient");
+    Path ada = issue("lenient", "/CN=ada", YEAR);
+    shell(
+        """
+        cd lenient; openssl ca -config conf -revoke %s -crl_reason removeFromCRL
+        openssl ca -config conf -gencrl -crldays 1 -out crl.pem
+        """
+            .formatted(ada));
+    cluster
+        .shredlog()
+        .run(
+            "auth",
+            "add",
+            "mtls",
+            "--ca",
+            file("lenient/ca.pem"),
+            "--crl",
+            file("lenient/crl.pem"));
+
+    assertWrites(producer(ada));
+  }
+
+  @Test
+  void oneThatHasExpiredHindersNoPassword() throws Exception {
+    Path expired = issue("ours", "/CN=ada", "-startdate 200101000000Z -enddate 200102000000Z");
+    var eve =
+        account("eve", cluster.shredlog().json("user", "add", "eve").get("password").asString());
+    allowWriting("eve");
+
+    assertWrites(eve.producer("ssl.keystore.type=PEM", "ssl.keystore.location=" + expired));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "/DC=example/DC=corp/CN=Users/CN=ada",
+        "/CN=ada/CN=Users/DC=corp",
+        "/O=Quayside/CN=ada+UID=7"
+      })
+  void anAccountInADirectoryGoesByItsOwnName(String subject) throws Exception {
+    assertWrites(producer(issue("ours", subject, AS_ASKED)));
+  }
+
+  @Test
+  void aSubjectWithNoPlainNameGoesByAllOfItWhichNoCommonNamePassesFor() throws Exception {
+    addWriter("CN=ada,CN=shop");
+
+    assertWrites(producer(issue("ours", "/CN=shop/CN=ada", AS_ASKED)));
+    for (String other :
+        List.of(
+            "/CN=CN=ada,CN=shop",
+            "/CN=stranger/CN=ada",
+            "/DC=corp/CN=ada/CN=stranger",
+            "/CN=ada+CN=stranger")) {
+      assertNoAnswer(issue("ours", other, AS_ASKED));
+    }
+  }
+
+  private static void assertNoAnswer(Path identity) {
+    try (var producer = producer(identity, "max.block.ms=2000")) {
+      assertThatThrownBy(() -> producer.partitionsFor("notes"))
+          .isInstanceOf(TimeoutException.class);
+    }
   }
 
   /** Has one authority sign another's key, into a file of that one's. */

@@ -36,6 +36,11 @@ abstract class LoginCluster {
         .withPassword(password, cluster.folder().resolve("config/authority.pem"));
   }
 
+  static Wire wireTo(int node) throws Exception {
+    var tls = AdminHttp.trusting(account("", "").authority());
+    return new Wire(tls.getSocketFactory(), cluster.bootstrap(), node, "raw");
+  }
+
   static void addWriter(String user) {
     cluster.shredlog().run("user", "add", user);
     allowWriting(user);

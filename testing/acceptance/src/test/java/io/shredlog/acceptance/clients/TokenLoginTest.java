@@ -7,6 +7,7 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.PlainJWT;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -21,6 +22,8 @@ import javax.security.auth.callback.Callback;
 import javax.security.auth.login.AppConfigurationEntry;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.security.auth.AuthenticateCallbackHandler;
 import org.apache.kafka.common.security.oauthbearer.OAuthBearerTokenCallback;
 import org.apache.kafka.common.security.oauthbearer.internals.secured.BasicOAuthBearerToken;
@@ -299,6 +302,59 @@ class TokenLoginTest extends LoginCluster {
       issuer.replaceKey();
 
       assertShutOut(producer(() -> old));
+    }
+  }
+
+  @Test
+  void aTokenThatCameBeforeItsKeyWorksOnceThatIsPublished() throws Exception {
+    try (var issuer = new OwnIssuer()) {
+      trust(issuer.url());
+      issuer.publish(_ -> "{\"keys\":[]}");
+      issuer.replaceKey();
+      String early = issuer.sign(issuer.claims("billing", HOUR));
+      assertShutOut(producer(() -> early));
+
+      issuer.publish("{\"keys\":[%s]}"::formatted);
+
+      assertWrites(producer(() -> early));
+    }
+  }
+
+  /** As kafka-python sends it. */
+  @Test
+  void aBareTokenWaitsForItsNewKey() throws Exception {
+    try (var issuer = new OwnIssuer()) {
+      trust(issuer.url());
+      issuer.replaceKey();
+      String hello =
+          "n,,\1auth=Bearer %s\1\1".formatted(issuer.sign(issuer.claims("billing", HOUR)));
+
+      try (var wire = wireTo(0)) {
+        wire.call(new SaslHandshakeRequestData().setMechanism("OAUTHBEARER"), 0);
+        assertThat(wire.exchange(hello.getBytes(StandardCharsets.UTF_8))).isPresent();
+        assertThat(wire.call(new MetadataRequestData(), 4)).isPresent();
+      }
+    }
+  }
+
+  @Test
+  void anySubjectCanBeAUserAndNoOtherPassesForIt() throws Exception {
+    try (var issuer = new OwnIssuer()) {
+      trust(issuer.url());
+      for (String subject :
+          List.of(
+              "system:serviceaccount:shop:billing",
+              "spiffe://shop/billing",
+              "_auth0|a+b \"c\\d\" <e>'%s$(f)")) {
+        addWriter(subject);
+        assertWrites(producer(() -> issuer.sign(issuer.claims(subject, HOUR))));
+        assertShutOut(producer(() -> issuer.sign(issuer.claims(subject + " ", HOUR))));
+        assertThat(cluster.shredlog().run("user", "list").out()).contains(subject);
+      }
+    }
+    for (String name :
+        List.of("bill*", " billing", "billing ", "a\nb", "", "the cluster", "n".repeat(256))) {
+      assertThat(cluster.shredlog().attempt("user", "add", name).err()).contains("A user's name");
     }
   }
 
