@@ -61,6 +61,12 @@ public interface Replica<R> {
   CompletableFuture<Void> promote(NodeId node);
 
   /**
+   * The same, where another voter is to be removed next. A group of three then outlives the loss of
+   * both, which often share a zone.
+   */
+  CompletableFuture<Void> promote(NodeId node, NodeId replaced);
+
+  /**
    * Removes a member. A leader asked to remove itself hands over, and refuses {@code NOT_LEADER}.
    */
   CompletableFuture<Void> remove(NodeId node);

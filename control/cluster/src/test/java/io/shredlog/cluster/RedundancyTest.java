@@ -134,7 +134,6 @@ class RedundancyTest {
   }
 
   @Test
-  @KnownBug("lenders-5")
   void aGroupOutlivesTheZoneWithinWhichItsReplicaIsMoving() {
     start("aabc");
     Placement placed = placementsOf(create()).getFirst();

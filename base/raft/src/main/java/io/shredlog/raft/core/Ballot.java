@@ -100,7 +100,7 @@ final class Ballot implements ReplicaRole {
   }
 
   boolean hasSoundMajority() {
-    return count(Standing.SOUND) >= members.quorum();
+    return members.decide(votersThatAre(Standing.SOUND));
   }
 
   /** The voters, if all of them voted. Their votes then prove the term as a confirmation would. */
@@ -112,25 +112,28 @@ final class Ballot implements ReplicaRole {
   // committed, unless a whole majority has forgotten.
   private boolean unanimous() {
     return granted.size() == members.voters().size()
-        ? count(Standing.BEHIND) < members.quorum()
+        ? !members.decide(votersThatAre(Standing.BEHIND))
         : allOfTheLivingVoted();
   }
 
   private boolean allOfTheLivingVoted() {
     Set<NodeId> longDead = context.voteState().longDead();
     return lostOnlyLastWrites()
-        && granted.size() >= members.quorum()
+        && members.decide(granted.keySet())
         && members.voters().stream()
             .allMatch(voter -> granted.containsKey(voter) || longDead.contains(voter));
   }
 
   // A power cut can leave logs ending in bad bytes. The long dead can't have what those held.
   private boolean lostOnlyLastWrites() {
-    return count(Standing.TORN) > 0
-        && count(Standing.SOUND) + count(Standing.TORN) == granted.size();
+    int torn = votersThatAre(Standing.TORN).size();
+    return torn > 0 && votersThatAre(Standing.SOUND).size() + torn == granted.size();
   }
 
-  private long count(Standing standing) {
-    return granted.values().stream().filter(voter -> voter.standing() == standing).count();
+  private List<NodeId> votersThatAre(Standing standing) {
+    return granted.entrySet().stream()
+        .filter(vote -> vote.getValue().standing() == standing)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 }

@@ -116,7 +116,11 @@ public final class Leader implements ReplicaRole {
         || !log.membershipIsCommitted()
         || isTransferring()
         || log.isBusy()) {
-      throw Refusal.unavailable("The group is in the middle of another change. Try again.");
+      throw changeUnderWay();
+    }
+    if (!log.membership().mayBecome(next)) {
+      abandonReplacement();
+      throw changeUnderWay();
     }
     next.voters().stream()
         .filter(node -> !log.membership().voters().contains(node))
@@ -125,6 +129,22 @@ public final class Leader implements ReplicaRole {
     var entry = new Entry(term, log.lastIndex() + 1, Entry.Kind.MEMBERSHIP, payload);
     log.remember(List.of(MembershipChange.of(entry)), () -> appendChange(entry, next));
     return entry.index();
+  }
+
+  private static Refusal changeUnderWay() {
+    return Refusal.unavailable("The group is in the middle of another change. Try again.");
+  }
+
+  /** Has only majorities decide again, unless that would stop the group. */
+  private void abandonReplacement() {
+    Membership members = log.membership();
+    long inSync =
+        peers().stream()
+            .filter(peer -> peer.inSync() && members.voters().contains(peer.node()))
+            .count();
+    if (1 + inSync >= members.quorum()) {
+      change(new Membership(members.voters(), members.learners()));
+    }
   }
 
   private void appendChange(Entry entry, Membership next) {
@@ -173,7 +193,7 @@ public final class Leader implements ReplicaRole {
 
   /** The last round that a majority has answered. */
   public long confirmedRound() {
-    return reachedBy(log.membership().quorum(), round, PeerProgress::answeredRound);
+    return decided(round, PeerProgress::answeredRound);
   }
 
   void on(NodeId from, Accepted accepted) {
@@ -219,7 +239,7 @@ public final class Leader implements ReplicaRole {
   }
 
   boolean hasLostQuorum() {
-    long heard = reachedBy(log.membership().quorum(), context.now(), PeerProgress::heardNanos);
+    long heard = decided(context.now(), PeerProgress::heardNanos);
     return context.now() - Math.max(heard, electedNanos) > Timing.QUORUM_NANOS;
   }
 
@@ -244,7 +264,7 @@ public final class Leader implements ReplicaRole {
   }
 
   void advanceCommit() {
-    long index = reachedBy(log.membership().quorum(), log.syncedIndex(), PeerProgress::matchIndex);
+    long index = decided(log.syncedIndex(), PeerProgress::matchIndex);
     // An earlier term's entry can be overwritten even though a majority has it.
     if (index > log.commitIndex() && index >= startIndex) {
       log.commit(index);
@@ -262,11 +282,7 @@ public final class Leader implements ReplicaRole {
   }
 
   private void beat(boolean canWait) {
-    // These voters overlap every majority, so no later leader had been elected when they answered.
-    Membership members = log.membership();
-    long provenRound =
-        reachedBy(
-            members.voters().size() - members.quorum() + 1, round, PeerProgress::answeredRound);
+    long provenRound = provenRound();
     round++;
     for (PeerProgress peer : peers.values()) {
       peer.considerReadmission(round);
@@ -286,13 +302,34 @@ public final class Leader implements ReplicaRole {
   // Counted from when the heartbeat was sent, which is before the follower's loyalty began.
   private void extendLease() {
     long sent =
-        reachedBy(log.membership().quorum(), context.now(), PeerProgress::answeredBeatNanos);
+        decided(context.now(), PeerProgress::answeredBeatNanos);
     leaseEndNanos = Math.max(leaseEndNanos, sent + Timing.LEASE_NANOS);
   }
 
-  /** The highest value that so many sound voters have reached, this one included. */
-  private long reachedBy(int count, long own, ToLongFunction<PeerProgress> value) {
-    List<NodeId> voters = log.membership().voters();
+  /** No later leader had been elected when this was answered, by some of all who can decide. */
+  private long provenRound() {
+    Membership members = log.membership();
+    int overlap = members.voters().size() - members.quorum() + 1;
+    long proven = reachedBy(members.voters(), overlap, round, PeerProgress::answeredRound);
+    List<NodeId> staying = members.staying();
+    return staying == null
+        ? proven
+        : Math.min(proven, reachedBy(staying, 1, round, PeerProgress::answeredRound));
+  }
+
+  /** The highest value that sound voters have reached who can decide without the others. */
+  private long decided(long own, ToLongFunction<PeerProgress> value) {
+    Membership members = log.membership();
+    long byMajority = reachedBy(members.voters(), members.quorum(), own, value);
+    List<NodeId> staying = members.staying();
+    return staying == null
+        ? byMajority
+        : Math.max(byMajority, reachedBy(staying, staying.size(), own, value));
+  }
+
+  /** The highest value that so many of these have reached, if they are sound. */
+  private long reachedBy(
+      List<NodeId> voters, int count, long own, ToLongFunction<PeerProgress> value) {
     long[] values = new long[voters.size()];
     for (int i = 0; i < values.length; i++) {
       PeerProgress peer = peers.get(voters.get(i));

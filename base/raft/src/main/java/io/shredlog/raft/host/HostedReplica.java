@@ -273,6 +273,11 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   @Override
+  public CompletableFuture<Void> promote(NodeId node, NodeId replaced) {
+    return asLeader(leadership -> leadership.change(members -> members.withVoter(node, replaced)));
+  }
+
+  @Override
   public CompletableFuture<Void> remove(NodeId node) {
     if (node.equals(env.self())) {
       return handOver().thenCompose(_ -> CompletableFuture.failedFuture(Refusal.notLeader(null)));

@@ -1,5 +1,10 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.NodeInfo;
+import java.util.Comparator;
+import java.util.Optional;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting.Hosted;
 import io.shredlog.cluster.Metadata;
@@ -97,16 +102,27 @@ final class MembershipReconciler {
     if (!learners.isEmpty()) {
       // In turn, so that one that is down or behind doesn't keep the others waiting.
       NodeId learner = learners.get(Math.floorMod(promotionsTried++, learners.size()));
-      // With four voters, one zone may have half. So the removal follows at once.
       return provided(
           hosted.mayPromote(learner),
           () ->
-              replica
-                  .promote(learner)
+              promote(learner, placement)
                   .thenCompose(
                       _ -> learners.size() == 1 ? removeSurplus(placement) : Futures.done()));
     }
     return removeSurplus(placement);
+  }
+
+  private CompletableFuture<Void> promote(NodeId learner, Placement placement) {
+    return replica.status().membership().voters().stream()
+        .filter(voter -> !placement.replicas().contains(voter))
+        .min(Comparator.comparing(voter -> !zoneOf(voter).equals(zoneOf(learner))))
+        .filter(_ -> Releases.allows(metadata.image(), Release.V0_5))
+        .map(replaced -> replica.promote(learner, replaced))
+        .orElseGet(() -> replica.promote(learner));
+  }
+
+  private Optional<String> zoneOf(NodeId node) {
+    return Optional.ofNullable(NodeInfo.find(metadata.image(), node)).map(NodeInfo::zone);
   }
 
   private CompletableFuture<Void> removeSurplus(Placement placement) {

@@ -251,6 +251,9 @@ public final class RaftScenario implements Nemesis.Target {
     NodeId node = nodes.get(random.nextInt(nodes.size()));
     if (!now.contains(node)) {
       count(replica.addLearner(node), "learner added");
+    } else if (now.learners().contains(node) && random.nextBoolean()) {
+      NodeId replaced = now.voters().get(random.nextInt(now.voters().size()));
+      count(replica.promote(node, replaced), "learner promoted in a voter's place");
     } else if (now.learners().contains(node)) {
       count(replica.promote(node), "learner promoted");
     } else if (random.nextInt(3) == 0) {
