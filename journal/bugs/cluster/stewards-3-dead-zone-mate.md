@@ -1,4 +1,4 @@
-# stewards-3: `node remove` took a zone's last running node if the zone also had a dead one (open)
+# stewards-3: `node remove` took a zone's last running node if the zone also had a dead one
 
 **Found by** the tester of the fixes to takeovers and placement (a model).
 
@@ -6,6 +6,10 @@
 
 **Cause.** [lenders-6](lenders-6-last-node-of-a-zone.md)'s guard counted the dead node as keeping the zone.
 
-**Tried, and undone.** Counting only the nodes that are up also refused a drain just after its replacement had joined, which has yet to report then. `PlacementTest` caught that. The overview of health must first tell such a node from a dead one.
+**Fix.** Only running nodes count: those that report, or else answer a call.
 
-**Test.** `RedundancyTest.aDeadNodeDoesNotStandInForItsZonesLastRunningOne`, which is expected to fail.
+Going by reports alone refused a drain just after its replacement had joined. So did having the controller wait for the report of a node that had just enrolled, since its own image of the metadata may not show that yet.
+
+**Test.** `RedundancyTest.aDeadNodeDoesNotStandInForItsZonesLastRunningOne` and `aNodeIsDrainedAsSoonAsItsZoneHasAnother`.
+
+**Cost.** While a node is cut off, those commands take a second longer.

@@ -317,6 +317,7 @@ public final class ClusterMember {
     hosting.start();
     hostingStarted.complete(null);
     health.countLackingBy(hosting::lacking);
+    health.weighBy(hosting::memory);
     if (setup.self().has(Role.KEEPER)) {
       leaders.keepers().answer(health::own);
     } else {

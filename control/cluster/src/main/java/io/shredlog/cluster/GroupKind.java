@@ -31,6 +31,10 @@ public enum GroupKind {
     return new GroupId(prefix + "-" + number);
   }
 
+  public boolean has(GroupId group) {
+    return group.name().startsWith(prefix + "-");
+  }
+
   /** The group of a stream's partition. */
   public static GroupId partition(String streamId, int number) {
     return new GroupId(partitionPrefix(streamId) + number);

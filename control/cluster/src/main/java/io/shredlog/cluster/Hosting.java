@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import java.util.function.LongSupplier;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.raft.Replica;
@@ -16,6 +17,12 @@ public interface Hosting {
    * soon for each group already placed here, and later for each new one.
    */
   void register(GroupKind kind, Factory factory);
+
+  /**
+   * Has no group of a kind moved here if {@linkplain Hosted#memoryBytes those here} would then take
+   * more than so many bytes. Any thread may ask for that limit, every second.
+   */
+  void limitMemory(GroupKind kind, LongSupplier mostBytes);
 
   /** Opens one replica. */
   @FunctionalInterface
@@ -47,6 +54,11 @@ public interface Hosting {
      */
     default boolean isWhole() {
       return true;
+    }
+
+    /** The memory that the replica's state takes. Any thread may ask, every second. */
+    default long memoryBytes() {
+      return 0;
     }
 
     /** Asked on the leader before a learner is promoted: has it all that lies outside the log? */

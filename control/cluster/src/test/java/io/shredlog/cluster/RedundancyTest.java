@@ -110,13 +110,81 @@ class RedundancyTest {
   }
 
   @Test
-  @KnownBug("stewards-3")
   void aDeadNodeDoesNotStandInForItsZonesLastRunningOne() {
     start("ccbaa");
     cluster.machine(1).kill();
     world.runFor(ofSeconds(30));
 
     assertThatThrownBy(() -> drain("n2")).hasMessageContaining("zone c");
+  }
+
+  @Test
+  void aNodeIsDrainedAsSoonAsItsZoneHasAnother() {
+    start("cbaa");
+    world.runFor(ofMinutes(2));
+    cluster.add(call(NodeRoutes.ADD, node(5, 'c', Role.LOG, Role.KEY_SHARD, Role.CONTROLLER)));
+    cluster.awaitJoined();
+    drain("n1");
+    assertThat(call(NodeRoutes.REMOVE, new NodeRoutes.Named("n1")).removed()).isTrue();
+  }
+
+  @Test
+  void aNewStreamTakesDrainingNodesRatherThanDeadOnes() {
+    start("aaaaaaaa");
+    List.of(7, 8).forEach(id -> cluster.machine(id).kill());
+    world.runFor(ofSeconds(10));
+    for (String name : List.of("n1", "n2", "n3", "n5", "n6")) {
+      call(NodeRoutes.DRAIN, new NodeRoutes.Drain(name, false));
+    }
+
+    assertThat(placementsOf(create()))
+        .flatMap(Placement::replicas)
+        .doesNotContain(new NodeId(7), new NodeId(8));
+  }
+
+  @Test
+  void shardsMoveOnlyWhereMemoryHasRoomWhoeverLeadsOrRestarts() {
+    start("aabbcc");
+    // Each of three shards takes 100 bytes, on each of three nodes.
+    world.runFor(ofSeconds(30));
+    long before = keyShardsOn(2);
+            IntStream.rangeClosed(2, 6)
+                .forEach(id -> limitKeyShards(id, id == 2 ? before : keyShardsOn(id) + 1));
+    cluster.machine(1).kill();
+    world.runFor(ofMinutes(3));
+    assertThat(List.of(keyShardsOn(1), keyShardsOn(2))).containsExactly(0L, before);
+
+    for (int id = 2; id <= 6; id++) {
+      long held = keyShardsOn(id);
+      cluster.machine(id).kill();
+      cluster.start(id);
+      world.runFor(ofSeconds(20));
+      limitKeyShards(id, held);
+      assertThat(keyShardsOn(2)).isEqualTo(before);
+    }
+
+    drain("n3");
+    assertThat(keyShardsOn(3)).isPositive();
+    assertThat(alarms()).contains("drain-stuck");
+    limitKeyShards(2, 3);
+    limitKeyShards(4, 3);
+    world.runFor(ofMinutes(1));
+    assertThat(keyShardsOn(3)).isZero();
+    assertThat(alarms()).doesNotContain("drain-stuck");
+  }
+
+  private void limitKeyShards(int id, long shards) {
+    cluster.context(id).hosting().limitMemory(GroupKind.KEY_SHARD, () -> 100 * shards);
+  }
+
+  private long keyShardsOn(int id) {
+    return cluster.context(4).metadata().image().all(Placement.TABLE).stream()
+        .filter(p -> p.kind() == GroupKind.KEY_SHARD && p.hosts().contains(new NodeId(id)))
+        .count();
+  }
+
+  private List<String> alarms() {
+    return world.await(cluster.context(4).alarms().list()).stream().map(Alarm::kind).toList();
   }
 
   @Test

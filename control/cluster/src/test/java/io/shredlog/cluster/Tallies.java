@@ -32,8 +32,10 @@ public final class Tallies {
     tallies.put(placement.group(), tally);
     Replica<?> replica =
         node.groups().open(GroupSpec.of(placement.group(), placement.founders(), founded, tally));
-    return () -> replica;
+    return new HostedTally(replica, 100);
   }
+
+  private record HostedTally(Replica<?> replica, long memoryBytes) implements Hosted {}
 
   private static final class Tally implements StateMachine<Integer> {
     int count;

@@ -1,5 +1,6 @@
 package io.shredlog.keyshards;
 
+import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.keeper.ErasureRoom;
@@ -29,6 +30,11 @@ public final class KeyService {
     var tables = new TableCopier(node, view);
     var resolver = new Resolver(node, view, hosted, tables);
     if (node.self().has(Role.KEY_SHARD)) {
+      // Moves stop an eighth short of full, which leaves room for new people and erasures.
+      node.hosting()
+          .limitMemory(
+              GroupKind.KEY_SHARD,
+              () -> roomForTables(node, resolver.ledgerPosition()) - memoryOf(node) / 8);
       hosted.start();
       tables.serve(hosted);
     }
@@ -41,10 +47,17 @@ public final class KeyService {
     return resolver;
   }
 
+  private static long memoryOf(NodeContext node) {
+    return Math.max(node.memoryBytes(), LEAST_MEMORY_BYTES);
+  }
+
   /** A quarter of what the node may take off the heap is left for caches and sockets. */
+  private static long roomForTables(NodeContext node, long erasureEntries) {
+    return memoryOf(node) * 3 / 4 - erasureEntries * ERASURE_ENTRY_BYTES;
+  }
+
   private static void reportRoom(NodeContext node, long held, HostedShards hosted) {
-    long memory = Math.max(node.memoryBytes(), LEAST_MEMORY_BYTES);
-    long free = memory * 3 / 4 - hosted.tableBytes() - held * ERASURE_ENTRY_BYTES;
+    long free = roomForTables(node, held) - hosted.tableBytes();
     long more = (long) (Math.max(0, free) / (ERASURE_ENTRY_BYTES + ROW_BYTES * hosted.share()));
     ErasureRoom.report(node, held, held + more);
   }

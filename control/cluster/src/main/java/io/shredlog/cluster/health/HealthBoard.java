@@ -31,7 +31,7 @@ public final class HealthBoard {
   private static final Duration GATHERING = Duration.ofSeconds(3);
 
   private static final Report NO_REPORT =
-      new Report(List.of(), 0, 0, 0, List.of(), List.of(), 0, null, List.of());
+      new Report(List.of(), 0, 0, 0, List.of(), List.of(), 0, null, List.of(), null);
 
   private record Heard(Report report, long atNanos) {}
 
@@ -69,6 +69,13 @@ public final class HealthBoard {
         .map(NodeInfo::id)
         .filter(id -> now - lastHeard(id).atNanos() >= time.toNanos())
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Whether every node has either reported to this leader, or is down. */
+  public boolean knowsOfAll() {
+    Set<NodeId> down = silentFor(DOWN_AFTER);
+    return metadata.image().all(NodeInfo.TABLE).stream()
+        .allMatch(node -> hasHeardFrom(node.id()) || down.contains(node.id()));
   }
 
   /** The nodes that are down, or none if this node does not lead, and so can't tell. */

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.health;
 
+import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
@@ -18,6 +19,7 @@ public final class HealthCalls {
    *
    * @param release the one that it runs. Those before 0.3.0 name none.
    * @param lags the members of its groups that are not in sync, from 0.3.0
+   * @param memory for each kind of shard whose size is limited by memory, from 0.5.0
    */
   public record Report(
       List<Alarm> alarms,
@@ -28,19 +30,23 @@ public final class HealthCalls {
       List<Lead> leads,
       int partitionCapacity,
       @Nullable Release release,
-      List<LaggingReplicas.Lag> lags) {
+      List<LaggingReplicas.Lag> lags,
+ @Nullable List<MemoryUse> memory) {
     public Report {
       lags = Objects.requireNonNullElse(lags, List.of());
     }
 
     Report withAlarms(List<Alarm> now) {
       return new Report(
-          now, freeBytes, totalBytes, lagging, led, leads, partitionCapacity, release, lags);
+          now, freeBytes, totalBytes, lagging, led, leads, partitionCapacity, release, lags, memory);
     }
   }
 
   /** A node's claim to lead a group. */
   public record Lead(GroupId group, NodeId node, long term) {}
+
+  /** The memory that a node's replicas of one kind take, and the most that moves may bring them to. */
+  public record MemoryUse(GroupKind kind, long mostBytes, List<GroupSize> replicas) {}
 
   /** The bytes of one replica. */
   public record GroupSize(GroupId group, long bytes) {}

@@ -1,5 +1,11 @@
 package io.shredlog.cluster.health;
 
+import java.util.stream.Collectors;
+import java.util.Optional;
+import java.util.Set;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.health.HealthCalls.MemoryUse;
+import java.util.function.Supplier;
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.AgreedTime;
@@ -71,6 +77,7 @@ public final class HealthReporter implements Alarms {
   private long reportDueNanos;
   // A node that has yet to host anything lacks all of it.
   private volatile LongSupplier lacking = () -> 1;
+  private volatile Supplier<List<MemoryUse>> memory = List::of;
 
   public HealthReporter(
       Env env, GroupHost groups, Metadata metadata, Leaders leaders, int partitionCapacity) {
@@ -99,6 +106,11 @@ public final class HealthReporter implements Alarms {
   /** Says how to count the replicas that lack something which their logs don't show. */
   public void countLackingBy(LongSupplier count) {
     lacking = count;
+  }
+
+  /** Says how to weigh the shards that are held in memory. */
+  public void weighBy(Supplier<List<MemoryUse>> scales) {
+    memory = scales;
   }
 
   @Override
@@ -161,6 +173,21 @@ public final class HealthReporter implements Alarms {
   /** What the controller knows of every node. */
   public CompletableFuture<Overview> overview() {
     return leaders.call(GROUP, HealthCalls.OVERVIEW, Nothing.NOTHING, OVERVIEW_TRY, OVERVIEW_TRY);
+  }
+
+  /** The nodes that report, or else answer: one that has just started has yet to report. */
+  public CompletableFuture<Set<NodeId>> running() {
+    return overview()
+        .thenCompose(all -> Futures.all(all.nodes().stream().map(this::ifRunning).toList()))
+        .thenApply(all -> all.stream().flatMap(Optional::stream).collect(Collectors.toSet()));
+  }
+
+  private CompletableFuture<Optional<NodeId>> ifRunning(NodeHealth one) {
+    CompletableFuture<?> answer =
+        one.up()
+            ? Futures.done()
+            : env.rpc().call(one.node(), HealthCalls.IS_WHOLE, Nothing.NOTHING, PERIOD);
+    return answer.handle((_, error) -> error == null ? Optional.of(one.node()) : Optional.empty());
   }
 
   /**
@@ -279,7 +306,8 @@ public final class HealthReporter implements Alarms {
             led,
             partitionCapacity,
             Release.CURRENT,
-            groups.replicas().stream().flatMap(HealthReporter::lagsOf).toList());
+            groups.replicas().stream().flatMap(HealthReporter::lagsOf).toList(),
+ Releases.allows(metadata.image(), Release.V0_5) ? memory.get() : null);
     leaders.call(GROUP, HealthCalls.REPORT, report, PERIOD, PERIOD);
     past.save(raised);
   }

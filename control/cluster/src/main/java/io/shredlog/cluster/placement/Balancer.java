@@ -1,5 +1,6 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
@@ -49,7 +50,7 @@ public final class Balancer {
   }
 
   private void tick(Loop loop) {
-    if (!busy) {
+    if (!busy && health.knowsOfAll()) {
       busy = true;
       loop.when(
           alarms.watch("move replicas", leaderless().thenComposeAsync(this::move, loop)),
@@ -87,8 +88,15 @@ public final class Balancer {
                     .forEach(move -> Placements.put(tx, move)));
   }
 
+  private void sayStuck(String name) {
+    String message =
+        "No running node has the disk space or memory for a replica of %s. Start or add one, or cancel the drain."
+            .formatted(name);
+    alarms.raise(Alarm.of("drain-stuck", message).about(name), HealthBoard.DOWN_AFTER);
+  }
+
   /** The placements to change now. */
-  private static List<Placement> moves(
+  private List<Placement> moves(
       Rows rows, Set<NodeId> silent, Set<NodeId> lost, Set<GroupId> leaderless, Room room) {
     var moves = new ArrayList<Placement>();
     for (GroupKind kind : KINDS) {
@@ -102,6 +110,7 @@ public final class Balancer {
               .add(placement);
         }
       }
+      planner.undrainable().forEach(this::sayStuck);
       if (moves.isEmpty()) {
         streams.values().forEach(stream -> moves.addAll(planner.evenLeaders(stream)));
       }

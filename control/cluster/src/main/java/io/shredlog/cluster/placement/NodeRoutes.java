@@ -1,5 +1,7 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.env.NodeId;
+import java.util.Set;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Metadata;
@@ -20,7 +22,6 @@ import io.shredlog.env.Refusal;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** The admin operations that add nodes and take them away. Each may be repeated. */
 public final class NodeRoutes {
@@ -69,12 +70,12 @@ public final class NodeRoutes {
     admin.serve(
         DRAIN,
         (_, drain) ->
-            health.overview().thenCompose(all -> metadata.transact(tx -> drain(tx, drain, all))));
+            health.running().thenCompose(all -> metadata.transact(tx -> drain(tx, drain, all))));
     admin.serve(
         REMAINING,
         (_, named) ->
             health
-                .overview()
+                .running()
                 .thenCombine(
                     metadata.latest(),
                     (all, image) -> remaining(image, require(image, named.name()), all)));
@@ -82,7 +83,7 @@ public final class NodeRoutes {
         REMOVE,
         (_, named) ->
             health
-                .overview()
+                .running()
                 .thenCompose(all -> metadata.transact(tx -> remove(tx, named.name(), all))));
   }
 
@@ -98,17 +99,17 @@ public final class NodeRoutes {
     return node;
   }
 
-  private static Remaining drain(MetadataEdit tx, Drain drain, Overview health) {
+  private static Remaining drain(MetadataEdit tx, Drain drain, Set<NodeId> running) {
     NodeInfo node = require(tx, drain.name());
     if (!drain.cancel()) {
-      requireRoomElsewhere(tx, node, health);
+      requireRoomElsewhere(tx, node, running);
     }
     tx.put(NodeInfo.TABLE, node.id().toString(), node.withDraining(!drain.cancel()));
     return new Remaining(node.name(), hostedBy(tx, node).size(), 0, false);
   }
 
   /** Even a node that holds nothing may be the room on which another's drain was allowed. */
-  private static void requireRoomElsewhere(Rows rows, NodeInfo node, Overview health) {
+  private static void requireRoomElsewhere(Rows rows, NodeInfo node, Set<NodeId> running) {
     var replicas = new EnumMap<Role, Integer>(Role.class);
     for (Placement placement : rows.all(Placement.TABLE)) {
       if (placement.kind() != GroupKind.LEDGER) {
@@ -120,7 +121,7 @@ public final class NodeRoutes {
     replicas.forEach(
         (role, most) -> {
           if (node.has(role) && node.disk() != null) {
-            requireOthers(rows, node, role, Math.min(Planner.REPLICAS, most), isUp(node, health));
+            requireOthers(rows, node, role, Math.min(Planner.REPLICAS, most), running);
           }
         });
   }
@@ -128,34 +129,42 @@ public final class NodeRoutes {
   /**
    * The zone of a node that is down may be lost for good, and then that node must be able to go.
    */
-  private static void requireOthers(Rows rows, NodeInfo node, Role role, int needed, boolean up) {
-    List<String> zones =
+  private static void requireOthers(
+      Rows rows, NodeInfo node, Role role, int needed, Set<NodeId> running) {
+    List<NodeInfo> others =
         NodeInfo.withRole(rows, role).stream()
             .filter(
                 other -> !other.draining() && other.disk() != null && !other.id().equals(node.id()))
-            .map(NodeInfo::zone)
             .toList();
-    if (zones.size() < needed) {
+    if (others.size() < needed) {
       throw Refusal.conflict(
           "Too few other nodes could take the replicas of %s. First cancel any drain, or use `shredlog node add`, and start the new node."
               .formatted(node.name()));
     }
-    if (up && !zones.contains(node.zone()) && Set.copyOf(zones).size() == Planner.REPLICAS - 1) {
+    List<String> zones =
+        others.stream()
+            .filter(other -> !other.zone().equals(node.zone()) || running.contains(other.id()))
+            .map(NodeInfo::zone)
+            .distinct()
+            .toList();
+    if (running.contains(node.id())
+        && !zones.contains(node.zone())
+        && zones.size() == Planner.REPLICAS - 1) {
       throw Refusal.conflict(
-          "%s is the last of its kind in zone %s, and without it one zone would hold most replicas. First use `shredlog node add`, and start the new node."
+          "%s is the last of its kind that runs in zone %s, and without it one zone would hold most replicas. First use `shredlog node add`, and start the new node."
               .formatted(node.name(), node.zone()));
     }
   }
 
-  private static Remaining remove(MetadataEdit tx, String name, Overview health) {
+  private static Remaining remove(MetadataEdit tx, String name, Set<NodeId> running) {
     NodeInfo node = named(tx, name).orElse(null);
     if (node != null) {
-      Remaining left = remaining(tx, node, health);
+      Remaining left = remaining(tx, node, running);
       if (left.replicas() > 0 || left.plaintextCopies() > 0) {
         throw Refusal.conflict(name + " still holds data. First use `shredlog node drain`.");
       }
       if (!node.draining()) {
-        requireRoomElsewhere(tx, node, health);
+        requireRoomElsewhere(tx, node, running);
       }
       tx.delete(NodeInfo.TABLE, node.id().toString());
       Releases.forget(tx, node.id());
@@ -166,8 +175,8 @@ public final class NodeRoutes {
   }
 
   /** Only a node that is up can delete its copies, so those of one that is down aren't awaited. */
-  private static Remaining remaining(Rows rows, NodeInfo node, Overview health) {
-    boolean up = isUp(node, health);
+  private static Remaining remaining(Rows rows, NodeInfo node, Set<NodeId> running) {
+    boolean up = running.contains(node.id());
     long copies =
         rows.all(PlaintextCopy.TABLE).stream()
             .filter(
@@ -175,10 +184,6 @@ public final class NodeRoutes {
                     up && copy.kind().equals(PlaintextCopy.DISK) && node.id().equals(copy.node()))
             .count();
     return new Remaining(node.name(), hostedBy(rows, node).size(), (int) copies, false);
-  }
-
-  private static boolean isUp(NodeInfo node, Overview health) {
-    return health.nodes().stream().anyMatch(n -> n.node().equals(node.id()) && n.up());
   }
 
   private static List<Placement> hostedBy(Rows rows, NodeInfo node) {

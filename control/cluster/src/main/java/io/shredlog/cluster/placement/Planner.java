@@ -50,7 +50,7 @@ public final class Planner {
   private final Set<String> keptInPlace = new HashSet<>();
   private final Map<NodeId, NodeInfo> nodes = new TreeMap<>();
   private final List<NodeId> enrolled = new ArrayList<>();
-  private final List<NodeId> eligible = new ArrayList<>();
+  private final Set<NodeId> silent;
   private final Set<NodeId> usable = new HashSet<>();
   // Each zone's usable nodes, those with the fewest replicas first.
   private final Map<String, TreeSet<NodeId>> zones = new TreeMap<>();
@@ -61,6 +61,11 @@ public final class Planner {
 
   /** The most that each node may yet be sent by those moves. */
   private final Map<NodeId, Long> movingBytes = new HashMap<>();
+
+  /** How much of its capacity each node has used, with the replicas that have yet to leave it. */
+  private final Map<NodeId, Long> weights = new HashMap<>();
+
+  private final Set<String> undrainable = new TreeSet<>();
 
   /**
    * {@code silent}, full and draining nodes get nothing new, unless a new group can't do without
@@ -73,6 +78,7 @@ public final class Planner {
   /** {@code leaderless} groups can't move, so they start no move and hold no other up. */
   Planner(Rows rows, GroupKind kind, Set<NodeId> silent, Room room, Set<GroupId> leaderless) {
     this.rows = rows;
+    this.silent = silent;
     this.room = room;
     this.leaderless = leaderless;
     this.kind = kind;
@@ -83,12 +89,9 @@ public final class Planner {
         continue;
       }
       enrolled.add(node.id());
-      if (!node.draining()) {
-        eligible.add(node.id());
-        if (!silent.contains(node.id())) {
-          usable.add(node.id());
-          zones.computeIfAbsent(node.zone(), _ -> new TreeSet<>(emptiestFirst())).add(node.id());
-        }
+      if (!node.draining() && !silent.contains(node.id())) {
+        usable.add(node.id());
+        zones.computeIfAbsent(node.zone(), _ -> new TreeSet<>(emptiestFirst())).add(node.id());
       }
     }
     rows.all(Placement.TABLE).stream().filter(p -> p.kind() == kind).forEach(p -> count(p, 1));
@@ -116,7 +119,7 @@ public final class Planner {
 
   /** The same, for those from one number on. */
   public List<Placement> place(@Nullable String streamId, int first, int groups) {
-    if (eligible.isEmpty()) {
+    if (enrolled.stream().allMatch(id -> node(id).draining())) {
       throw Refusal.conflict("No node can take new replicas. See `shredlog cluster status`.");
     }
     var placed = new ArrayList<Placement>();
@@ -124,10 +127,7 @@ public final class Planner {
       var chosen = new ArrayList<NodeId>();
       while (chosen.size() < Math.min(REPLICAS, enrolled.size())) {
         chosen.add(
-            best(chosen, emptiestBut(chosen, 0))
-                .or(() -> best(chosen, eligible))
-                .or(() -> best(chosen, enrolled))
-                .orElseThrow());
+            best(chosen, emptiestBut(chosen, id -> hasDisk(id, 0))).orElseGet(() -> makeshift(chosen)));
       }
       placed.add(founded(streamId, first + placed.size(), ledByIdlest(streamId, chosen)));
       count(placed.getLast(), 1);
@@ -135,6 +135,17 @@ public final class Planner {
     evenLeaders(placed)
         .forEach(p -> placed.set(p.number() - first, founded(streamId, p.number(), p.replicas())));
     return placed;
+  }
+
+  /** A new group needs a majority, so any node that runs comes first. */
+  private NodeId makeshift(List<NodeId> beside) {
+    return enrolled.stream()
+        .filter(id -> !beside.contains(id))
+        .min(
+            Comparator.<NodeId, Boolean>comparing(silent::contains)
+                .thenComparing(id -> node(id).draining())
+                .thenComparing(suitability(beside)))
+        .orElseThrow();
   }
 
   /** Of one stream's groups, those that should have another leader. None while any can't move. */
@@ -182,6 +193,11 @@ public final class Planner {
     return better;
   }
 
+  /** The names of the draining nodes for one of whose replicas {@link #improve} found no room. Moves that are under way may yet make some. */
+  Set<String> undrainable() {
+    return moves.values().stream().anyMatch(count -> count > 0) ? Set.of() : undrainable;
+  }
+
   /** The controller is founded on every node with its role, and then needs only three. */
   private Optional<Placement> trim(Placement placement) {
     List<NodeId> candidates = placement.replicas().stream().filter(usable::contains).toList();
@@ -205,7 +221,7 @@ public final class Planner {
     }
     var grown = new ArrayList<>(placement.replicas());
     while (grown.size() < REPLICAS) {
-      Optional<NodeId> next = best(grown, emptiestBut(grown, room.sizeOf(placement.group())));
+      Optional<NodeId> next = best(grown, emptiestBut(grown, hasRoomFor(placement, room.sizeOf(placement.group()))));
       if (next.isEmpty()) {
         return Optional.empty();
       }
@@ -222,10 +238,12 @@ public final class Planner {
     long size = room.sizeOf(placement.group());
     // Other groups than partitions may use the reserve, which is better than lacking a replica.
     boolean anywhere =
-        going.isPresent()
-            && kind != GroupKind.PARTITION
-            && emptiestBut(placement.replicas(), size).isEmpty();
+        going.isPresent() && kind != GroupKind.PARTITION && takers(placement, size).isEmpty();
     long bytes = anywhere ? Long.MIN_VALUE : size;
+    going
+        .map(nodes::get)
+        .filter(from -> from.draining() && takers(placement, bytes).isEmpty())
+        .ifPresent(from -> undrainable.add(from.name()));
     return going
         .or(() -> fullOnTheWay(placement))
         .flatMap(from -> replacement(placement, from, bytes).map(to -> swap(placement, from, to)));
@@ -269,7 +287,7 @@ public final class Planner {
    * busy, the move waits for it.
    */
   private Optional<NodeId> replacement(Placement placement, NodeId from, long bytes) {
-    return best(without(placement.replicas(), from), emptiestBut(placement.replicas(), bytes))
+    return best(without(placement.replicas(), from), takers(placement, bytes))
         .filter(to -> moves.getOrDefault(to, 0) < MOVES_PER_NODE);
   }
 
@@ -279,13 +297,26 @@ public final class Planner {
     return placement.movedTo(ledByIdlest(placement.streamId(), next));
   }
 
+  private List<NodeId> takers(Placement placement, long bytes) {
+    return emptiestBut(placement.replicas(), hasRoomFor(placement, bytes));
+  }
+
+  private Predicate<NodeId> hasRoomFor(Placement placement, long bytes) {
+    long weight = room.weightOf(placement.group());
+    return id ->
+        hasDisk(id, bytes) && weights.getOrDefault(id, 0L) + weight <= room.capacityOf(id, kind);
+  }
+
+  private boolean hasDisk(NodeId id, long bytes) {
+    return room.fits(id, bytes + movingBytes.getOrDefault(id, 0L));
+  }
+
   /**
-   * The only usable nodes that can be best: the emptiest of each zone that has room for so many
-   * bytes, leaving some aside.
+   * The only usable nodes that can be best: the emptiest of each zone that has room, leaving some
+   * aside.
    */
-  private List<NodeId> emptiestBut(List<NodeId> aside, long bytes) {
-    Predicate<NodeId> suits =
-        id -> !aside.contains(id) && room.fits(id, bytes + movingBytes.getOrDefault(id, 0L));
+  private List<NodeId> emptiestBut(List<NodeId> aside, Predicate<NodeId> hasRoom) {
+    Predicate<NodeId> suits = id -> !aside.contains(id) && hasRoom.test(id);
     return zones.values().stream()
         .flatMap(zone -> zone.stream().filter(suits).findFirst().stream())
         .sorted()
@@ -325,6 +356,8 @@ public final class Planner {
     NodeId leader = placement.replicas().getFirst();
     leaderships.merge(leader, change, Integer::sum);
     shares.merge(new Share(placement.streamId(), leader), change, Integer::sum);
+    long weight = change * room.weightOf(placement.group());
+    placement.hosts().forEach(id -> weights.merge(id, weight, Long::sum));
     boolean moving =
         !placement.leaving().isEmpty()
             && !leaderless.contains(placement.group())

@@ -1,5 +1,8 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.health.HealthCalls.GroupSize;
+import io.shredlog.cluster.health.HealthCalls.MemoryUse;
+import java.util.function.LongSupplier;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.ContradictedReplica;
 import io.shredlog.cluster.GroupKind;
@@ -56,6 +59,7 @@ public final class ReplicaKeeper implements Hosting {
   private final Map<GroupKind, Factory> factories = new EnumMap<>(GroupKind.class);
   private final Map<GroupId, MembershipReconciler> open =
       new ConcurrentSkipListMap<>(Comparator.comparing(GroupId::name));
+  private final Map<GroupKind, LongSupplier> memoryLimits = new ConcurrentSkipListMap<>();
   private final Set<GroupId> superseded = new HashSet<>();
   private volatile int unopened;
   private long placementsSeen;
@@ -104,6 +108,25 @@ public final class ReplicaKeeper implements Hosting {
           openAgain = true;
           proceed();
         });
+  }
+
+  @Override
+  public void limitMemory(GroupKind kind, LongSupplier mostBytes) {
+    memoryLimits.put(kind, mostBytes);
+  }
+
+  /** Weighs the kinds that have a limit. Any thread may ask. */
+  public List<MemoryUse> memory() {
+    return memoryLimits.entrySet().stream()
+        .map(each -> new MemoryUse(each.getKey(), each.getValue().getAsLong(), weigh(each.getKey())))
+        .toList();
+  }
+
+  private List<GroupSize> weigh(GroupKind kind) {
+    return open.entrySet().stream()
+        .filter(each -> kind.has(each.getKey()))
+        .map(each -> new GroupSize(each.getKey(), each.getValue().hosted().memoryBytes()))
+        .toList();
   }
 
   @Override

@@ -1,5 +1,9 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.health.HealthCalls.MemoryUse;
+import io.shredlog.cluster.GroupKind;
+import java.util.Objects;
+import java.util.List;
 import io.shredlog.cluster.DiskReserve;
 import io.shredlog.cluster.health.HealthCalls.Report;
 import io.shredlog.env.NodeId;
@@ -8,24 +12,52 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The space that nodes have for events, and that groups take, as last reported.
+ * The space that nodes have, and that groups take, as last reported.
  *
- * @param spareBytes what each has above its reserve. One that has not said is taken to have room.
+ * @param spareBytes what each has on its disk, above its reserve. One that has not said is taken to have room.
+ * @param capacities what each can hold of a kind of group: a number of partitions, or shards' bytes
+ *     of memory
+ * @param weights how much of that a group takes, where it is not 1
  */
-public record Room(Map<NodeId, Long> spareBytes, Map<GroupId, Long> sizes) {
+public record Room(
+    Map<NodeId, Long> spareBytes,
+    Map<GroupId, Long> sizes,
+    Map<GroupKind, Map<NodeId, Long>> capacities,
+    Map<GroupId, Long> weights) {
   /** Before any node has reported. */
-  static final Room ANY = new Room(Map.of(), Map.of());
+  static final Room ANY = new Room(Map.of(), Map.of(), Map.of(), Map.of());
 
   /** From each node's last report. */
   public static Room of(Map<NodeId, Report> reports) {
-    var spare = new HashMap<NodeId, Long>();
-    var sizes = new HashMap<GroupId, Long>();
-    reports.forEach(
-        (node, report) -> {
-          spare.put(node, report.freeBytes() - DiskReserve.of(report.totalBytes()));
-          report.led().forEach(size -> sizes.merge(size.group(), size.bytes(), Math::max));
-        });
-    return new Room(spare, sizes);
+    var room = new Room(new HashMap<>(), new HashMap<>(), new HashMap<>(), new HashMap<>());
+    reports.forEach(room::add);
+    return room;
+  }
+
+  private void add(NodeId node, Report report) {
+    spareBytes.put(node, report.freeBytes() - DiskReserve.of(report.totalBytes()));
+    report.led().forEach(size -> sizes.merge(size.group(), size.bytes(), Math::max));
+    if (report.partitionCapacity() > 0) {
+      limit(node, GroupKind.PARTITION, report.partitionCapacity());
+    }
+    for (MemoryUse use : Objects.requireNonNullElse(report.memory(), List.<MemoryUse>of())) {
+      limit(node, use.kind(), use.mostBytes());
+      use.replicas().forEach(size -> weights.merge(size.group(), size.bytes(), Math::max));
+    }
+  }
+
+  private void limit(NodeId node, GroupKind kind, long capacity) {
+    capacities.computeIfAbsent(kind, _ -> new HashMap<>()).put(node, capacity);
+  }
+
+  /** Where others have given theirs, a node that gives none is still starting. */
+  long capacityOf(NodeId node, GroupKind kind) {
+    Map<NodeId, Long> given = capacities.get(kind);
+    return given == null ? Long.MAX_VALUE : given.getOrDefault(node, 0L);
+  }
+
+  long weightOf(GroupId group) {
+    return weights.getOrDefault(group, 1L);
   }
 
   boolean isFull(NodeId node) {

@@ -25,7 +25,7 @@ class ByteEvenerTest {
   private final List<StreamInfo> streams = new ArrayList<>();
   private final Map<GroupId, Long> sizes = new HashMap<>();
   private final Map<NodeId, Long> spare = new HashMap<>();
-  private final Room room = new Room(spare, sizes);
+  private final Room room = new Room(spare, sizes, Map.of(), Map.of());
   private final List<NodeInfo> nodes =
       Stream.of(1, 2)
           .map(

@@ -128,6 +128,7 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
                     room.alarm(node.self().name())
                         .ifPresent(
                             alarm -> node.alarms().raise(alarm, WEIGH_EVERY.multipliedBy(3))));
+    node.hosting().limitMemory(GroupKind.GROUP_SHARD, room::mostByMoves);
     node.hosting()
         .register(
             GroupKind.GROUP_SHARD,
@@ -137,7 +138,7 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
                   node.groups()
                       .open(GroupSpec.of(placement.group(), placement.founders(), founded, shard));
               room.add(shard);
-              return new HostedShard(replica, () -> room.remove(shard));
+              return new HostedShard(replica, shard, room);
             });
   }
 
@@ -289,10 +290,15 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
     kafka.shutdown();
   }
 
-  private record HostedShard(Replica<?> replica, Runnable gone) implements Hosting.Hosted {
+  private record HostedShard(Replica<?> replica, GroupShard shard, GroupRoom room) implements Hosting.Hosted {
+    @Override
+    public long memoryBytes() {
+      return shard.heapBytes();
+    }
+
     @Override
     public CompletableFuture<Void> release() {
-      gone.run();
+      room.remove(shard);
       return CompletableFuture.completedFuture(null);
     }
   }

@@ -27,6 +27,11 @@ final class GroupRoom {
     return usedBytes() >= limitBytes;
   }
 
+  /** Moves stop short of full, which leaves room for new offsets. */
+  long mostByMoves() {
+    return limitBytes * 7 / 8;
+  }
+
   /** What to raise while three quarters are used. */
   Optional<Alarm> alarm(String node) {
     long percent = 100 * usedBytes() / limitBytes;

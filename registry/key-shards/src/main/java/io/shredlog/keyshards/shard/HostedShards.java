@@ -243,6 +243,11 @@ public final class HostedShards implements LeaseHolder.Sink {
       }
 
       @Override
+      public long memoryBytes() {
+        return shard.table().bytes();
+      }
+
+      @Override
       public CompletableFuture<Void> release() {
         return replica
             .loop()
