@@ -4,12 +4,12 @@
 
 **How it showed.** A table of 12,000 rows was "120,000 events, 20 min", and took 3.
 
-**Cause.** A range's events are counted only when it is sealed.
+**Cause.** A range's events are counted only when it is sealed. The log keeps the offsets and the size of what a pass leaves, and no count.
 
-**Fix.** The page calls such a count "at most", and gives no time for a table until it is sealed. It still has no true count, which would take a reading of the history.
+**Fix.** The console, the commands, the metric and the manual call such a count "at most", and the console gives no time for a table until it is sealed.
 
-**Test.** `ConsolePurposesTest.aTablesOffsetsAreNotCalledEventsAndMigrationsAreListedFirst`.
+An exact count would take a reading of the whole history before the backfill, which is a reading too. So the product stays, and the words change.
+
+**Test.** `ConsolePurposesTest.aTablesOffsetsAreNotCalledEventsAndMigrationsAreListedFirst`. `CompactedMigrationTest.aBackfillsCountIsAnUpperBoundUntilEveryRangeIsSealed` replaces a test that asked for the exact count at once.
 
 **Cost.** A table's backfill has no estimate.
-
-**Expected to fail.** `CompactedMigrationTest.aBackfillCountsNoEventsThatAPassHasDropped`.

@@ -38,6 +38,6 @@ export async function call(operation, request = {}, patience = PATIENCE_MS) {
     throw new Silence();
   }
   // The node that was tried last is one of several, and its number means nothing on this page.
-  if (!response.ok) throw new Refusal(response.status, body.message.replace(/Node \d+ can't be reached\. /, ""));
+  if (!response.ok) throw new Refusal(response.status, body.message.replace(/Node \d+ can't be reached\. /, "").replace(/(^|\. )Node \d+ /g, "$1A node "));
   return body;
 }

@@ -6,6 +6,8 @@ import { MOST_ROWS, count, duration, element, matches, some, stream, streams, ta
 const LATE_SECONDS = 10;
 /** The type of events that the policy lacks, and of all that were read before there was one. */
 const UNTYPED = "unknown_type";
+/** A consumer whose position is not known ranks between those that are behind and those that are not. */
+const MAY_BE_BEHIND = 0.5;
 
 /** How one consumer stands with one entity type, and any alarm about the two or about the whole type.
  * @param {any} consumer @param {string} type @param {import("./alarms.js").Alarm | undefined} alarm
@@ -66,7 +68,8 @@ export async function consumers() {
         return standing(consumer, type, alarm, whole, partial || unknown.has(consumer.name));
       });
       const having = (/** @type {string} */ style) => cells.filter((cell) => cell.style === style).length;
-      return { consumer, cells, uncounted, trouble: having("bad") * (types.length + 1) + Math.max(having("warn"), Math.sign(uncounted)) };
+      const behind = whole ? Math.max(having("warn"), Math.sign(uncounted)) : MAY_BE_BEHIND;
+      return { consumer, cells, uncounted, trouble: having("bad") * (types.length + 1) + behind };
     })
     .sort((a, b) => b.trouble - a.trouble || a.consumer.name.localeCompare(b.consumer.name, "en", { numeric: true }));
   const map = types.flatMap((type, t) => {
@@ -85,7 +88,7 @@ export async function consumers() {
   const missing = naming("No fetch is on record for", lags.unseen) + naming("No group's coordinator answers for", lags.unknown);
   const key = partial
     ? `The lag is unknown: no leader answers for ${count(lags.unreachable.length)} of the stream's partitions.`
-    : `${count(troubled)} of ${count(all.length)} are behind or have an alarm, and come first.${missing} Below: events waiting · age of the oldest.`;
+    : `${count(troubled)} of ${count(all.length)} are behind, may be, or have an alarm, and come first.${missing} Below: events waiting · age of the oldest.`;
   const headings = ["Consumer", "Reads", ...(moving ? ["Moved"] : []), ...types];
   return [element("div", "map", ...map), element("p", partial || unknown.size > 0 ? "warn" : "quiet", key), element("div", "scroll", ...table(headings, rows, "No consumers match."))];
 }

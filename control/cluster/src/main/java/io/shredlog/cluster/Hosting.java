@@ -1,11 +1,11 @@
 package io.shredlog.cluster;
 
-import java.util.function.LongSupplier;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.raft.Replica;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 
 /** Opens and deletes this node's replicas as the placements say. */
 public interface Hosting {

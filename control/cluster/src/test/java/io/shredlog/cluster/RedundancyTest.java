@@ -10,7 +10,6 @@ import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
 import java.util.ArrayList;
@@ -148,8 +147,8 @@ class RedundancyTest {
     // Each of three shards takes 100 bytes, on each of three nodes.
     world.runFor(ofSeconds(30));
     long before = keyShardsOn(2);
-            IntStream.rangeClosed(2, 6)
-                .forEach(id -> limitKeyShards(id, id == 2 ? before : keyShardsOn(id) + 1));
+    IntStream.rangeClosed(2, 6)
+        .forEach(id -> limitKeyShards(id, id == 2 ? before : keyShardsOn(id) + 1));
     cluster.machine(1).kill();
     world.runFor(ofMinutes(3));
     assertThat(List.of(keyShardsOn(1), keyShardsOn(2))).containsExactly(0L, before);

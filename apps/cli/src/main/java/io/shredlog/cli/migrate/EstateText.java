@@ -22,7 +22,7 @@ final class EstateText {
             .toList();
     String table =
         Text.table(
-            List.of("STREAM", "HOLDS", "SIZE", "EVENTS LEFT", "STEP", "STATE"),
+            List.of("STREAM", "HOLDS", "SIZE", "EVENTS LEFT, AT MOST", "STEP", "STATE"),
             open,
             one ->
                 List.of(

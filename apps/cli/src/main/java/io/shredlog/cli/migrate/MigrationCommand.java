@@ -118,7 +118,8 @@ abstract class MigrationCommand extends ClusterCommand {
   private static String events(MigrationStatus status) {
     return String.format(
         Locale.ROOT,
-        "%,d events, %,d sealed, %,d verified",
+        "%s%,d events, %,d sealed, %,d verified",
+        status.eventsSealed() < status.eventsTotal() ? "at most " : "",
         status.eventsTotal(),
         status.eventsSealed(),
         status.eventsVerified());

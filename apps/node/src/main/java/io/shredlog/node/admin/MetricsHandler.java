@@ -310,7 +310,7 @@ public final class MetricsHandler implements HttpHandler {
         return;
       }
       String[] named = {"stream", status.stream()};
-      gauge("migration_events", "Events in history", status.eventsTotal(), named);
+      gauge("migration_events", "Events in history, at most", status.eventsTotal(), named);
       gauge("migration_events_sealed", "Those sealed", status.eventsSealed(), named);
       gauge("migration_events_verified", "Those audited", status.eventsVerified(), named);
       gauge(

@@ -301,8 +301,7 @@ public final class Leader implements ReplicaRole {
 
   // Counted from when the heartbeat was sent, which is before the follower's loyalty began.
   private void extendLease() {
-    long sent =
-        decided(context.now(), PeerProgress::answeredBeatNanos);
+    long sent = decided(context.now(), PeerProgress::answeredBeatNanos);
     leaseEndNanos = Math.max(leaseEndNanos, sent + Timing.LEASE_NANOS);
   }
 

@@ -1,7 +1,7 @@
 package io.shredlog.cluster.health;
 
-import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.GroupKind;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
@@ -31,21 +31,32 @@ public final class HealthCalls {
       int partitionCapacity,
       @Nullable Release release,
       List<LaggingReplicas.Lag> lags,
- @Nullable List<MemoryUse> memory) {
+      @Nullable List<MemoryUse> memory) {
     public Report {
       lags = Objects.requireNonNullElse(lags, List.of());
     }
 
     Report withAlarms(List<Alarm> now) {
       return new Report(
-          now, freeBytes, totalBytes, lagging, led, leads, partitionCapacity, release, lags, memory);
+          now,
+          freeBytes,
+          totalBytes,
+          lagging,
+          led,
+          leads,
+          partitionCapacity,
+          release,
+          lags,
+          memory);
     }
   }
 
   /** A node's claim to lead a group. */
   public record Lead(GroupId group, NodeId node, long term) {}
 
-  /** The memory that a node's replicas of one kind take, and the most that moves may bring them to. */
+  /**
+   * The memory that a node's replicas of one kind take, and the most that moves may bring them to.
+   */
   public record MemoryUse(GroupKind kind, long mostBytes, List<GroupSize> replicas) {}
 
   /** The bytes of one replica. */

@@ -1,11 +1,5 @@
 package io.shredlog.cluster.health;
 
-import java.util.stream.Collectors;
-import java.util.Optional;
-import java.util.Set;
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.health.HealthCalls.MemoryUse;
-import java.util.function.Supplier;
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.AgreedTime;
@@ -18,9 +12,11 @@ import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.health.HealthCalls.Lead;
+import io.shredlog.cluster.health.HealthCalls.MemoryUse;
 import io.shredlog.cluster.health.HealthCalls.NodeHealth;
 import io.shredlog.cluster.health.HealthCalls.Overview;
 import io.shredlog.cluster.health.HealthCalls.Report;
@@ -37,12 +33,16 @@ import io.shredlog.raft.Standing;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -307,7 +307,7 @@ public final class HealthReporter implements Alarms {
             partitionCapacity,
             Release.CURRENT,
             groups.replicas().stream().flatMap(HealthReporter::lagsOf).toList(),
- Releases.allows(metadata.image(), Release.V0_5) ? memory.get() : null);
+            Releases.allows(metadata.image(), Release.V0_5) ? memory.get() : null);
     leaders.call(GROUP, HealthCalls.REPORT, report, PERIOD, PERIOD);
     past.save(raised);
   }

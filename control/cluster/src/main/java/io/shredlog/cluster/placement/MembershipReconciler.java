@@ -1,22 +1,22 @@
 package io.shredlog.cluster.placement;
 
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.NodeInfo;
-import java.util.Comparator;
-import java.util.Optional;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting.Hosted;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Release;
 import io.shredlog.raft.Membership;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.ReplicaStatus;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;

@@ -1,7 +1,5 @@
 package io.shredlog.cluster.placement;
 
-import io.shredlog.env.NodeId;
-import java.util.Set;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Metadata;
@@ -14,14 +12,15 @@ import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
-import io.shredlog.cluster.health.HealthCalls.Overview;
 import io.shredlog.cluster.health.HealthReporter;
 import io.shredlog.env.DiskId;
+import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** The admin operations that add nodes and take them away. Each may be repeated. */
 public final class NodeRoutes {

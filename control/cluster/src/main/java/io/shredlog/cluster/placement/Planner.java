@@ -127,7 +127,8 @@ public final class Planner {
       var chosen = new ArrayList<NodeId>();
       while (chosen.size() < Math.min(REPLICAS, enrolled.size())) {
         chosen.add(
-            best(chosen, emptiestBut(chosen, id -> hasDisk(id, 0))).orElseGet(() -> makeshift(chosen)));
+            best(chosen, emptiestBut(chosen, id -> hasDisk(id, 0)))
+                .orElseGet(() -> makeshift(chosen)));
       }
       placed.add(founded(streamId, first + placed.size(), ledByIdlest(streamId, chosen)));
       count(placed.getLast(), 1);
@@ -193,7 +194,10 @@ public final class Planner {
     return better;
   }
 
-  /** The names of the draining nodes for one of whose replicas {@link #improve} found no room. Moves that are under way may yet make some. */
+  /**
+   * The names of the draining nodes for one of whose replicas {@link #improve} found no room. Moves
+   * that are under way may yet make some.
+   */
   Set<String> undrainable() {
     return moves.values().stream().anyMatch(count -> count > 0) ? Set.of() : undrainable;
   }
@@ -221,7 +225,8 @@ public final class Planner {
     }
     var grown = new ArrayList<>(placement.replicas());
     while (grown.size() < REPLICAS) {
-      Optional<NodeId> next = best(grown, emptiestBut(grown, hasRoomFor(placement, room.sizeOf(placement.group()))));
+      Optional<NodeId> next =
+          best(grown, emptiestBut(grown, hasRoomFor(placement, room.sizeOf(placement.group()))));
       if (next.isEmpty()) {
         return Optional.empty();
       }

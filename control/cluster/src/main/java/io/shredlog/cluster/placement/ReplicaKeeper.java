@@ -1,8 +1,5 @@
 package io.shredlog.cluster.placement;
 
-import io.shredlog.cluster.health.HealthCalls.GroupSize;
-import io.shredlog.cluster.health.HealthCalls.MemoryUse;
-import java.util.function.LongSupplier;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.ContradictedReplica;
 import io.shredlog.cluster.GroupKind;
@@ -15,6 +12,8 @@ import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedEvent;
+import io.shredlog.cluster.health.HealthCalls.GroupSize;
+import io.shredlog.cluster.health.HealthCalls.MemoryUse;
 import io.shredlog.cluster.metadata.ControllerCalls;
 import io.shredlog.cluster.metadata.ControllerSeat;
 import io.shredlog.env.DiskFullException;
@@ -38,6 +37,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 
 /** Opens and deletes a node's replicas, one pass at a time, until they match the placements. */
 public final class ReplicaKeeper implements Hosting {
@@ -118,7 +118,8 @@ public final class ReplicaKeeper implements Hosting {
   /** Weighs the kinds that have a limit. Any thread may ask. */
   public List<MemoryUse> memory() {
     return memoryLimits.entrySet().stream()
-        .map(each -> new MemoryUse(each.getKey(), each.getValue().getAsLong(), weigh(each.getKey())))
+        .map(
+            each -> new MemoryUse(each.getKey(), each.getValue().getAsLong(), weigh(each.getKey())))
         .toList();
   }
 

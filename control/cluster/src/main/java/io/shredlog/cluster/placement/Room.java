@@ -1,20 +1,21 @@
 package io.shredlog.cluster.placement;
 
-import io.shredlog.cluster.health.HealthCalls.MemoryUse;
-import io.shredlog.cluster.GroupKind;
-import java.util.Objects;
-import java.util.List;
 import io.shredlog.cluster.DiskReserve;
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.health.HealthCalls.MemoryUse;
 import io.shredlog.cluster.health.HealthCalls.Report;
 import io.shredlog.env.NodeId;
 import io.shredlog.raft.GroupId;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /**
  * The space that nodes have, and that groups take, as last reported.
  *
- * @param spareBytes what each has on its disk, above its reserve. One that has not said is taken to have room.
+ * @param spareBytes what each has on its disk, above its reserve. One that has not said is taken to
+ *     have room.
  * @param capacities what each can hold of a kind of group: a number of partitions, or shards' bytes
  *     of memory
  * @param weights how much of that a group takes, where it is not 1

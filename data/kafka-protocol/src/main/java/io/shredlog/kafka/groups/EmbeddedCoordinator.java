@@ -290,7 +290,8 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
     kafka.shutdown();
   }
 
-  private record HostedShard(Replica<?> replica, GroupShard shard, GroupRoom room) implements Hosting.Hosted {
+  private record HostedShard(Replica<?> replica, GroupShard shard, GroupRoom room)
+      implements Hosting.Hosted {
     @Override
     public long memoryBytes() {
       return shard.heapBytes();

@@ -135,7 +135,7 @@ class ConsoleLagTest {
 
       browser.driver.get(cluster.profile().adminUrls().getFirst());
       browser.signIn(cluster.profile().token());
-      browser.awaitText("consumers", "1 of 2 are behind");
+      browser.awaitText("consumers", "2 of 2 are behind");
       assertThat(browser.text("consumers"))
           .containsPattern("stopped.*5,000 · .*absent.*no fetch$")
           .contains("No fetch is on record for absent.");

@@ -7,7 +7,6 @@ import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.Http;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
-import io.shredlog.envsim.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -136,18 +135,33 @@ class ConsolePurposesTest {
     browser.awaitText("migration", "at most 1events a second");
     assertThat(browser.text("migration"))
         .contains("at most 2,000events in history", "unknowntime left");
+    assertThat(cluster.shredlog().run("migrate", "status", "table").out())
+        .contains("at most 2,000 events");
     browser.awaitText("estate", "2,000backfill: running");
     assertThat(browser.text("estate")).containsSubsequence("table", "a-idle");
   }
 
   @Test
   @Order(5)
-  @KnownBug("panels-11")
   void aConsumerThatNeverFetchedIsBehindIfEventsWait() {
     http.post("consumer/set", Map.of("name", "mail", "stream", "invoices", "reads", "open"));
     browser.choose("invoices");
     browser.awaitText("consumers", "mailopen");
     assertThat(browser.text("consumers")).contains("1 of 1 are behind");
+  }
+
+  @Test
+  @Order(6)
+  void aRefusalCallsNoNodeByItsNumber() {
+    browser.driver.executeScript(
+        """
+        const real = window.fetch;
+        const refusal = { message: "Node 101 did not answer in time." };
+        window.fetch = async (url, request) =>
+            url.endsWith("consumer/lag") ? Response.json(refusal, { status: 409 }) : real(url, request);
+        """);
+    browser.awaitText("consumers", "did not answer in time");
+    assertThat(browser.text("consumers")).doesNotContain("101");
   }
 
   private long plaintextBytes() {
