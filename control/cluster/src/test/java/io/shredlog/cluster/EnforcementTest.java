@@ -1,4 +1,7 @@
 package io.shredlog.cluster;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -293,6 +296,46 @@ class EnforcementTest {
     site.world.runFor(ofSeconds(2));
 
     assertThat(site.metadata(34).isInformed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"34, 2, 1", "34, 2, 1e-6", "5, 1, 1", "5, 1, 1e-6"})
+  void aRelayOrLeaderThatWasPausedGivesNoLeaseOnItsOldImage(int nodes, int leader, double clockRate) {
+    var site = new Site(1, nodes);
+    var child = new NodeId(nodes);
+    var relay = new NodeId(1);
+    for (int controller = 1; controller <= 3; controller++) {
+      var _ = site.cluster.context(controller).groups().find(GroupKind.CONTROLLER.group(0)).orElseThrow().transferLeadership(new NodeId(leader));
+    }
+    site.world.runFor(ofSeconds(5));
+    SimMachine machine = site.cluster.machine(relay.value());
+    machine.pause();
+    machine.driftClock(clockRate);
+    site.world.runFor(ofSeconds(1));
+    // A node that hears no other zone has no lease anyway.
+    List<NodeId> cutOff = List.of(child, relay, new NodeId(104));
+    var rest = site.cluster.ids().stream().map(NodeId::new).filter(id -> !cutOff.contains(id));
+    site.world.network().partition(cutOff, rest.toList());
+    site.world.runFor(ofSeconds(5));
+    site.change();
+
+    String call = leader == relay.value() ? "watch" : "watch-relay";
+    var asked = new AtomicBoolean();
+    site.world
+        .network()
+        .intercept(
+            (from, to, method, _) -> {
+              asked.compareAndSet(false, from.equals(child) && to.equals(relay) && method.contains(call));
+              return Duration.ZERO;
+            });
+    site.world.runUntil("it is asked again", asked::get);
+    machine.driftClock(1);
+    machine.resume();
+
+    for (int step = 0; step < 50; step++) {
+      site.world.runFor(ofMillis(100));
+      assertThat(site.metadata(nodes).isInformed()).isFalse();
+    }
   }
 
   static LongStream seeds() {

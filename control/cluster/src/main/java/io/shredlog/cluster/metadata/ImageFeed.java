@@ -1,4 +1,6 @@
 package io.shredlog.cluster.metadata;
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
 
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
@@ -63,6 +65,7 @@ final class ImageFeed {
   private final Leaders leaders;
   private final LeaseGate leases;
   private final Watchers below;
+  private final RelayProofs proofs = new RelayProofs();
   private final Set<NodeId> acquaintances = new TreeSet<>();
   private final long startedAtNanos;
   private volatile RelayTree place;
@@ -143,6 +146,7 @@ final class ImageFeed {
         });
     rpc.serve(
         ControllerCalls.RELAY_WATCH, (from, watch) -> loop.compose(() -> passOn(from, watch)));
+    rpc.serve(RelayProofs.WATCH, (from, asked) -> loop.compose(() -> passOn(from, asked)));
     rpc.serve(
         ControllerCalls.RELAY_SPREAD,
         (_, since) -> {
@@ -206,6 +210,7 @@ final class ImageFeed {
         new Watch(
             cluster, image.version(), image.stamp().leader(), !place.children().isEmpty(), relayed);
     long askedAtNanos = env.clock().nanos();
+    proofs.asking(askedAtNanos);
     if (parent == null) {
       loop.when(
           leaders.call(GROUP, ControllerCalls.WATCH, watch, WATCH_TRY, PATIENCE),
@@ -213,8 +218,8 @@ final class ImageFeed {
           _ -> loop.after(Watchers.HOLD, this::follow));
     } else {
       loop.when(
-          env.rpc().call(parent, ControllerCalls.RELAY_WATCH, watch, WATCH_TRY),
-          update -> heard(parent, update, askedAtNanos - WATCH_TRY.toNanos()),
+          watchRelay(parent, new RelayProofs.Asked(watch, askedAtNanos)),
+          answer -> heard(parent, answer.update(), ownTimeIn(answer, askedAtNanos)),
           error -> {
             boolean silent = Refusal.of(error).kind() == Refusal.Kind.TIMED_OUT;
             shunnedUntilNanos =
@@ -222,6 +227,22 @@ final class ImageFeed {
             follow();
           });
     }
+  }
+
+  private CompletableFuture<RelayProofs.Answer> watchRelay(NodeId relay, RelayProofs.Asked asked) {
+    return Releases.allows(cache.image(), Release.V0_5)
+        ? env.rpc().call(relay, RelayProofs.WATCH, asked, WATCH_TRY)
+        : env.rpc()
+            .call(relay, ControllerCalls.RELAY_WATCH, asked.watch(), WATCH_TRY)
+            .thenApply(update -> new RelayProofs.Answer(update, asked.atNanos() - WATCH_TRY.toNanos()));
+  }
+
+  /** One that gives no lease, if the relay has none yet, or one from this node's last run. */
+  private long ownTimeIn(RelayProofs.Answer answer, long askedAtNanos) {
+    Long nanos = answer.asOfNanos();
+    return nanos != null && nanos - startedAtNanos >= 0 && askedAtNanos - nanos >= 0
+        ? nanos
+        : askedAtNanos - INFORMED_FOR.toNanos();
   }
 
   /**
@@ -246,6 +267,7 @@ final class ImageFeed {
     lastWasController = from == null;
     if (cache.image().version() >= update.version()) {
       cache.heard();
+      proofs.informedAt(asOfNanos);
       if (Absence.isMarked(cache.image(), env.self())) {
         askKeepers();
       } else {
@@ -279,6 +301,11 @@ final class ImageFeed {
               requireInTouch();
               return update;
             });
+  }
+
+  private CompletableFuture<RelayProofs.Answer> passOn(NodeId child, RelayProofs.Asked asked) {
+    proofs.heard(child, asked.atNanos());
+    return passOn(child, asked.watch()).thenApply(update -> proofs.answer(child, update));
   }
 
   private void requireInTouch() {
@@ -315,8 +342,12 @@ final class ImageFeed {
    * way to the controller.
    */
   private void askAroundIfCutOff() {
-    if (cache.heardWithin(WATCH_TRY)
-        || env.clock().nanos() - startedAtNanos < WATCH_TRY.toNanos()) {
+    long now = env.clock().nanos();
+    if (cache.heardWithin(WATCH_TRY) || now - startedAtNanos < WATCH_TRY.toNanos()) {
+      // A relay that has lost the controller still answers for a while, but renews no lease.
+      if (isRelayed() && now - informedAtNanos > Watchers.IN_TOUCH.toNanos()) {
+        askKeepers();
+      }
       return;
     }
     askKeepers();
