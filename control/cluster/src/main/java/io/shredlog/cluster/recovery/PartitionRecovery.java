@@ -46,7 +46,7 @@ public final class PartitionRecovery {
    * One replica. The rest is absent or 0 if it did not answer.
    *
    * @param voters how many the group has, as far as this replica knows
-   * @param votes it is one of them
+   * @param votes it is one of them, by the best replica's log too
    * @param usable it has entries, and its log reaches its snapshot
    */
   public record ReplicaView(
@@ -58,7 +58,13 @@ public final class PartitionRecovery {
       boolean votes,
       boolean usable,
       long lastTerm,
-      long lastIndex) {}
+      long lastIndex) {
+    private ReplicaView removed() {
+      return new ReplicaView(id, node, standing, hasLeader, voters, false, usable, lastTerm, lastIndex);
+    }
+  }
+
+  private record Answer(ReplicaView view, List<NodeId> voters) {}
 
   /**
    * A group's replicas.
@@ -181,6 +187,7 @@ public final class PartitionRecovery {
   private CompletableFuture<Survey> survey(Rows rows, Placement placement) {
     GroupId group = placement.group();
     return Futures.all(placement.hosts().stream().map(node -> view(rows, node, group)).toList())
+        .thenApply(PartitionRecovery::withoutRemovedVotes)
         .thenApply(
             views ->
                 new Survey(
@@ -355,7 +362,7 @@ public final class PartitionRecovery {
         .findAny();
   }
 
-  private CompletableFuture<ReplicaView> view(Rows rows, NodeId node, GroupId group) {
+  private CompletableFuture<Answer> view(Rows rows, NodeId node, GroupId group) {
     String name = NodeInfo.nameOf(rows, node);
     return context
         .env()
@@ -365,7 +372,7 @@ public final class PartitionRecovery {
             status -> {
               boolean usable =
                   status.lastIndex() > 0 && status.lastIndex() >= status.appliedIndex();
-              return new ReplicaView(
+              var view = new ReplicaView(
                   node,
                   name,
                   status.standing(),
@@ -375,8 +382,19 @@ public final class PartitionRecovery {
                   usable,
                   status.lastTerm(),
                   status.lastIndex());
+ return new Answer(view, status.membership().voters());
             })
-        .exceptionally(_ -> new ReplicaView(node, name, null, false, 0, false, false, 0, 0));
+        .exceptionally(_ -> new Answer(new ReplicaView(node, name, null, false, 0, false, false, 0, 0), List.of()));
+  }
+
+  /** A voter is never sent its own removal. */
+  private static List<ReplicaView> withoutRemovedVotes(List<Answer> answers) {
+    List<ReplicaView> views = answers.stream().map(Answer::view).toList();
+    if (ranked(views).isEmpty()) {
+      return views;
+    }
+    List<NodeId> voters = answers.get(views.indexOf(ranked(views).getFirst())).voters;
+    return views.stream().map(view -> voters.contains(view.id) ? view : view.removed()).toList();
   }
 
   private Replica<?> hosted(GroupId group) {

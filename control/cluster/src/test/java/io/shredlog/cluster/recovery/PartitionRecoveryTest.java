@@ -88,6 +88,28 @@ class PartitionRecoveryTest {
         .allMatch(node -> replica(node, placement).status().standing() == Standing.SOUND);
   }
 
+  @Test
+  void aVoterThatHasNotHeardOfItsRemovalMakesNoMajority() {
+    Placement placement = mostlyOffTheControllers();
+    world.runFor(Duration.ofSeconds(10));
+    Replica<?> leader = replica(placement.replicas().getFirst(), placement);
+    List<NodeId> others = placement.replicas().stream().skip(1).sorted().toList();
+    NodeId removed = others.getFirst();
+    world.network().cut(placement.replicas().getFirst(), removed);
+    world.await(leader.remove(removed));
+    world.machine(others.getLast()).kill();
+    world.machine(placement.replicas().getFirst()).kill();
+    cluster.start(placement.replicas().getFirst().value());
+    world.network().heal();
+    world.runFor(Duration.ofSeconds(15));
+    Replica<?> survivor = replica(placement.replicas().getFirst(), placement);
+    assertThat(survivor.status().leader()).isNull();
+
+    recover(placement.number());
+
+    world.runUntil("the survivor leads", survivor::hasLeaderLease);
+  }
+
   private Replica<?> replica(NodeId node, Placement placement) {
     return cluster.context(node.value()).groups().find(placement.group()).orElseThrow();
   }
