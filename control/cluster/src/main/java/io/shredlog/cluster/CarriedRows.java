@@ -1,6 +1,7 @@
 package io.shredlog.cluster;
 
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What a feature keeps about a stream, as a backup carries it to a takeover. */
@@ -22,4 +23,7 @@ public interface CarriedRows {
 
   /** Takes what needs no backup from the old cluster's last metadata, in a takeover's last edit. */
   void inherit(MetadataEdit tx, Rows old);
+
+  /** The keepers' secrets that the rows name, or will once they {@link #inherit} the old ones. */
+  Set<String> secrets(Rows rows, Rows old);
 }

@@ -96,6 +96,7 @@ public final class ClusterMember {
     var keepers = new KeeperDirectory(env, settings, cache::image);
     if (setup.self().has(Role.KEEPER)) {
       keepers.heirs().answer();
+      KeepersOwner.answer(env, keepers.heirs(), cache::isCurrent);
     } else if (!settings.borrowedKeepers().isEmpty()) {
       Heirs.greetKeepers(env, settings.clusterId(), setup.self(), cache::image);
     }

@@ -31,6 +31,9 @@ public record ConsumerInfo(
   /** The entity type that every policy gives a record with no value. */
   public static final String TOMBSTONES = "no_value";
 
+  /** Below every generation, so that the consumer counts as unmoved. */
+  private static final int MOVED_BEFORE_TAKEOVER = -1;
+
   /** The form in which a consumer gets personal values. */
   public enum Reads {
     OPEN,
@@ -108,9 +111,26 @@ public record ConsumerInfo(
         name, streamId, declared, reads, types, maxStallMillis, newGeneration, habits);
   }
 
-  /** The same declaration on that stream, before any cutover. */
-  public ConsumerInfo unmovedOn(StreamInfo stream) {
-    return new ConsumerInfo(name, stream.id(), declared, reads, types, maxStallMillis, 0, habits);
+  /** Whether it has had its cutover from the stream's plaintext, if only before a takeover. */
+  public boolean hasLeftPlaintext(StreamInfo stream) {
+    return stream.policy() != null
+        && (stream.contents() == StreamInfo.Contents.SEALED
+            || Math.min(generation, stream.newestGeneration()) > stream.oldestGeneration()
+            || generation == MOVED_BEFORE_TAKEOVER);
+  }
+
+  /** The old cluster's declaration, on a restored stream that has had no cutover. */
+  public ConsumerInfo inheritedBy(StreamInfo restored, StreamInfo old) {
+    boolean goesBack = restored.contents() != StreamInfo.Contents.SEALED && hasLeftPlaintext(old);
+    return new ConsumerInfo(
+        name,
+        restored.id(),
+        declared,
+        reads,
+        types,
+        maxStallMillis,
+        goesBack ? MOVED_BEFORE_TAKEOVER : 0,
+        habits);
   }
 
   public ConsumerInfo undeclared() {

@@ -1,7 +1,4 @@
 package io.shredlog.cluster;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -15,10 +12,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** A silent node is waited for once, and never acts on an image from before a confirmed change. */
@@ -300,12 +299,19 @@ class EnforcementTest {
 
   @ParameterizedTest
   @CsvSource({"34, 2, 1", "34, 2, 1e-6", "5, 1, 1", "5, 1, 1e-6"})
-  void aRelayOrLeaderThatWasPausedGivesNoLeaseOnItsOldImage(int nodes, int leader, double clockRate) {
+  void aRelayOrLeaderThatWasPausedGivesNoLeaseOnItsOldImage(
+      int nodes, int leader, double clockRate) {
     var site = new Site(1, nodes);
     var child = new NodeId(nodes);
     var relay = new NodeId(1);
     for (int controller = 1; controller <= 3; controller++) {
-      var _ = site.cluster.context(controller).groups().find(GroupKind.CONTROLLER.group(0)).orElseThrow().transferLeadership(new NodeId(leader));
+      var _ =
+          site.cluster
+              .context(controller)
+              .groups()
+              .find(GroupKind.CONTROLLER.group(0))
+              .orElseThrow()
+              .transferLeadership(new NodeId(leader));
     }
     site.world.runFor(ofSeconds(5));
     SimMachine machine = site.cluster.machine(relay.value());
@@ -325,7 +331,8 @@ class EnforcementTest {
         .network()
         .intercept(
             (from, to, method, _) -> {
-              asked.compareAndSet(false, from.equals(child) && to.equals(relay) && method.contains(call));
+              asked.compareAndSet(
+                  false, from.equals(child) && to.equals(relay) && method.contains(call));
               return Duration.ZERO;
             });
     site.world.runUntil("it is asked again", asked::get);

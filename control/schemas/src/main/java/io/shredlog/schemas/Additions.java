@@ -91,7 +91,11 @@ final class Additions {
       fresh.put(row.name(), row);
     } else {
       StoredSchema text = row.sameAs() == null ? row : find(row.sameAs().toString());
-      requireSameIfHeld(row.name(), Objects.requireNonNull(text));
+      if (isAnotherHeld(row.name(), Objects.requireNonNull(text))) {
+        throw Refusal.conflict(
+            "This cluster has another schema as %s than the old one had. Restore into a new cluster."
+                .formatted(row.name()));
+      }
     }
   }
 
@@ -139,9 +143,13 @@ final class Additions {
         by);
   }
 
-  private void requireSameIfHeld(String name, StoredSchema row) {
+  private boolean isAnotherHeld(String name, StoredSchema row) {
     StoredSchema there = find(name);
-    if (there != null && !there.isCopyOf(row) && !meanTheSame(there, row)) {
+    return there != null && !there.isCopyOf(row) && !meanTheSame(there, row);
+  }
+
+  private void requireSameIfHeld(String name, StoredSchema row) {
+    if (isAnotherHeld(name, row)) {
       throw Refusal.conflict(
           "The cluster has another schema as %s, and a schema never changes, since events were sealed by it. Register the new one under an id that the cluster lacks."
               .formatted(name));

@@ -24,7 +24,6 @@ import java.util.function.Function;
 
 /** Serves {@link SchemaRoutes}. */
 public final class SchemaAdmin {
-  private static final int PAGE_BYTES = 1 << 20;
 
   private final NodeContext node;
   private final Metadata metadata;
@@ -53,7 +52,16 @@ public final class SchemaAdmin {
     if (schemas.size() > SchemaRoutes.MOST_IN_A_BATCH) {
       throw Refusal.invalid("A request may have up to 200 schemas. Send them in parts.");
     }
+    requireNoDrill(node);
     return add(by, rows -> schemas.forEach(rows::offer));
+  }
+
+  /** A schema never changes, so one that was tried on a drill would outlive its takeover. */
+  public static void requireNoDrill(NodeContext node) {
+    if (node.streams().restoreGuard().isDrill(node.metadata().image())) {
+      throw Refusal.conflict(
+          "This cluster is a drill, and has only its owner's schemas. Add them there and run the restore again, or take over first.");
+    }
   }
 
   /** It starts again only when one of its names has been taken, which each can be only once. */
@@ -135,18 +143,9 @@ public final class SchemaAdmin {
 
   /** A full page is the same in every backup, which can so share it. */
   private static Page page(Image image, int from) {
-    var rows = new ArrayList<StoredSchema>();
-    int bytes = 0;
-    for (StoredSchema row :
-        image.all(StoredSchema.TABLE).stream()
-            .filter(one -> one.number() >= from)
-            .sorted(Comparator.comparingInt(StoredSchema::number))
-            .toList()) {
-      if (bytes < PAGE_BYTES) {
-        rows.add(row);
-        bytes += row.bytes();
-      }
-    }
-    return new Page(rows);
+    return Page.of(image.all(StoredSchema.TABLE).stream().filter(row -> row.number() >= from))
+        .stream()
+        .findFirst()
+        .orElseGet(() -> new Page(List.of()));
   }
 }

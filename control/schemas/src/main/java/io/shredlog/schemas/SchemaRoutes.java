@@ -4,8 +4,11 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
 import io.shredlog.sealing.schema.Schema;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The admin operations on schemas. None changes or removes one. */
@@ -60,7 +63,24 @@ public final class SchemaRoutes {
   public record From(int number) {}
 
   /** Rows in the order in which they were added. There are none past the last. */
-  public record Page(List<StoredSchema> rows) {}
+  public record Page(List<StoredSchema> rows) {
+    private static final int BYTES = 1 << 20;
+
+    /** Those rows in order, a page at a time. */
+    public static List<Page> of(Stream<StoredSchema> rows) {
+      var pages = new ArrayList<Page>();
+      int bytes = BYTES;
+      for (StoredSchema row : rows.sorted(Comparator.comparingInt(StoredSchema::number)).toList()) {
+        if (bytes >= BYTES) {
+          pages.add(new Page(new ArrayList<>()));
+          bytes = 0;
+        }
+        pages.getLast().rows.add(row);
+        bytes += row.bytes();
+      }
+      return pages;
+    }
+  }
 
   public static final Route<Definition, Loaded> ADD =
       Route.action("schema/add", "Add a schema.", Grant.ADMIN, Definition.class, Loaded.class);

@@ -43,7 +43,7 @@ public final class Sealing {
   private final KeyBatch people = new KeyBatch();
   private final Map<KeyId, String> streamsByQuarantineKey = new LinkedHashMap<>();
   private final Set<String> streamsWithGuessedKeys = new LinkedHashSet<>();
-  private final Set<AnonymousKey> days = new LinkedHashSet<>();
+  private final Set<StreamDay> days = new LinkedHashSet<>();
 
   /** Null until the keys have been found for all that was scanned. */
   private @Nullable ErasureGuard ticket;
@@ -88,7 +88,7 @@ public final class Sealing {
     for (Lifetime life : rules.policy().anonymous().values()) {
       var day = new AnonymousKey(rules.epochDay(), life.inSeconds());
       if (people.indexOf(day.id().hi(), day.id().lo()) >= 0) {
-        days.add(day);
+        days.add(new StreamDay(streamId, day));
       }
     }
   }
@@ -111,7 +111,10 @@ public final class Sealing {
             ? keys.resolve(people, Keys.Need.CREATE, urgency)
             : CompletableFuture.allOf(
                     declareCopies(),
-                    Futures.all(days.stream().map(quarantines.days()::declare).toList()))
+                    Futures.all(
+                        days.stream()
+                            .map(day -> quarantines.declareDay(day.streamId, day.key))
+                            .toList()))
                 .thenComposeAsync(_ -> keys.resolve(people, Keys.Need.CREATE, urgency), workers);
     return found.thenAccept(
         guard -> {
@@ -153,4 +156,6 @@ public final class Sealing {
     days.clear();
     ticket = null;
   }
+
+  private record StreamDay(String streamId, AnonymousKey key) {}
 }

@@ -143,6 +143,46 @@ class AnonymousExpiryTest {
     assertThat(drill.cities()).containsExactly(false, true, true);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void theirPlaintextInABackupFromBeforeTheMigrationGoesOnTimeToo(int daysLater) {
+    Site owner = Site.owner(2, null).visit("", "ada");
+    owner.backUp(store);
+    owner.migrate(POLICY, Step.READERS, Step.RETIRE);
+    owner.sleep(Duration.ofSeconds(10));
+    pass(owner, daysLater);
+    assertThat(owner.cities()).containsExactly(daysLater < 4, true);
+
+    Site heir = owner.attached();
+    heir.logNodes()
+        .forEach(node -> heir.cluster.machine(node).jumpWallClock(Duration.ofDays(daysLater)));
+    heir.sleep(Duration.ofSeconds(10));
+    assertThat(heir.restore(store).cities()).containsExactly(daysLater < 4, true);
+
+    owner.loseLogNodes();
+    var own = new MemoryStore();
+    heir.restoreAndTakeOver(store).visit("").backUp(own);
+    heir.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+    assertThat(heir.cities()).containsExactly(daysLater < 4, true, true);
+    pass(heir, 2);
+    assertThat(heir.cities()).containsExactly(false, true, true);
+  }
+
+  @Test
+  void historyThatABackupSealsBeforeItsBackfillLastsNoLongerThanInTheStream() {
+    Site owner = Site.owner(2, null).visit("", "ada");
+    owner.migrate(POLICY, Step.READERS, Step.WRITERS);
+    owner.backUp(store);
+    Site drill = owner.attached().restore(store);
+    pass(owner, 1);
+    owner.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+    assertThat(drill.cities()).containsExactly(true, true);
+
+    pass(owner, 4);
+    assertThat(owner.cities()).containsExactly(false, true);
+    assertThat(drill.cities()).containsExactly(false, true);
+  }
+
   private static void pass(Site site, int days) {
     site.world.machines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(days)));
     site.sleep(Duration.ofSeconds(45));

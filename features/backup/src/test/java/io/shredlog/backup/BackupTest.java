@@ -507,4 +507,16 @@ class BackupTest {
     assertThat(drill.names()).containsExactly("ADA", "BEN");
     assertThat(drill.offsets).containsExactly(within);
   }
+
+  @Test
+  void oneWrongClockDoesNotMakeAnOldBackupTheNewest() {
+    Site site = Site.owner(1, Site.POLICY).visit("ada");
+    site.cluster.machine(1).jumpWallClock(Duration.ofDays(30));
+    String older = site.backUp(new MemoryStore()).backup().id();
+    site.cluster.machine(1).jumpWallClock(Duration.ofDays(-30));
+    site.sleep(Duration.ofSeconds(1));
+    String newer = site.backUp(new MemoryStore()).backup().id();
+
+    assertThat(site.backups()).map(BackupInfo::id).containsExactly(older, newer).isSorted();
+  }
 }

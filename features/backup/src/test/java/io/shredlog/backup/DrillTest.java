@@ -12,9 +12,12 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
+import io.shredlog.cluster.recovery.Vouching;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Nothing;
 import io.shredlog.erasureapi.CopyHandler;
+import io.shredlog.erasureapi.KeeperHandler;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.Outcome;
@@ -252,5 +255,44 @@ class DrillTest {
     owner.loseLogNodes();
     assertThat(drill.world.await(drill.restoreAndTakeOver(store).node().metadata().hearKeepers()))
         .isEmpty();
+  }
+
+  @Test
+  void itRescuesTheKeepersOnlyOnceTheirOwnerIsGone() {
+    var saved = new MemoryStore();
+    Site real = Site.owner(1, Site.POLICY).visit("ada");
+    real.backUp(saved);
+    Site tried = real.attached().restore(saved);
+    var keeper = new Vouching.Vouch(List.of("keeper-3"), false);
+    List.of(101, 102).forEach(lost -> real.cluster.machine(lost).cutPower());
+    real.sleep(Duration.ofSeconds(10));
+
+    assertThatThrownBy(() -> tried.call(KeeperHandler.RECOVER, Nothing.NOTHING))
+        .hasMessageContaining("belong to another cluster");
+    assertThatThrownBy(() -> tried.call(Vouching.VOUCH, keeper))
+        .hasMessageContaining("belong to another cluster");
+
+    real.loseLogNodes();
+    real.sleep(Duration.ofSeconds(10));
+    assertThat(tried.call(Vouching.VOUCH, new Vouching.Vouch(null, true))).hasSize(3);
+    assertThat(tried.call(Vouching.VOUCH, keeper)).allMatch(Vouching.Vouched::answered);
+    assertThat(tried.call(KeeperHandler.RECOVER, Nothing.NOTHING).lost()).hasSize(2);
+    assertThat(tried.names()).containsExactly("ADA");
+  }
+
+  @Test
+  void anHeirThatHasYetToAdoptThemIsTheirOwner() {
+    var saved = new MemoryStore();
+    Site first = Site.owner(1, Site.POLICY).visit("ada");
+    first.backUp(saved);
+    first.loseLogNodes();
+    Site heir = first.attached().restoreAndTakeOver(saved);
+    Site tried = first.attached().restore(saved);
+    List.of(101, 102).forEach(lost -> first.cluster.machine(lost).cutPower());
+    first.sleep(Duration.ofSeconds(10));
+
+    assertThatThrownBy(() -> tried.call(KeeperHandler.RECOVER, Nothing.NOTHING))
+        .hasMessageContaining("belong to another cluster");
+    assertThat(heir.call(KeeperHandler.RECOVER, Nothing.NOTHING).lost()).hasSize(2);
   }
 }

@@ -58,4 +58,39 @@ class SchemasInBackupsTest {
     assertThatThrownBy(() -> heir.call(SchemaRoutes.ADD, schema(1, "other")))
         .hasMessageContaining("another schema");
   }
+
+  @Test
+  void aDrillTakesNoneOfItsOwnAndGetsTheOwnersLaterOnes() {
+    Site owner = Site.owner(1, POLICY).visit("ada");
+    var store = new MemoryStore();
+    owner.backUp(store);
+    owner.call(SchemaRoutes.ADD, schema(1, "visit"));
+    Site heir = owner.attached().restore(store);
+
+    assertThatThrownBy(() -> heir.call(SchemaRoutes.ADD, schema(2, "tried")))
+        .hasMessageContaining("is a drill");
+    assertThat(heir.call(SchemaRoutes.LIST, NOTHING).schemas()).hasSize(1);
+
+    owner.call(SchemaRoutes.ADD, schema(2, "visit"));
+    var real = owner.call(SchemaRoutes.LIST, NOTHING);
+    owner.loseLogNodes();
+    assertThat(heir.takeOver(store, null).call(SchemaRoutes.LIST, NOTHING)).isEqualTo(real);
+    assertThat(heir.call(SchemaRoutes.ADD, schema(3, "visit")).added()).isOne();
+  }
+
+  @Test
+  void aClusterThatHasAnotherUnderTheSameIdGivesWayToANewOne() {
+    Site owner = Site.owner(1, POLICY).visit("ada");
+    var store = new MemoryStore();
+    owner.backUp(store);
+    Site tried = owner.attached();
+    tried.call(SchemaRoutes.ADD, schema(1, "tried"));
+    tried.restore(store);
+    owner.call(SchemaRoutes.ADD, schema(1, "visit"));
+
+    assertThatThrownBy(() -> tried.takeOver(store, null))
+        .hasMessageContaining("Restore into a new cluster");
+    assertThat(owner.ownsKeepers()).isTrue();
+    assertThat(owner.attached().restoreAndTakeOver(store).names()).containsExactly("ADA");
+  }
 }

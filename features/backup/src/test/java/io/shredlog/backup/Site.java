@@ -81,6 +81,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -327,6 +328,11 @@ final class Site implements AdminCalls, JobHost {
 
     @Override
     public void inherit(MetadataEdit tx, Rows old) {}
+
+    @Override
+    public Set<String> secrets(Rows rows, Rows old) {
+      return Set.of();
+    }
   }
 
   List<Integer> logNodes() {

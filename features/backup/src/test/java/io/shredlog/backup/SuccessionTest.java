@@ -2,6 +2,7 @@ package io.shredlog.backup;
 
 import static io.shredlog.env.Nothing.NOTHING;
 import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -17,6 +18,7 @@ import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Readership;
 import io.shredlog.cluster.Recipients;
+import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Table;
@@ -25,11 +27,16 @@ import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.migration.api.Step;
+import io.shredlog.schemas.FollowedRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a takeover keeps of the old cluster's last state, and of what was tried on its drill. */
 class SuccessionTest {
@@ -310,6 +317,69 @@ class SuccessionTest {
     Site second = owner.attached().restoreAndTakeOver(store);
 
     assertThat(second.offsets).contains(new OffsetRoutes.Committed("quiet", Site.STREAM, 0, 1, ""));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"CUTOVER, 1", "RETIRE, 2"})
+  void aSealedConsumerThatHadMovedWaitsForItsCutoverAgain(Step reached, int takeovers) {
+    declare("reader", ConsumerInfo.Reads.SEALED);
+    owner.backUp(store);
+    owner.migrate(Site.POLICY, Step.READERS, reached);
+    Site heir = owner;
+    for (int n = 0; n < takeovers; n++) {
+      heir.sleep(ofSeconds(5));
+      heir.loseLogNodes();
+      heir = owner.attached().restoreAndTakeOver(store);
+    }
+
+    for (int tries = 0; tries < 5; tries++) {
+      assertThat(heir.fetch(heir.leader(), 0).batches()).isEmpty();
+      heir.sleep(ofSeconds(1));
+    }
+    assertThat(heir.hasAlarm("consumer-refused")).isTrue();
+
+    heir.migrate(Site.POLICY, Step.BACKFILL, Step.CUTOVER);
+    assertThat(heir.names()).containsExactly("null");
+  }
+
+  @Test
+  void oneThatHadNotGoesOnReading() {
+    declare("reader", ConsumerInfo.Reads.SEALED);
+    owner.backUp(store);
+    owner.migrate(Site.POLICY, Step.READERS, Step.WRITERS);
+
+    assertThat(owner.attached().restoreAndTakeOver(store).names()).containsExactly("ADA");
+  }
+
+  @Test
+  void secretsThatOnlyLostMetadataNamedAreDestroyed() {
+    Site heir = drill();
+    makeSecrets(owner, "import/lost", "registry/lost", "assignments/lost/1/0");
+
+    heir.restoreAndTakeOver(store);
+
+    assertThat(secrets(heir)).noneMatch(name -> name.contains("/lost"));
+  }
+
+  @Test
+  void soAreThoseThatAnEarlierReleasesTakeoverLeft() {
+    Site heir = drill().restoreAndTakeOver(store);
+    makeSecrets(heir, "import/lost", "assignments/lost/1/0", "registry/own");
+    var followed = new FollowedRegistry("url", new SealedSettings("registry/own", "", ""));
+    heir.edit(tx -> tx.put(FollowedRegistry.TABLE, FollowedRegistry.KEY, followed));
+    heir.edit(tx -> tx.delete(new Table<>("orphans-destroyed", Boolean.class), "secrets"));
+
+    heir.sleep(ofMinutes(5));
+
+    assertThat(secrets(heir)).contains("registry/own").noneMatch(name -> name.contains("/lost"));
+  }
+
+  private static void makeSecrets(Site site, String... names) {
+    List.of(names).forEach(name -> site.world.await(Ledger.connect(site.node()).secret(name)));
+  }
+
+  private static List<String> secrets(Site site) {
+    return site.world.await(Ledger.connect(site.node()).livingSecrets(""));
   }
 
   private void makeAgain(Streams.NewStream stream) {

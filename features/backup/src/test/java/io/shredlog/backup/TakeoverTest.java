@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -316,6 +317,39 @@ class TakeoverTest {
     job.complete();
 
     assertThat(heir.names()).containsExactly("ADA");
+  }
+
+  @Test
+  void oneDamagedChunkCostsNoOtherShardItsKeys() {
+    Site old = Site.owner(50, POLICY).visit("ada");
+    old.backUp(store);
+    Site heir = old.attached().restore(store);
+    old.visit(IntStream.range(0, 30).mapToObj(n -> "p" + n).toArray(String[]::new));
+    BackupInfo newest = old.backUp(store).backup();
+    var repository = new Repository(store);
+    var tables = repository.newest().manifest().keys();
+    store.objects.remove("chunks/" + tables.getFirst().chunks().getLast().sha256());
+
+    var found = new KeySource(heir, repository, true).find(newest, _ -> {});
+    var older = repository.manifest(repository.ids().getFirst()).manifest().keys();
+
+    assertThat(new TakeoverJob(heir, heir).fence(repository, found, null))
+        .map(shard -> (long) shard.keys())
+        .containsExactly(older.getFirst().end(), tables.get(1).end(), tables.get(2).end());
+  }
+
+  @Test
+  void anHeirThatMadeNoBackupMayHandItsKeysToTheNext() {
+    Site old = Site.owner(50, POLICY).visit("ada");
+    old.backUp(store);
+    Site first = old.attached().restoreAndTakeOver(store).visit("ben", "cy");
+    Site second = old.attached().restore(store);
+    var repository = new Repository(store);
+
+    assertThat(second.restoreJob(store).check(List.of()).heirs())
+        .containsExactly(first.settings.clusterId());
+    var shards = new TakeoverJob(second, second).fence(repository, repository.newest(), first);
+    assertThat(shards.stream().mapToInt(shard -> shard.keys()).sum()).isEqualTo(3);
   }
 
   @Test

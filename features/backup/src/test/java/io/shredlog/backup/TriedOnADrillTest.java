@@ -21,6 +21,7 @@ import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.ScheduledRun;
+import io.shredlog.schemas.StoredSchema;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -67,6 +68,9 @@ class TriedOnADrillTest {
           Map.entry("migrate/pause-matching", ALL),
           Map.entry(
               "quarantine/assign", "{'stream':'visits','partition':0,'offset':0,'ids':['ben']}"),
+          Map.entry("schema/add", "{'id':1,'type':'json','schema':'{}'}"),
+          Map.entry(
+              "schema/load", "{'from':'tried','schemas':[{'id':2,'type':'json','schema':'{}'}]}"),
           Map.entry("purpose/set", "{'name':'tax','keep_for':'10d','basis':'law'}"),
           Map.entry("hold/add", "{'ids':['ada'],'ref':'TRIED'}"),
           Map.entry("hold/release", "{'ids':['ben'],'ref':'CASE-1'}"),
@@ -74,12 +78,12 @@ class TriedOnADrillTest {
           Map.entry("stream/delete", "{'name':'prices','override_holds':true}"));
 
   /**
-   * These are about machines or backups, or are the restore's own. DrillTest has the offsets, a
-   * drill's schemas stay, and it has no transactions.
+   * These are about machines or backups, or are the restore's own. DrillTest has the offsets, and a
+   * drill has no transactions.
    */
   private static final Pattern NOT_TRIED =
       Pattern.compile(
-          "(backup|cluster|copy|keeper|key-shard|node|offsets|partition|restore|schema|transaction)/.*");
+          "(backup|cluster|copy|keeper|key-shard|node|offsets|partition|restore|transaction)/.*");
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
@@ -142,6 +146,7 @@ class TriedOnADrillTest {
         rows.all(StreamRule.TABLE),
         rows.all(ConsumerInfo.TABLE),
         rows.all(PurposeNames.TABLE),
+        rows.all(StoredSchema.TABLE),
         rows.all(ScheduledRun.TABLE),
         rows.all(Migration.TABLE).stream().map(one -> List.of(one.stage(), one.orders())).toList(),
         HoldStamp.isOverridden(rows, StreamInfo.require(rows, "prices").id()),

@@ -106,7 +106,7 @@ public final class Credentials {
             });
   }
 
-  private static Set<String> secretsOf(Stream<Import> rows, Stream<ImportJob> jobs) {
+  static Set<String> secretsOf(Stream<Import> rows, Stream<ImportJob> jobs) {
     return Stream.concat(rows.map(Import::link), jobs.map(ImportJob::link))
         .flatMap(link -> Stream.ofNullable(link.credentials()))
         .map(SealedSettings::secret)

@@ -9,8 +9,10 @@ import io.shredlog.env.Codec;
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.SourceStarts;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,20 +73,33 @@ public final class SavedImports implements CarriedRows {
   /** One that was promoted only after the backup has its row already, since its log is short. */
   @Override
   public void inherit(MetadataEdit tx, Rows old) {
-    for (Import row : Import.started(old)) {
-      StreamInfo stream = tx.get(StreamInfo.TABLE, row.stream());
-      if (row.finalOffsets() != null
-          && stream != null
-          && stream.id().equals(row.streamId())
-          && tx.get(Import.TABLE, row.stream()) == null) {
-        tx.put(Import.TABLE, row.stream(), row);
-        UsedOffsets.noteImport(tx, stream);
-        MovedGroups.inherit(tx, old, row);
-        old.all(ImportJob.TABLE).stream()
-            .filter(job -> job.servers().equals(row.source().servers()))
-            .forEach(job -> job.inherit(tx, old));
-      }
+    for (Import row : inheritable(tx, old)) {
+      tx.put(Import.TABLE, row.stream(), row);
+      UsedOffsets.noteImport(tx, StreamInfo.require(tx, row.stream()));
+      MovedGroups.inherit(tx, old, row);
+      jobsOf(row, old).forEach(job -> job.inherit(tx, old));
     }
+  }
+
+  @Override
+  public Set<String> secrets(Rows rows, Rows old) {
+    List<Import> due = inheritable(rows, old);
+    return Credentials.secretsOf(
+        Stream.concat(rows.all(Import.TABLE).stream(), due.stream()),
+        Stream.concat(
+            rows.all(ImportJob.TABLE).stream(), due.stream().flatMap(row -> jobsOf(row, old))));
+  }
+
+  private static List<Import> inheritable(Rows rows, Rows old) {
+    return Import.started(old).stream()
+        .filter(row -> row.finalOffsets() != null && rows.get(Import.TABLE, row.stream()) == null)
+        .filter(row -> row.streamId() != null && StreamInfo.withId(rows, row.streamId()) != null)
+        .toList();
+  }
+
+  private static Stream<ImportJob> jobsOf(Import row, Rows old) {
+    return old.all(ImportJob.TABLE).stream()
+        .filter(job -> job.servers().equals(row.source().servers()));
   }
 
   static Import unsaved(StreamInfo stream, String source, List<Long> startOffsets) {

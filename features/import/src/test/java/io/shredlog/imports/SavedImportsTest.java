@@ -134,6 +134,17 @@ class SavedImportsTest {
   }
 
   @Test
+  void onlyTheLoginOfOneThatIsInheritedIsKept() {
+    var login = new SealedSettings("import/1", "", "");
+    Import following =
+        FOLLOWING.following(ID, new Import.Address("a:1", "orders", login), FOLLOWING.topicId());
+    Tables old = with(following.promotedAt(List.of(9L), Import.Groups.UNTOLD));
+
+    assertThat(new SavedImports().secrets(afterATakeover(old), old)).containsExactly("import/1");
+    assertThat(new SavedImports().secrets(afterATakeover(with(following)), old)).isEmpty();
+  }
+
+  @Test
   void aPromotedOneIsNotSaved() {
     Import promoted = FOLLOWING.promotedAt(List.of(9L), Import.Groups.UNTOLD);
 

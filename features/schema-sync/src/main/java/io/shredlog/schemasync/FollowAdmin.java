@@ -7,6 +7,7 @@ import io.shredlog.cluster.metadata.ControllerCalls;
 import io.shredlog.env.Refusal;
 import io.shredlog.imports.Credentials;
 import io.shredlog.schemas.FollowedRegistry;
+import io.shredlog.schemas.SchemaAdmin;
 import io.shredlog.schemasync.FollowRoutes.Follow;
 import io.shredlog.schemasync.FollowRoutes.Followed;
 import java.time.Duration;
@@ -35,6 +36,7 @@ public final class FollowAdmin {
   }
 
   private Followed follow(Follow request) {
+    SchemaAdmin.requireNoDrill(node);
     Map<String, String> settings = Objects.requireNonNullElse(request.sourceConfig(), Map.of());
     SealedSettings login =
         settings.isEmpty()

@@ -2,6 +2,7 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.KeeperDirectory;
+import io.shredlog.cluster.KeepersOwner;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
@@ -71,13 +72,18 @@ public final class KeeperHandler {
 
   public void serve() {
     node.admin().serve(STATUS, (_, _) -> status());
-    node.admin().serve(RECOVER, (_, _) -> LedgerRecovery.run(node.env(), node.leaders().keepers()));
+    node.admin().serve(RECOVER, (_, _) -> recover());
     node.admin().serve(Adoption.ADOPT, (_, _) -> Adoption.run(node, ledger));
     node.admin().serve(WRITE_OFF, this::writeOff);
     node.admin()
         .serve(
             REPLACE,
             (_, request) -> node.metadata().latest().thenCompose(image -> replace(image, request)));
+  }
+
+  private CompletableFuture<LedgerRecovery.Recovered> recover() {
+    return KeepersOwner.requireThisOrGone(node)
+        .thenCompose(_ -> LedgerRecovery.run(node.env(), node.leaders().keepers()));
   }
 
   private CompletableFuture<Status> status() {

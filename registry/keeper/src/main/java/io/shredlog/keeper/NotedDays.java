@@ -44,6 +44,11 @@ public final class NotedDays {
         || key.epochDay() > AnonymousKey.dayOf(now.getAsLong()) + 2) {
       return CompletableFuture.failedFuture(Refusal.unavailable(AgreedTime.UNKNOWN));
     }
+    return declareAnyDay(key);
+  }
+
+  /** The same, for a day that no clock has just chosen. */
+  public CompletableFuture<Void> declareAnyDay(AnonymousKey key) {
     noted.keySet().removeIf(other -> other.epochDay() < key.epochDay() - 2);
     return noted
         .compute(

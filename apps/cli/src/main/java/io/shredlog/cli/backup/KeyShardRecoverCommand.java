@@ -11,7 +11,6 @@ import io.shredlog.backup.client.AdminCalls;
 import io.shredlog.backup.client.KeyRecoveryJob;
 import io.shredlog.backup.client.KeySource;
 import io.shredlog.backup.client.Repository;
-import io.shredlog.backup.client.Repository.Stored;
 import io.shredlog.backup.objectstore.ObjectStore;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.Confirmation;
@@ -68,14 +67,14 @@ public final class KeyShardRecoverCommand extends ClusterCommand {
     }
     try (ObjectStore store = ObjectStore.at(place)) {
       var repository = new Repository(store);
-      Stored backup =
+      KeySource.Found found =
           newest == null
-              ? repository.newest()
+              ? KeySource.Found.whole(repository.newest())
               : new KeySource(admin, repository, keysFrom != null).find(newest, this::say);
-      admin.call(BackupRoutes.CHECK, backup.claim());
+      admin.call(BackupRoutes.CHECK, found.newest().claim());
       KeyRecoveryJob job = begin(admin, workshop, damage);
-      job.load(repository, backup);
-      finish(damage, job, backup.manifest().id());
+      job.load(repository, found);
+      finish(damage, job, found.newest().manifest().id());
     }
   }
 

@@ -228,20 +228,22 @@ abstract class RestoreCommand extends ClusterCommand {
     String location = here.ids().contains(newest.id()) ? here.location() : newest.destination();
     try (ObjectStore store = ObjectStore.at(Objects.requireNonNullElse(keysFrom, location))) {
       var repository = new Repository(store);
-      Stored keys = new KeySource(admin, repository, keysFrom != null).find(newest, this::say);
-      return job.fence(repository, keys, survivorsOf(keys.manifest()));
+      KeySource.Found keys =
+          new KeySource(admin, repository, keysFrom != null).find(newest, this::say);
+      return job.fence(repository, keys, survivorsOf(admin, keys.newest()));
     }
   }
 
-  private @Nullable AdminCalls survivorsOf(Manifest keys) {
+  private @Nullable AdminCalls survivorsOf(AdminCalls admin, Stored keys) {
     if (survivors == null) {
       return null;
     }
     Profile old = Profile.read(survivors);
-    if (!old.clusterId().equals(keys.outline().clusterId())) {
+    if (!old.clusterId().equals(keys.manifest().outline().clusterId())
+        && !admin.call(BackupRoutes.CHECK, keys.claim()).heirs().contains(old.clusterId())) {
       throw Refusal.invalid(
-          "%s is not the cluster that made backup %s. Correct --survivors, or leave it out."
-              .formatted(survivors, keys.id()));
+          "%s is not the cluster that made backup %s, nor one that took over. Correct --survivors, or leave it out."
+              .formatted(survivors, keys.manifest().id()));
     }
     return JobResources.adminOf(old);
   }

@@ -273,10 +273,17 @@ final class Controller {
     return machine.chronicle().image();
   }
 
-  /** A leader that has been deposed is behind too, so only one that is confirmed gives a lease, or has gone back. */
+  /**
+   * A leader that has been deposed is behind too, so only one that is confirmed gives a lease, or
+   * has gone back.
+   */
   CompletableFuture<Update> watch(NodeId from, ControllerCalls.Watch watch) {
     return Lineage.covers(image(), watch.stamp())
-        ? watchers.watch(from, watch).thenCombine(confirmations.confirm(image().sizeOf(NodeInfo.TABLE)), (update, _) -> update.unlessLarge(watch.relayed()))
+        ? watchers
+            .watch(from, watch)
+            .thenCombine(
+                confirmations.confirm(image().sizeOf(NodeInfo.TABLE)),
+                (update, _) -> update.unlessLarge(watch.relayed()))
         : replica
             .confirmLeadership()
             .thenApply(

@@ -1,6 +1,4 @@
 package io.shredlog.cluster.metadata;
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Releases;
 
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
@@ -10,6 +8,7 @@ import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.RelayTree;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.metadata.ControllerCalls.Rumour;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
 import io.shredlog.cluster.metadata.ControllerCalls.Watch;
@@ -20,6 +19,7 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.RefusalReason;
+import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -234,7 +234,8 @@ final class ImageFeed {
         ? env.rpc().call(relay, RelayProofs.WATCH, asked, WATCH_TRY)
         : env.rpc()
             .call(relay, ControllerCalls.RELAY_WATCH, asked.watch(), WATCH_TRY)
-            .thenApply(update -> new RelayProofs.Answer(update, asked.atNanos() - WATCH_TRY.toNanos()));
+            .thenApply(
+                update -> new RelayProofs.Answer(update, asked.atNanos() - WATCH_TRY.toNanos()));
   }
 
   /** One that gives no lease, if the relay has none yet, or one from this node's last run. */

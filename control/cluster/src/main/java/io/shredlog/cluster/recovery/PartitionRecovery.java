@@ -60,7 +60,8 @@ public final class PartitionRecovery {
       long lastTerm,
       long lastIndex) {
     private ReplicaView removed() {
-      return new ReplicaView(id, node, standing, hasLeader, voters, false, usable, lastTerm, lastIndex);
+      return new ReplicaView(
+          id, node, standing, hasLeader, voters, false, usable, lastTerm, lastIndex);
     }
   }
 
@@ -372,19 +373,23 @@ public final class PartitionRecovery {
             status -> {
               boolean usable =
                   status.lastIndex() > 0 && status.lastIndex() >= status.appliedIndex();
-              var view = new ReplicaView(
-                  node,
-                  name,
-                  status.standing(),
-                  status.leader() != null,
-                  status.membership().voters().size(),
-                  status.membership().voters().contains(node),
-                  usable,
-                  status.lastTerm(),
-                  status.lastIndex());
- return new Answer(view, status.membership().voters());
+              var view =
+                  new ReplicaView(
+                      node,
+                      name,
+                      status.standing(),
+                      status.leader() != null,
+                      status.membership().voters().size(),
+                      status.membership().voters().contains(node),
+                      usable,
+                      status.lastTerm(),
+                      status.lastIndex());
+              return new Answer(view, status.membership().voters());
             })
-        .exceptionally(_ -> new Answer(new ReplicaView(node, name, null, false, 0, false, false, 0, 0), List.of()));
+        .exceptionally(
+            _ ->
+                new Answer(
+                    new ReplicaView(node, name, null, false, 0, false, false, 0, 0), List.of()));
   }
 
   /** A voter is never sent its own removal. */

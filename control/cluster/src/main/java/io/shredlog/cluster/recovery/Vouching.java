@@ -1,8 +1,10 @@
 package io.shredlog.cluster.recovery;
 
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.KeepersOwner;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
@@ -46,16 +48,24 @@ public final class Vouching {
   /** Serves the route, and answers for this node's disk. */
   public static void serve(NodeContext context) {
     context.env().rpc().serve(TAKE_WORD, (_, _) -> takeWord(context));
-    context
-        .admin()
-        .serve(
-            VOUCH,
-            (_, request) ->
-                Futures.all(
-                        chosen(everyNode(context), request).stream()
-                            .map(node -> tell(context, node))
-                            .toList())
-                    .thenApply(results -> results.toArray(Vouched[]::new)));
+    context.admin().serve(VOUCH, (_, request) -> vouch(context, request));
+  }
+
+  /** A drill's operator knows only its own disks, so it vouches for a keeper only by name. */
+  private static CompletableFuture<Vouched[]> vouch(NodeContext context, Vouch request) {
+    boolean sparesKeepers =
+        request.all()
+            && KeepersOwner.isAnother(context)
+            && context.streams().restoreGuard().isDrill(context.metadata().image());
+    List<NodeInfo> nodes =
+        chosen(everyNode(context), request).stream()
+            .filter(node -> !sparesKeepers || !node.has(Role.KEEPER))
+            .toList();
+    return (nodes.stream().anyMatch(node -> node.has(Role.KEEPER))
+            ? KeepersOwner.requireThisOrGone(context)
+            : Futures.done())
+        .thenCompose(_ -> Futures.all(nodes.stream().map(node -> tell(context, node)).toList()))
+        .thenApply(results -> results.toArray(Vouched[]::new));
   }
 
   /** Borrowed keepers may have no other cluster left to speak for them. */

@@ -100,8 +100,15 @@ public final class ConsumerRouter implements Consumers {
     // The two rows may come from different images, so the consumer's can be ahead.
     int generation =
         Math.clamp(info.generation(), stream.oldestGeneration(), stream.newestGeneration());
-    boolean sealed =
-        stream.contents() == StreamInfo.Contents.SEALED || generation > stream.oldestGeneration();
+    boolean sealed = info.hasLeftPlaintext(stream);
+    if (sealed && generation == 0 && info.reads() == Reads.SEALED) {
+      var _ =
+          refuse(
+              consumer,
+              stream,
+              "reads sealed, and a takeover has brought the plaintext back. It waits until you finish the migration. See `shredlog migrate status`.");
+      return new Unnoted(new CompletableFuture<>());
+    }
     if (sealed
         && info.reads() == Reads.OPEN
         && !access.allows(consumer, Grant.OPEN, stream.name())) {

@@ -13,6 +13,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.keeper.NotedDays;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.CopyListings;
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.StreamRules;
 import java.util.List;
@@ -115,7 +116,13 @@ public final class Quarantines {
   public static StreamRules forHistory(
       Rows rows, Keys keys, String streamId, int generation, StreamRules rules) {
     KeyId destroyed = destroyedKeyOf(rows, keys, streamId, generation);
-    return destroyed == null ? rules : rules.quarantiningUnder(destroyed);
+    return forHistory(rules, destroyed, HistoryDay.of(rows, streamId, generation));
+  }
+
+  /** The same, given the stream's destroyed key and its {@link HistoryDay}. */
+  public static StreamRules forHistory(
+      StreamRules rules, @Nullable KeyId destroyed, @Nullable Long epochDay) {
+    return HistoryDay.on(epochDay, destroyed == null ? rules : rules.quarantiningUnder(destroyed));
   }
 
   /** Lists the key as a copy. Nothing may be sealed under it until this completes. */
@@ -124,9 +131,15 @@ public final class Quarantines {
     return listings.declare(id, rows -> copyOf(rows, streamId, id));
   }
 
-  /** What notes the keys of those that a policy takes as anonymous, which are no copies. */
-  public NotedDays days() {
-    return days;
+  /** Notes the key of a stream's events that its policy takes as anonymous, which is no copy. */
+  public CompletableFuture<Void> declareDay(String streamId, AnonymousKey key) {
+    HistoryDay inherited = metadata.image().get(HistoryDay.TABLE, streamId);
+    if (inherited == null || inherited.epochDay() != key.epochDay()) {
+      return days.declare(key);
+    }
+    return keys.erasedAt(key.id().hi(), key.id().lo()) == 0
+        ? days.declareAnyDay(key)
+        : Futures.done();
   }
 
   /** What lists its copies. */

@@ -18,6 +18,7 @@ import io.shredlog.partitions.StoredEvents;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.ViewPage;
+import io.shredlog.partitions.quarantine.HistoryDay;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.policy.Amendment;
 import java.util.List;
@@ -300,8 +301,12 @@ public final class PartitionReader implements PartitionEvents {
       return null;
     }
     List<AttachedPolicy> sealers = sealers(state, sealedIn, offset);
+    Long day =
+        sealedIn < newest.generation()
+            ? HistoryDay.of(host.node.metadata().image(), partition.streamId(), newest.generation())
+            : null;
     return new PageMaker.Newer(
-        partition.rules(newest),
+        HistoryDay.on(day, partition.rules(newest)),
         sealers.isEmpty() ? null : partition.rules(sealers.getFirst()),
         same || (!sealers.isEmpty() && sealers.getFirst().text().equals(newest.text())));
   }

@@ -159,10 +159,12 @@ public final class BackupRoutes {
       BackupInfo newestKeys,
       List<Integer> keyRowLimits,
       SortedMap<String, String> amendments,
-      List<List<Integer>> limitsByEpoch) {
+      List<List<Integer>> limitsByEpoch,
+      List<String> heirs) {
 
-    /** Releases before 0.3.0 give neither of the last two. */
+    /** Releases before 0.3.0 give none of the last three, and those before 0.5.0 no heirs. */
     public Standing {
+      heirs = Objects.requireNonNullElse(heirs, List.of());
       amendments = Objects.requireNonNullElseGet(amendments, TreeMap::new);
       limitsByEpoch = Objects.requireNonNullElse(limitsByEpoch, List.of(keyRowLimits));
     }

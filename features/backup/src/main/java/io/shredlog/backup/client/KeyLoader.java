@@ -13,6 +13,7 @@ import io.shredlog.keyshards.shard.ShardTable;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
@@ -26,21 +27,33 @@ final class KeyLoader {
    */
   record Target(List<Integer> shards, IntUnaryOperator size, ToIntFunction<LoadRows> add) {}
 
-  /** Loads a backup's rows into a cluster that is being restored. */
-  static void load(
-      AdminCalls admin, Repository from, Manifest manifest, Standing standing, JobHost host) {
-    List<Integer> shards = IntStream.range(0, manifest.keys().size()).boxed().toList();
-    load(
-        new Target(shards, shard -> sizeOf(admin, shard), rows -> add(admin, rows)),
-        from,
-        manifest,
-        standing,
-        host);
+  /** Loads backups' rows into a cluster that is being restored. */
+  static void load(AdminCalls admin, Repository from, KeySource.Found found, JobHost host) {
+    int count = found.newest().manifest().keys().size();
+    List<Integer> shards = IntStream.range(0, count).boxed().toList();
+    var tables = new Target(shards, shard -> sizeOf(admin, shard), rows -> add(admin, rows));
+    load(tables, admin, from, found, host);
   }
 
-  /** Loads a backup's rows, short of any whose slots a later takeover or recovery destroyed. */
   static void load(
-      Target into, Repository from, Manifest manifest, Standing standing, JobHost host) {
+      Target into, AdminCalls admin, Repository from, KeySource.Found found, JobHost host) {
+    for (Repository.Stored backup : found.backups()) {
+      Standing standing = admin.call(BackupRoutes.CHECK, backup.claim());
+      load(into, from, backup.manifest(), standing, found::isSound, host);
+    }
+  }
+
+  /**
+   * Loads a backup's rows, short of any whose slots a later takeover or recovery destroyed. A table
+   * has no gaps, so it ends at the first row that can't be read.
+   */
+  private static void load(
+      Target into,
+      Repository from,
+      Manifest manifest,
+      Standing standing,
+      Predicate<Chunk> isSound,
+      JobHost host) {
     host.stage(
         "Loading keys", into.shards.stream().map(manifest.keys()::get).mapToLong(Run::end).sum());
     host.all(
@@ -52,7 +65,7 @@ final class KeyLoader {
                       int size = into.size.applyAsInt(shard);
                       for (Chunk chunk : manifest.keys().get(shard).chunks()) {
                         long end = Math.min(chunk.to(), limit);
-                        if (end > size && end > chunk.from()) {
+                        if (end > size && chunk.from() <= size && isSound.test(chunk)) {
                           int bytes = (int) (end - chunk.from()) * ShardTable.ROW_BYTES;
                           byte[] rows = Arrays.copyOf(from.read(chunk), bytes);
                           size = into.add.applyAsInt(new LoadRows(shard, (int) chunk.from(), rows));

@@ -1,6 +1,5 @@
 package io.shredlog.backup.client;
 
-import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.KeyRecoveryRoutes;
 import io.shredlog.backup.api.KeyRecoveryRoutes.Damage;
 import io.shredlog.backup.api.KeyRecoveryRoutes.Damaged;
@@ -28,15 +27,15 @@ public final class KeyRecoveryJob {
 
   /** Adds whatever more a backup has. */
   public void load(Repository repository, Stored backup) {
+    load(repository, KeySource.Found.whole(backup));
+  }
+
+  /** The same, from whatever is sound in several. */
+  public void load(Repository repository, KeySource.Found found) {
     var tables =
         new KeyLoader.Target(
             begun.shards(), shard -> add(new LoadRows(shard, 0, new byte[0])), this::add);
-    KeyLoader.load(
-        tables,
-        repository,
-        backup.manifest(),
-        admin.call(BackupRoutes.CHECK, backup.claim()),
-        host);
+    KeyLoader.load(tables, admin, repository, found, host);
   }
 
   /** The slots that no key loaded accounts for. */

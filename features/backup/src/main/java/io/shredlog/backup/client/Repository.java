@@ -84,18 +84,10 @@ public final class Repository {
     }
   }
 
-  /** A backup, unless its manifest, keys or schemas are missing or damaged. */
-  Optional<Stored> withSoundKeys(String id) {
+  /** A backup, unless its manifest is missing or damaged. */
+  Optional<Stored> ifReadable(String id) {
     try {
-      return store
-          .get(MANIFESTS + "/" + id)
-          .map(bytes -> decode(id, bytes))
-          .filter(
-              backup ->
-                  backup.manifest().keys().stream()
-                      .flatMap(run -> run.chunks().stream())
-                      .allMatch(this::isIntact))
-          .filter(backup -> backup.manifest().schemaChunks().stream().allMatch(this::isIntact));
+      return store.get(MANIFESTS + "/" + id).map(bytes -> decode(id, bytes));
     } catch (StoredFormat.DamagedException _) {
       return Optional.empty();
     }
@@ -129,7 +121,7 @@ public final class Repository {
         .toList();
   }
 
-  private boolean isIntact(Chunk chunk) {
+  boolean isIntact(Chunk chunk) {
     return (trustsStore && store.vouchesFor(nameOf(chunk)))
         || store.get(nameOf(chunk)).map(Sha256::hex).filter(chunk.sha256()::equals).isPresent();
   }

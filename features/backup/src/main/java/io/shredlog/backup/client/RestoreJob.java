@@ -105,7 +105,7 @@ public final class RestoreJob {
   }
 
   private List<String> run(List<String> skipStreams, boolean takeover) {
-    Standing standing = check(skipStreams);
+    check(skipStreams);
     List<SavedStream> all = manifest.outline().streams();
     List<SavedStream> wanted =
         all.stream().filter(stream -> !skipStreams.contains(stream.info().name())).toList();
@@ -132,8 +132,8 @@ public final class RestoreJob {
     List<StreamInfo> here =
         all.stream().map(SavedStream::info).filter(s -> begun.streams().contains(s.id())).toList();
     if (begun.loading()) {
-      KeyLoader.load(admin, repository, manifest, standing, host);
-      SchemaChunks.load(admin, repository, manifest);
+      KeyLoader.load(admin, repository, KeySource.Found.whole(backup), host);
+      SchemaChunks.load(admin, repository, KeySource.Found.whole(backup));
       loadEvents(wanted.stream().filter(s -> !begun.loaded().contains(s.info().id())).toList());
       restoreOffsets(
           here.stream()

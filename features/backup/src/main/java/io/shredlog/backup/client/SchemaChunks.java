@@ -1,6 +1,5 @@
 package io.shredlog.backup.client;
 
-import io.shredlog.backup.api.Manifest;
 import io.shredlog.backup.api.Manifest.Chunk;
 import io.shredlog.env.Codec;
 import io.shredlog.schemas.SchemaRoutes;
@@ -31,9 +30,10 @@ final class SchemaChunks {
     }
   }
 
-  static void load(AdminCalls admin, Repository repository, Manifest manifest) {
-    for (Chunk chunk : manifest.schemaChunks()) {
-      admin.call(SchemaRoutes.RESTORE, CODEC.decode(repository.read(chunk)));
-    }
+  static void load(AdminCalls admin, Repository repository, KeySource.Found found) {
+    found.backups().stream()
+        .flatMap(backup -> backup.manifest().schemaChunks().stream().takeWhile(found::isSound))
+        .distinct()
+        .forEach(chunk -> admin.call(SchemaRoutes.RESTORE, CODEC.decode(repository.read(chunk))));
   }
 }

@@ -32,9 +32,16 @@ public final class TakeoverJob {
    */
   public List<Unaccounted> fence(
       Repository repository, Stored newest, @Nullable AdminCalls survivors) {
+    return fence(repository, KeySource.Found.whole(newest), survivors);
+  }
+
+  /** The same, with whatever is sound in several backups. */
+  public List<Unaccounted> fence(
+      Repository repository, KeySource.Found found, @Nullable AdminCalls survivors) {
+    Stored newest = found.newest();
     Standing standing = admin.call(BackupRoutes.CHECK, newest.claim());
-    KeyLoader.load(admin, repository, newest.manifest(), standing, host);
-    SchemaChunks.load(admin, repository, newest.manifest());
+    KeyLoader.load(admin, repository, found, host);
+    SchemaChunks.load(admin, repository, found);
     host.stage("Fencing the old cluster", 0);
     fenced =
         admin.call(

@@ -15,6 +15,7 @@ import io.shredlog.env.Timer;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.keyshards.Restoring;
+import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.partitions.quarantine.Quarantines;
@@ -22,6 +23,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Keeps the list of plaintext copies, which erasures wait for, true to the ledger's backups and
@@ -61,10 +63,9 @@ final class BackupCopies {
   CompletableFuture<Void> review() {
     return settle()
         .thenCompose(this::noteStreams)
-        .thenCompose(
-            catalogue ->
-                LaterAssignments.note(ledger, new StreamNotes(catalogue, node.metadata().image())))
-        .thenAccept(_ -> {});
+        .thenApply(catalogue -> new StreamNotes(catalogue, node.metadata().image()))
+        .thenCompose(notes -> LaterAssignments.note(ledger, notes).thenApply(_ -> notes))
+        .thenComposeAsync(new HistoryDays(node, ledger)::note, node.env().threads().bulk());
   }
 
   /** Brings the list into line with the ledger as it is now. */
@@ -126,12 +127,13 @@ final class BackupCopies {
         () -> {
           Image image = node.metadata().image();
           long version =
-              Math.max(
-                  Math.max(
-                      image.versionOf(StreamInfo.TABLE), image.versionOf(MisplacedValues.TABLE)),
-                  Math.max(
-                      Quarantines.versionOfAssignments(image),
-                      image.versionOf(SavedAssignment.TABLE)));
+              Stream.of(
+                      StreamInfo.TABLE,
+                      MisplacedValues.TABLE,
+                      SavedAssignment.TABLE,
+                      Migration.TABLE)
+                  .mapToLong(image::versionOf)
+                  .reduce(Quarantines.versionOfAssignments(image), Math::max);
           if (!reviewing && version != reviewedVersion && keys.leased() && !keys.readOnly()) {
             reviewing = true;
             loop.when(

@@ -35,6 +35,7 @@ public final class BackupService {
     new RecipientNotes(node, keys).start();
     new DrillWatch(node, keys, copies).start();
     new OffsetEras(node, keys, partitions).start();
+    new OrphanedSecrets(node, keys, imports).start();
     chunks.serve();
 
     AdminApi admin = node.admin();

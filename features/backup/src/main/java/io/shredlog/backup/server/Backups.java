@@ -68,12 +68,16 @@ final class Backups {
    * They are drawn apart from {@link #begin}, so that it can be repeated.
    */
   BackupRoutes.Of newId(@Nullable String after) {
-    long millis = node.env().clock().epochMillis();
+    long millis = now();
     if (after != null) {
       millis = Math.max(millis, timeOf(after).toEpochMilli() + 1);
     }
     return new BackupRoutes.Of(
         ID_TIME.format(Instant.ofEpochMilli(millis)) + node.env().entropy().hex(2));
+  }
+
+  private long now() {
+    return node.time().stamp().orElseGet(node.time()::bestGuess);
   }
 
   private static Instant timeOf(String id) {
@@ -205,7 +209,7 @@ final class Backups {
             .filter(stream -> !request.skipStreams().contains(stream.name()))
             .toList();
     List<String> names = streams.stream().map(StreamInfo::name).toList();
-    long now = node.env().clock().epochMillis();
+    long now = now();
     String id = request.backup();
     List<Held> held = streams.stream().map(notes::held).toList();
     List<BackupFact> due = streams.stream().flatMap(s -> notes.due(s, List.of()).stream()).toList();

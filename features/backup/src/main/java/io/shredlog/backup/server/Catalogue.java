@@ -212,7 +212,8 @@ final class Catalogue {
         amendedPolicies(backup),
         IntStream.rangeClosed(0, identity.epoch())
             .mapToObj(epoch -> keyRowLimits(epoch, identity))
-            .toList());
+            .toList(),
+        heirs());
   }
 
   /** By stream id, the policies that have come since a backup. */

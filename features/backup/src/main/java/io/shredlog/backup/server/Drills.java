@@ -29,6 +29,7 @@ import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.partitions.GuessedKeys;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The steps by which a new cluster becomes a drill: a read-only copy of a backup. */
@@ -118,7 +119,11 @@ final class Drills {
         .latest()
         .thenCompose(this::accountForReaders)
         .thenCompose(_ -> Catalogue.read(ledger))
-        .thenCompose(catalogue -> node.metadata().transact(tx -> open(tx, catalogue)))
+        .thenCompose(
+            catalogue ->
+                LaterSchemas.inherit(node, catalogue)
+                    .thenCompose(_ -> HistoryDays.read(ledger))
+                    .thenCompose(days -> node.metadata().transact(tx -> open(tx, catalogue, days))))
         .thenCompose(opened -> node.metadata().awaitSpread().thenApply(_ -> opened));
   }
 
@@ -128,10 +133,17 @@ final class Drills {
         : Futures.done();
   }
 
-  private RestoreRoutes.Opened open(MetadataEdit tx, Catalogue catalogue) {
+  private RestoreRoutes.Opened open(
+      MetadataEdit tx, Catalogue catalogue, Map<String, HistoryDays.Noted> days) {
     Restoring restoring = mark(tx);
     for (Held held : catalogue.require(restoring.backup()).held()) {
-      catalogue.laterPolicy(held).ifPresent(policy -> RestoredGenerations.masked(tx, policy));
+      catalogue
+          .laterPolicy(held)
+          .ifPresent(
+              policy -> {
+                RestoredGenerations.masked(tx, policy);
+                HistoryDays.inherit(tx, policy, days);
+              });
     }
     tx.put(
         Restoring.TABLE,

@@ -14,6 +14,7 @@ import io.shredlog.cluster.Table;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.streams.StreamCatalog;
 import io.shredlog.keyshards.Restoring;
+import io.shredlog.schemas.FollowedRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
@@ -49,6 +50,11 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
         dropped.add("users: " + user.name());
       }
     }
+    FollowedRegistry followed = FollowedRegistry.of(tx);
+    if (followed != null) {
+      tx.delete(FollowedRegistry.TABLE, FollowedRegistry.KEY);
+      dropped.add("schema-registry: " + followed.url());
+    }
     // Release 0.4.0 took an override on a drill, where no real hold could end it.
     tx.all(StreamInfo.TABLE).forEach(stream -> HoldStamp.forgetOverride(tx, stream.id()));
     tx.all(StreamInfo.TABLE).forEach(stream -> replaceDeclarations(tx, from.old(), stream));
@@ -74,7 +80,7 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
     }
     var standing = new TreeMap<String, ConsumerInfo>();
     for (ConsumerInfo consumer : ConsumerInfo.of(old, last)) {
-      ConsumerInfo here = consumer.unmovedOn(stream);
+      ConsumerInfo here = consumer.inheritedBy(stream, last);
       if (last.id().equals(stream.id()) || !opensMore(tx, stream, here)) {
         standing.put(here.key(), here);
       }

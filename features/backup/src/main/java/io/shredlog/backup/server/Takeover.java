@@ -11,7 +11,6 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.SavedEvent;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.cluster.placement.OldImages;
@@ -32,7 +31,6 @@ import io.shredlog.partitions.quarantine.Quarantines;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -41,7 +39,6 @@ import java.util.stream.IntStream;
 /** The steps by which a drill becomes the keepers' owner. */
 final class Takeover {
   private static final Duration SEALING_WAIT = Duration.ofSeconds(15);
-  private static final Duration SECRETS_WAIT = Duration.ofSeconds(3);
 
   private final NodeContext node;
   private final Keys keys;
@@ -51,6 +48,7 @@ final class Takeover {
   private final Drills drills;
   private final Quarantines quarantines;
   private final CarriedRows imports;
+  private final OrphanedSecrets secrets;
 
   Takeover(
       NodeContext node,
@@ -60,6 +58,7 @@ final class Takeover {
       Quarantines quarantines,
       CarriedRows imports) {
     this.imports = imports;
+    this.secrets = new OrphanedSecrets(node, keys, imports);
     this.quarantines = quarantines;
     this.node = node;
     this.keys = keys;
@@ -86,6 +85,8 @@ final class Takeover {
                           requireRealPolicies(catalogue, rows);
                           requireRealStreams(catalogue, rows);
                         }))
+        .thenCompose(_ -> Catalogue.read(ledger))
+        .thenCompose(catalogue -> LaterSchemas.inherit(node, catalogue))
         .thenCompose(_ -> ledger.notes(Ledger.WRITE_OFF_NOTES))
         .thenApply(notes -> notes.values().stream().map(PlaintextCopy.NOTE::decode).toList())
         .thenCompose(writtenOff -> listAndFence(request, writtenOff))
@@ -407,8 +408,9 @@ final class Takeover {
                                 ledger.destroySlots(
                                     slots.shard(), slots.fromSlot(), slots.toSlot()))
                         .toList()))
-        .thenCompose(_ -> inheriting(from -> from.old().all(SavedEvent.TABLE)))
-        .thenCompose(this::destroySecretsOf)
+        .thenCompose(_ -> secrets.living())
+        .thenCompose(living -> inheriting(from -> secrets.among(living, from.tx(), from.old())))
+        .thenCompose(secrets::destroy)
         .thenCompose(_ -> drills.end(identity))
         .thenCompose(_ -> LaterAssignments.all(ledger))
         .thenCompose(
@@ -417,38 +419,12 @@ final class Takeover {
                     from -> {
                       LaterAssignments.inherit(from.tx(), assigned);
                       imports.inherit(from.tx(), from.old());
+                      OrphanedSecrets.noteNoneLeft(from.tx());
                       from.tx().delete(Restoring.TABLE, Restoring.KEY);
                       return true;
                     }))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenApply(_ -> lost);
-  }
-
-  /**
-   * No row here names them, so no later migration would. A secret is gone once that is committed,
-   * and the change of the root that follows may take as long as keepers are away.
-   */
-  private CompletableFuture<?> destroySecretsOf(List<SavedEvent> inOldMetadata) {
-    Set<String> secrets =
-        inOldMetadata.stream()
-            .map(SavedEvent::secret)
-            .collect(Collectors.toCollection(TreeSet::new));
-    if (secrets.isEmpty()) {
-      return Futures.done();
-    }
-    return node.env()
-        .threads()
-        .controlLoop()
-        .within(SECRETS_WAIT, Futures.all(secrets.stream().map(ledger::destroySecret).toList()), "")
-        .handle((_, _) -> true)
-        .thenCompose(_ -> ledger.livingSecrets(""))
-        .thenAccept(
-            living -> {
-              if (living.stream().anyMatch(secrets::contains)) {
-                throw Refusal.unavailable(
-                    "The keepers have yet to destroy the old cluster's secrets. Run the takeover again.");
-              }
-            });
   }
 
   static boolean tookOver(Identity identity) {

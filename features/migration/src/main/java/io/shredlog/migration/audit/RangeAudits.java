@@ -24,6 +24,7 @@ import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.View;
+import io.shredlog.partitions.quarantine.HistoryDay;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.StreamRules;
@@ -157,8 +158,8 @@ public final class RangeAudits {
 
   private CompletableFuture<Traced> auditFor(NodeId replica, Order order) {
     StreamRules usual = partitions.rules(order.streamId, List.of(), order.policy);
-    KeyId destroyed = order.destroyedQuarantineKey;
-    StreamRules rules = destroyed == null ? usual : usual.quarantiningUnder(destroyed);
+    Long day = HistoryDay.of(node.metadata().image(), order.streamId, order.range.generation());
+    StreamRules rules = Quarantines.forHistory(usual, order.destroyedQuarantineKey, day);
     return traced(
             () ->
                 auditor.compare(

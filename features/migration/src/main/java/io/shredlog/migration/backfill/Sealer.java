@@ -21,6 +21,7 @@ import io.shredlog.migration.lending.Wanted;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
+import io.shredlog.partitions.quarantine.HistoryDay;
 import io.shredlog.partitions.quarantine.Quarantines;
 import java.nio.ByteBuffer;
 import java.util.List;
@@ -139,7 +140,8 @@ public final class Sealer {
               policy.text(),
               RangeFile.TEMPLATED,
               Quarantines.destroyedKeyOf(
-                  metadata.image(), keys, history.streamId(), policy.generation()));
+                  metadata.image(), keys, history.streamId(), policy.generation()),
+              HistoryDay.of(metadata.image(), history.streamId(), policy.generation()));
     }
 
     CompletableFuture<Outcome> sealOn(Loan loan, Wanted wanted) {

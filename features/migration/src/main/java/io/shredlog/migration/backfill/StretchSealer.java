@@ -58,7 +58,8 @@ final class StretchSealer {
       @Nullable List<String> earlierPolicies,
       String policy,
       int format,
-      @Nullable KeyId destroyedQuarantineKey) {}
+      @Nullable KeyId destroyedQuarantineKey,
+      @Nullable Long epochDay) {}
 
   /** Where the blocks go. */
   interface Sink {
@@ -162,8 +163,7 @@ final class StretchSealer {
               order.streamId(),
               Objects.requireNonNullElse(order.earlierPolicies(), List.of()),
               order.policy());
-      KeyId destroyed = order.destroyedQuarantineKey();
-      return destroyed == null ? rules : rules.quarantiningUnder(destroyed);
+      return Quarantines.forHistory(rules, order.destroyedQuarantineKey(), order.epochDay());
     }
 
     CompletableFuture<Result> start() {

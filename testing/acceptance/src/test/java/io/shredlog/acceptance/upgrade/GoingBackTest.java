@@ -50,7 +50,10 @@ class GoingBackTest {
   }
 
   private static boolean allHoldRoot(LocalCluster cluster) {
-    return cluster.shredlog().json("keeper", "status").findValuesAsString("holds_root")
+    return cluster
+        .shredlog()
+        .json("keeper", "status")
+        .findValuesAsString("holds_root")
         .equals(List.of("true", "true", "true", "true"));
   }
 }
