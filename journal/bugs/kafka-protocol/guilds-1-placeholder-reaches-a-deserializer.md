@@ -1,4 +1,4 @@
-# guilds-1: kafka-python's deserializer is handed a record that nobody sent (open)
+# guilds-1: kafka-python's deserializer is handed a record that nobody sent (partly open)
 
 **Found by** the tester of clients and connectors (a model).
 
@@ -6,6 +6,15 @@
 
 **Cause.** kafka-python 2.0 fails on an answer whose batches have no record, and delivers markers as events. So it is moved to the end by a blank record that lies before its position. It drops that record, but only after deserializing it.
 
-**Not yet tried.** Sending nothing leaves a consumer that reads up to the end waiting for ever. A value such as `null` would suit only JSON. Sending a real earlier event in place of the blank one would suit every deserializer, where the partition still has one for that consumer.
+**Fix.** The record that moves it is now a copy of an earlier event that this consumer may read: the last one sent or, under a new leader, the partition's first. Any deserializer takes that. If the partition has none, the consumer is left where it is, unless it has asked for the end on that connection.
 
-**Test.** `testing/bugs/kafka-protocol/guilds-1.py`.
+| weighed, and dropped | why |
+|---|---|
+| Always sending nothing | A program that reads up to the end would wait for ever. |
+| A value such as `0` or `null` | It suits only JSON and text, and would break deserializers of Avro that accept `None`. |
+
+**Test.** `FilteredStartTest.kafkaPythonsDeserializerIsHandedOnlyItsOwnEvents`.
+
+**Cost.** Each move sends one event again, and a new leader may search history for it. In a partition with no event for the consumer, a program that waits for `position()` to reach `highwater()` must call `end_offsets()`.
+
+**Still open.** One that asks for the end of such a partition gets the blank record. That client moves only on a batch with a record, and deserializes every record, so it must either wait for ever or be handed one that nobody sent. `testing/bugs/kafka-protocol/guilds-1.py` shows it.

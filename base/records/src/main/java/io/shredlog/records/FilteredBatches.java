@@ -31,8 +31,14 @@ public final class FilteredBatches {
    * record is blank and lies before the offset that was asked for, so every client drops it.
    */
   public static ByteBuffer placeholder(long fromOffset, long endOffset) {
-    var blank = EventBatch.of(List.of(new Event(fromOffset - 1, 0, null, null, List.of())));
-    return ByteBuffer.wrap(BatchWriter.uncompressed(blank, endOffset - 1));
+    return placeholder(fromOffset, endOffset, new Event(0, 0, null, null, List.of()));
+  }
+
+  /** The same, with an event's key and value in its record. */
+  public static ByteBuffer placeholder(long fromOffset, long endOffset, Event like) {
+    var only =
+        EventBatch.of(List.of(new Event(fromOffset - 1, 0, like.key(), like.value(), List.of())));
+    return ByteBuffer.wrap(BatchWriter.uncompressed(only, endOffset - 1));
   }
 
   /**

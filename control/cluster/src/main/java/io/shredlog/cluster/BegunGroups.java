@@ -1,50 +1,135 @@
 package io.shredlog.cluster;
 
 import io.shredlog.env.Futures;
+import io.shredlog.env.Loop;
 import io.shredlog.env.Release;
+import io.shredlog.env.RequestScope;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Collectors;
 
 /**
  * The groups to which the cluster has given a stream's end as their first position. A takeover from
- * an earlier backup lacks those positions, and must not let them begin afresh.
+ * an earlier backup lacks those positions, and must not let them begin afresh. A stream's groups
+ * are spread over many rows, so that noting one writes little.
  */
-public record BegunGroups(List<String> groups) {
-  /** By stream id. */
-  public static final Table<BegunGroups> TABLE = new Table<>("begun-groups", BegunGroups.class);
+public record BegunGroups(String key, List<String> groups) {
+  private static final Table<BegunGroups> TABLE = new Table<>("begun-groups", BegunGroups.class);
 
-  private static final int MOST_GROUPS = 100;
-  private static final int LONGEST_GROUP = 1000;
+  /** A multiple of the number of shards, so that one shard has all the groups of a row. */
+  private static final int ROWS = 192;
+
+  private static final int ROW_CHARS = 32 << 10;
+  private static final int CHARS_BESIDE_NAME = 24;
   private static final Duration WAIT = Duration.ofMillis(500);
+  private static final Duration RETRY = Duration.ofSeconds(5);
 
-  /** The latest, oldest first. */
+  /** All of a stream's. */
   public static List<String> of(Rows rows, String streamId) {
-    BegunGroups row = rows.get(TABLE, streamId);
+    return rows.withPrefix(TABLE, streamId + "/").stream()
+        .flatMap(row -> row.groups.stream())
+        .toList();
+  }
+
+  /** Those in the row where a group belongs. */
+  public static List<String> beside(Rows rows, StreamInfo stream, String group) {
+    BegunGroups row = rows.get(TABLE, keyOf(stream, group));
     return row == null ? List.of() : row.groups;
   }
 
-  /** It waits only a moment and never fails, since reads go on without the controller. */
-  public static CompletableFuture<Void> note(NodeContext node, StreamInfo stream, String group) {
-    Metadata metadata = node.metadata();
-    if (group.length() > LONGEST_GROUP
-        || of(metadata.image(), stream.id()).contains(group)
-        || !Releases.allows(metadata.image(), Release.V0_5)) {
-      return Futures.done();
-    }
-    var saved =
-        metadata
-            .update(tx -> add(tx, stream.id(), group))
-            .thenCompose(_ -> metadata.awaitSavedByKeepers());
-    return node.env().threads().sharedLoop().within(WAIT, saved, "").exceptionally(_ -> null);
+  /** Whether a group is noted, or may be. */
+  public static boolean hasRoom(Rows rows, StreamInfo stream, String group) {
+    List<String> row = beside(rows, stream, group);
+    return row.contains(group)
+        || row.stream().mapToInt(name -> CHARS_BESIDE_NAME + name.length()).sum() < ROW_CHARS;
   }
 
-  private static void add(MetadataEdit tx, String streamId, String group) {
-    List<String> before = of(tx, streamId);
-    if (!before.contains(group) && StreamInfo.withId(tx, streamId) != null) {
-      var kept = before.stream().skip(Math.max(0, before.size() + 1 - MOST_GROUPS));
-      tx.put(TABLE, streamId, new BegunGroups(Stream.concat(kept, Stream.of(group)).toList()));
+  /** Notes groups, whatever room there is. */
+  public static void add(MetadataEdit tx, StreamInfo stream, Collection<String> groups) {
+    if (StreamInfo.withId(tx, stream.id()) != null) {
+      change(tx, stream, groups, Set::addAll);
+    }
+  }
+
+  /** For a stream that is being deleted. */
+  public static void forgetAll(MetadataEdit tx, String streamId) {
+    tx.withPrefix(TABLE, streamId + "/").forEach(row -> tx.delete(TABLE, row.key));
+  }
+
+  private static void change(
+      MetadataEdit tx,
+      StreamInfo stream,
+      Collection<String> groups,
+      BiPredicate<Set<String>, List<String>> change) {
+    groups.stream()
+        .collect(Collectors.groupingBy(group -> keyOf(stream, group)))
+        .forEach(
+            (key, some) -> {
+              var row = new LinkedHashSet<>(beside(tx, stream, some.getFirst()));
+              if (change.test(row, some)) {
+                tx.put(TABLE, key, new BegunGroups(key, List.copyOf(row)));
+              }
+            });
+  }
+
+  private static String keyOf(StreamInfo stream, String group) {
+    return stream.id() + "/" + Math.abs(group.hashCode() % ROWS);
+  }
+
+  /**
+   * One node's writes. Reads go on without the controller, so they don't wait long. Thread-safe.
+   */
+  public static final class Notes {
+    private record Name(String streamId, String group) {}
+
+    private final Metadata metadata;
+    private final Loop loop;
+    private final Map<Name, CompletableFuture<Void>> unsaved = new ConcurrentHashMap<>();
+
+    public Notes(NodeContext node) {
+      metadata = node.metadata();
+      loop = node.env().threads().sharedLoop();
+    }
+
+    /** It waits only a moment and never fails, but goes on trying. */
+    public CompletableFuture<Void> note(StreamInfo stream, String group) {
+      var name = new Name(stream.id(), group);
+      Image image = metadata.image();
+      if (!beside(image, stream, group).contains(group)
+          && Releases.allows(image, Release.V0_5)
+          && unsaved.putIfAbsent(name, new CompletableFuture<>()) == null) {
+        RequestScope.apart(() -> save(stream, name));
+      }
+      CompletableFuture<Void> saving = unsaved.get(name);
+      return saving == null
+          ? Futures.done()
+          : loop.within(WAIT, saving.copy(), "").exceptionally(_ -> null);
+    }
+
+    private void save(StreamInfo stream, Name name) {
+      var saved =
+          metadata
+              .update(tx -> add(tx, stream, List.of(name.group)))
+              .thenCompose(_ -> metadata.awaitSavedByKeepers().exceptionally(_ -> null));
+      loop.when(
+          saved,
+          _ -> Objects.requireNonNull(unsaved.remove(name)).complete(null),
+          _ -> loop.after(RETRY, () -> save(stream, name)));
+    }
+
+    /** Forgets deleted groups, in the background. */
+    public void forget(StreamInfo stream, Collection<String> groups) {
+      if (!groups.isEmpty()) {
+        RequestScope.apart(() -> metadata.update(tx -> change(tx, stream, groups, Set::removeAll)));
+      }
     }
   }
 }

@@ -31,7 +31,12 @@ public record Fetch(
     /** By a transaction's marker at the last such offset, which the client also commits past. */
     MARKER,
     /** Only at the log's end, as {@link Part#unwantedFrom} says. */
-    AT_THE_END
+    AT_THE_END,
+    /**
+     * The same, for a client that deserializes the record which moves it before it drops that. So
+     * it is moved by an earlier event of its own, and told only if the partition has none.
+     */
+    BY_REPEAT
   }
 
   /**

@@ -34,6 +34,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -255,7 +256,8 @@ class SuccessionTest {
     owner.offsets.add(saved);
     Site heir = drill();
     String id = stream(owner, Site.STREAM).id();
-    owner.world.await(BegunGroups.note(owner.node(), stream(owner, Site.STREAM), "quiet"));
+    owner.world.await(
+        new BegunGroups.Notes(owner.node()).note(stream(owner, Site.STREAM), "quiet"));
     for (ConsumerInfo.Start start : ConsumerInfo.Start.values()) {
       var consumer =
           new ConsumerInfo(
@@ -296,7 +298,8 @@ class SuccessionTest {
     makeAgain(sealed);
     declare("archive", ConsumerInfo.Reads.SEALED);
     List.of("billing", "later", "mirror").forEach(name -> declare(name, ConsumerInfo.Reads.OPEN));
-    owner.world.await(BegunGroups.note(owner.node(), stream(owner, Site.STREAM), "quiet"));
+    owner.world.await(
+        new BegunGroups.Notes(owner.node()).note(stream(owner, Site.STREAM), "quiet"));
 
     heir.restoreAndTakeOver(store);
 
@@ -307,9 +310,39 @@ class SuccessionTest {
   }
 
   @Test
+  void aTakeoverKnowsEveryGroupThatBeganAtTheLatestHoweverManyDid() {
+    Site heir = drill();
+    var groups = new ArrayList<>(List.of("g".repeat(2000)));
+    IntStream.range(0, 300).forEach(n -> groups.add("screen-" + n));
+    var notes = new BegunGroups.Notes(owner.node());
+    groups.forEach(group -> owner.world.await(notes.note(stream(owner, Site.STREAM), group)));
+
+    heir.restoreAndTakeOver(store);
+
+    assertThat(heir.offsets).extracting(OffsetRoutes.Committed::group).containsAll(groups);
+  }
+
+  @Test
+  void aGroupThatBeginsWithoutTheControllerIsNotedOnceThatIsBack() {
+    var node = owner.node();
+    owner.world.network().isolate(node.self().id());
+    owner.world.await(
+        new BegunGroups.Notes(node)
+            .note(StreamInfo.require(node.metadata().image(), Site.STREAM), "quiet"));
+    owner.sleep(ofSeconds(60));
+
+    owner.world.network().heal();
+    owner.sleep(ofSeconds(30));
+
+    assertThat(BegunGroups.of(owner.rows(), stream(owner, Site.STREAM).id()))
+        .containsExactly("quiet");
+  }
+
+  @Test
   void aSecondTakeoverStillKnowsAGroupThatBeganAtTheLatest() {
     Site first = drill();
-    owner.world.await(BegunGroups.note(owner.node(), stream(owner, Site.STREAM), "quiet"));
+    owner.world.await(
+        new BegunGroups.Notes(owner.node()).note(stream(owner, Site.STREAM), "quiet"));
     owner.loseLogNodes();
     first.restoreAndTakeOver(store).sleep(ofSeconds(10));
     first.loseLogNodes();

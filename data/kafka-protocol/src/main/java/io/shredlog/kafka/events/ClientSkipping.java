@@ -25,6 +25,6 @@ final class ClientSkipping {
     }
     return peer.isLibrdkafka() || fetchVersion >= FIRST_VERSION_TO_KNOW_MARKERS
         ? Skipping.MARKER
-        : Skipping.AT_THE_END;
+        : peer.mayBeKafkaPython() ? Skipping.BY_REPEAT : Skipping.AT_THE_END;
   }
 }

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.message.FetchRequestData;
@@ -85,6 +86,9 @@ public final class FetchApi {
   private final Metadata metadata;
   private final Guard guard;
   private final ReplyMemory replies;
+
+  /** The ends that this connection has been given, if it may be kafka-python's. */
+  private final Map<PartitionId, Long> toldEnds = new ConcurrentHashMap<>();
 
   public FetchApi(
       Partitions partitions, Metadata metadata, Guard guard, ReplyMemory replies, Sources sources) {
@@ -159,7 +163,7 @@ public final class FetchApi {
                                 data,
                                 fit(
                                     answer.release().stream()
-                                        .map(part -> forClient(part, recut))
+                                        .map(part -> forClient(part, skipping, recut))
                                         .toList(),
                                     fetch),
                                 otherwise)
@@ -167,12 +171,14 @@ public final class FetchApi {
                     answer::stillValid));
   }
 
-  private Fetch.Part forClient(Fetch.Part part, Set<String> recut) {
+  private Fetch.Part forClient(Fetch.Part part, Fetch.Skipping skipping, Set<String> recut) {
     if (part.outcome() == Outcome.REFUSED) {
       guard.requireCurrent();
     }
     List<ByteBuffer> batches = part.batches();
-    if (part.outcome() == Outcome.OK && part.unwantedFrom() < part.highWatermark()) {
+    if (part.outcome() == Outcome.OK
+        && part.unwantedFrom() < part.highWatermark()
+        && takesBlank(part, skipping)) {
       batches = List.of(FilteredBatches.placeholder(part.unwantedFrom(), part.highWatermark()));
     } else if (recut.contains(part.partition().stream())) {
       batches = batches.stream().flatMap(batch -> AppendTime.split(batch).stream()).toList();
@@ -186,6 +192,12 @@ public final class FetchApi {
         part.highWatermark(),
         part.highWatermark(),
         batches);
+  }
+
+  /** A blank record may fail a deserializer, so that is risked only for one who awaits the end. */
+  private boolean takesBlank(Fetch.Part part, Fetch.Skipping skipping) {
+    return skipping != Fetch.Skipping.BY_REPEAT
+        || toldEnds.getOrDefault(part.partition(), 0L) > part.unwantedFrom();
   }
 
   private boolean mayRead(Request<FetchRequest> request) {
@@ -295,10 +307,14 @@ public final class FetchApi {
             ? partitions.earliestFor(request.consumer(), id)
             : find(request, id, asked.timestamp()))
         .thenApply(
-            found ->
-                line.setErrorCode(codeOf(found.outcome(), request.requestVersion()))
-                    .setOffset(found.offset())
-                    .setTimestamp(found.timestamp()));
+            found -> {
+              if (asked.timestamp() == Partitions.LATEST && request.peer().mayBeKafkaPython()) {
+                toldEnds.merge(id, found.offset(), Math::max);
+              }
+              return line.setErrorCode(codeOf(found.outcome(), request.requestVersion()))
+                  .setOffset(found.offset())
+                  .setTimestamp(found.timestamp());
+            });
   }
 
   /**

@@ -10,8 +10,12 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
+import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
+import org.apache.kafka.common.requests.TransactionResult;
 import org.apache.kafka.common.requests.TxnOffsetCommitRequest;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
 
@@ -21,6 +25,8 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
  * Thread-safe.
  */
 final class CommitOrder {
+  private static final short OWN_VERSION = 3;
+
   /** Notes where one group commits, until it is closed. */
   final class Watch implements AutoCloseable {
     private final String group;
@@ -75,6 +81,33 @@ final class CommitOrder {
         .commitTransactionalOffsets(
             request, TransactionalCommits.transactional(request.body().data(), allowed), NO_CACHING)
         .thenApply(TransactionalCommits::plain);
+  }
+
+  /** The same, for the cluster's own offsets. It needs no member, and no rebalance holds it up. */
+  synchronized CompletableFuture<OffsetCommitResponseData> commitRegardless(
+      OffsetCommitRequestData commit) {
+    tellWatches(commit);
+    var sent =
+        TransactionalCommits.transactional(
+            new TxnOffsetCommitRequestData()
+                .setGroupId(commit.groupId())
+                .setTransactionalId("shredlog")
+                .setProducerId(ShardLogs.OWN_PRODUCER),
+            commit);
+    var request = CommittedOffsets.ownRequest(new TxnOffsetCommitRequest(sent, OWN_VERSION));
+    var shard =
+        new TopicPartition(Topic.GROUP_METADATA_TOPIC_NAME, kafka.partitionFor(commit.groupId()));
+    return kafka
+        .commitTransactionalOffsets(request, sent, NO_CACHING)
+        .thenCombine(
+            kafka.completeTransaction(
+                shard,
+                ShardLogs.OWN_PRODUCER,
+                sent.producerEpoch(),
+                0,
+                TransactionResult.COMMIT,
+                (short) 0),
+            (reply, _) -> TransactionalCommits.plain(reply));
   }
 
   private void tellWatches(OffsetCommitRequestData commit) {

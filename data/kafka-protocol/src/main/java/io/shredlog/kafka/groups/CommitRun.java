@@ -9,10 +9,10 @@ import io.shredlog.partitions.PartitionId;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,6 @@ import org.jspecify.annotations.Nullable;
  * consumer soon makes no more until it stops. Thread-safe.
  */
 final class CommitRun {
-  static final String OPERATION = "offsets set";
 
   private static final Duration FIRST_PAUSE = Duration.ofMillis(1500);
   private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
@@ -35,8 +34,7 @@ final class CommitRun {
   }
 
   private final NodeContext node;
-  private final String user;
-  private final String group;
+  private final CommitSender sender;
   private final Map<PartitionId, Long> unrecorded = new LinkedHashMap<>();
   private long commits;
   private boolean inDoubt;
@@ -50,16 +48,9 @@ final class CommitRun {
   // Invariant: it is on the disk while any commit is under way or unrecorded.
   private AuditedCall.@Nullable StandIn standIn;
 
-  CommitRun(NodeContext node, String user, String group) {
+  CommitRun(NodeContext node, CommitSender sender) {
     this.node = node;
-    this.user = user;
-    this.group = group;
-  }
-
-  static String describe(Map<PartitionId, Long> offsets) {
-    return offsets.entrySet().stream()
-        .map(at -> at.getKey().stream() + "/" + at.getKey().index() + "@" + at.getValue())
-        .collect(Collectors.joining(" "));
+    this.sender = sender;
   }
 
   synchronized boolean recordsEachSkip() {
@@ -84,7 +75,9 @@ final class CommitRun {
     inDoubt = false;
     underWay++;
     RequestScope.regardless(
-            () -> AuditedCall.owing(node, user, OPERATION, details, Futures::done, _ -> outcome))
+            () ->
+                AuditedCall.owing(
+                    node, sender.user(), sender.operation(), details, Futures::done, _ -> outcome))
         .whenComplete((_, error) -> add(error == null ? Taken.NONE : taken, count, false));
   }
 
@@ -94,7 +87,9 @@ final class CommitRun {
       Supplier<CompletableFuture<R>> commit,
       Function<R, Taken> taken) {
     if (standIn == null) {
-      standIn = AuditedCall.standIn(node, user, OPERATION, details(offsets, "1 or more"));
+      standIn =
+          AuditedCall.standIn(
+              node, sender.user(), sender.operation(), details(offsets, "1 or more"));
       turn = standIn.kept();
     }
     underWay++;
@@ -130,7 +125,9 @@ final class CommitRun {
   }
 
   private Map<String, String> details(Map<PartitionId, Long> offsets, String count) {
-    return Map.of("group", group, "offsets", describe(offsets), "commits", count);
+    var details = new TreeMap<>(sender.details(offsets));
+    details.put("commits", count);
+    return details;
   }
 
   private synchronized void lookAfter(long nanos) {

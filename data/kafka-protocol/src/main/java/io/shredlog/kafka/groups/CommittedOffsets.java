@@ -3,6 +3,7 @@ package io.shredlog.kafka.groups;
 import static io.shredlog.env.Nothing.NOTHING;
 import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
+import io.shredlog.cluster.BegunGroups;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -104,6 +106,8 @@ public final class CommittedOffsets {
     }
   }
 
+  final BegunGroups.Notes begun;
+
   private final NodeContext node;
   private final EmbeddedCoordinator coordinator;
   private volatile Consumer<String> onSetting = _ -> {};
@@ -114,6 +118,7 @@ public final class CommittedOffsets {
   /** Starts serving {@link OffsetRoutes}. */
   public CommittedOffsets(NodeContext node, EmbeddedCoordinator coordinator) {
     this.node = node;
+    begun = new BegunGroups.Notes(node);
     this.coordinator = coordinator;
 
     node.env().rpc().serve(LIST_PAGE, (_, after) -> pageHere(after));
@@ -472,12 +477,41 @@ public final class CommittedOffsets {
     if (origin == OWN && as.equals(Committer.ADMIN)) {
       onSetting.accept(offsets.getFirst().group());
     }
-    Image image = node.metadata().image();
     var data =
-        new OffsetCommitRequestData()
-            .setGroupId(offsets.getFirst().group())
+        commitOf(offsets, origin)
             .setMemberId(as.memberId())
             .setGenerationIdOrMemberEpoch(as.epoch());
+    return coordinator
+        .commits()
+        .commit(ownRequest(new OffsetCommitRequest(data, COMMIT_VERSION)), data)
+        .thenApply(reply -> errorIn(new OffsetCommitResponse(reply)));
+  }
+
+  /** Stores one group's first positions. */
+  CompletableFuture<?> writeFirst(List<Committed> offsets) {
+    return coordinator.commits().commitRegardless(commitOf(offsets, FIRST));
+  }
+
+  /** Those of some groups in one shard that have no position in a stream. */
+  CompletableFuture<Set<String>> lackingPositions(
+      int shard, Collection<String> groups, String stream) {
+    return coordinator
+        .readShard(shard, List::copyOf)
+        .thenApplyAsync(
+            rows -> {
+              var lacking = new HashSet<>(groups);
+              decode(rows).stream()
+                  .map(Stored::committed)
+                  .filter(one -> one.stream().equals(stream))
+                  .forEach(one -> lacking.remove(one.group()));
+              return lacking;
+            },
+            node.env().threads().bulk());
+  }
+
+  private OffsetCommitRequestData commitOf(List<Committed> offsets, int origin) {
+    Image image = node.metadata().image();
+    var data = new OffsetCommitRequestData().setGroupId(offsets.getFirst().group());
     for (Committed offset : offsets) {
       StreamInfo stream = StreamInfo.require(image, offset.stream());
       if (!Topics.hasPartition(image, stream.name(), offset.partition())) {
@@ -497,10 +531,7 @@ public final class CommittedOffsets {
                   .setTopicId(Topics.idOf(stream))
                   .setPartitions(List.of(partition)));
     }
-    return coordinator
-        .commits()
-        .commit(ownRequest(new OffsetCommitRequest(data, COMMIT_VERSION)), data)
-        .thenApply(reply -> errorIn(new OffsetCommitResponse(reply)));
+    return data;
   }
 
   /** The offsets among a shard's rows, less those of streams that have been deleted. */

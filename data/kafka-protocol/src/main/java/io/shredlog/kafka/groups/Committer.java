@@ -19,7 +19,7 @@ record Committer(String memberId, int epoch) {
   }
 
   /** The group's members by its shard's rows, under either protocol. */
-  static List<Committer> allIn(String group, Collection<Row> rows) {
+  private static List<Committer> allIn(String group, Collection<Row> rows) {
     List<Committer> members = new ArrayList<>();
     for (Row row : rows) {
       var record = row.decoded();

@@ -38,14 +38,8 @@ final class GroupAudit {
   private static final Set<Errors> DOUBTS =
       Set.of(Errors.COORDINATOR_NOT_AVAILABLE, Errors.NOT_COORDINATOR, Errors.REQUEST_TIMED_OUT);
 
-  private record Sender(String user, String group) {
-    static Sender of(Request<?> request, OffsetCommitRequestData commit) {
-      return new Sender(request.consumer(), commit.groupId());
-    }
-  }
-
   private final NodeContext node;
-  private final Map<Sender, CommitRun> runs = new ConcurrentHashMap<>();
+  private final Map<CommitSender, CommitRun> runs = new ConcurrentHashMap<>();
 
   GroupAudit(NodeContext node) {
     this.node = node;
@@ -70,7 +64,7 @@ final class GroupAudit {
     if (data.generationIdOrMemberEpoch() >= 0) {
       return commit.get();
     }
-    CommitRun run = runs.get(Sender.of(request, data));
+    CommitRun run = runs.get(CommitSender.of(request, data));
     if (run == null || isJavaAdminClient(request)) {
       return recorded(request, data, commit);
     }
@@ -154,7 +148,8 @@ final class GroupAudit {
       Request<?> request,
       OffsetCommitRequestData data,
       Supplier<CompletableFuture<OffsetCommitResponseData>> commit) {
-    CommitRun run = runs.get(Sender.of(request, data));
+    var sender = CommitSender.of(request, data);
+    CommitRun run = runs.get(sender);
     if (run != null) {
       run.recordNow();
     }
@@ -162,16 +157,14 @@ final class GroupAudit {
     return AuditedCall.owing(
             node,
             request.consumer(),
-            CommitRun.OPERATION,
-            Map.of("group", data.groupId(), "offsets", CommitRun.describe(offsets)),
+            sender.operation(),
+            sender.details(offsets),
             commit,
             GroupAudit::outcomeOf)
         .thenApply(
             reply -> {
               if (outcomeOf(reply) == Outcome.DONE && runs.size() < MOST_REMEMBERED) {
-                runs.computeIfAbsent(
-                    Sender.of(request, data),
-                    sender -> new CommitRun(node, sender.user, sender.group));
+                runs.computeIfAbsent(sender, _ -> new CommitRun(node, sender));
               }
               return reply;
             });

@@ -56,8 +56,14 @@ public record GroupGate(
     if (streams.restoreGuard().hidesStreams() && request.header().apiKey() != ApiKeys.LEAVE_GROUP) {
       return CompletableFuture.completedFuture(refuse.apply(Errors.COORDINATOR_NOT_AVAILABLE));
     }
-    return coordinator
-        .ifAwake(call)
+    return answer(() -> coordinator.ifAwake(call), refuse);
+  }
+
+  /** The call may also throw, as when the shard has just lost its leader. */
+  static <T> CompletableFuture<T> answer(
+      Supplier<CompletableFuture<T>> call, Function<Errors, T> refuse) {
+    return Futures.done()
+        .thenCompose(_ -> call.get())
         .handle((reply, error) -> error == null ? reply : refuse.apply(errorFor(error)));
   }
 

@@ -20,6 +20,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
@@ -57,10 +58,17 @@ final class GroupStarts {
             .filter(one -> one.errorCode() == Errors.NONE.code() && one.committedOffset() < 0)
             .filter(one -> Topics.hasPartition(image, stream.name(), one.partitionIndex()))
             .collect(Collectors.toMap(one -> one.partitionIndex(), one -> one));
-    if (consumer == null || lacking.isEmpty()) {
+    if (consumer == null) {
       return Futures.done();
     }
     Start start = consumer.habits().start();
+    if (lacking.isEmpty()) {
+      // The node that stored its start may have stopped before it noted that.
+      boolean begun =
+          topic.partitions().stream()
+              .anyMatch(one -> one.committedLeaderEpoch() == CommittedOffsets.FIRST);
+      return begun && start == Start.LATEST ? book.begun.note(stream, group) : Futures.done();
+    }
     if (start == null && mustSay(request, consumer, image)) {
       return noteEnds(group, stream, lacking.values())
           .handle(
@@ -73,11 +81,15 @@ final class GroupStarts {
     if (start == null) {
       return Futures.done();
     }
-    return Futures.all(
-            lacking.values().stream().map(one -> first(group, stream, one, start)).toList())
-        .thenCompose(firsts -> storeIfAbsent(group, stream, firsts))
+    return (start == Start.LATEST ? makeRoomFor(group, stream) : Futures.done())
         .thenCompose(
-            _ -> start == Start.LATEST ? BegunGroups.note(node, stream, group) : Futures.done())
+            _ ->
+                Futures.all(
+                    lacking.values().stream()
+                        .map(one -> first(group, stream, one, start))
+                        .toList()))
+        .thenCompose(firsts -> storeIfAbsent(group, stream, firsts))
+        .thenCompose(_ -> start == Start.LATEST ? book.begun.note(stream, group) : Futures.done())
         .thenCompose(
             _ -> coordinator.positions(group, stream, List.copyOf(lacking.keySet()), false))
         .thenAccept(
@@ -165,16 +177,10 @@ final class GroupStarts {
     if (coordinator.isFull()) {
       throw Refusal.unavailable("There is no room for more positions.");
     }
-    return coordinator
-        .readShard(coordinator.shardOf(group), List::copyOf)
-        .thenApplyAsync(rows -> Committer.allIn(group, rows), node.env().threads().bulk())
-        .thenCompose(
-            members -> {
-              CommitOrder.Watch watch = coordinator.commits().watch(group);
-              return absent(group, stream, firsts)
-                  .thenCompose(absent -> store(watch, absent, members))
-                  .whenComplete((_, _) -> watch.close());
-            });
+    CommitOrder.Watch watch = coordinator.commits().watch(group);
+    return absent(group, stream, firsts)
+        .thenCompose(absent -> watch.exclusively(committed -> store(absent, committed)))
+        .whenComplete((_, _) -> watch.close());
   }
 
   private CompletableFuture<List<Committed>> absent(
@@ -192,27 +198,35 @@ final class GroupStarts {
                     .toList());
   }
 
-  /** Tries each member's name in turn, since the rows still list one that has just left. */
-  private CompletableFuture<Errors> store(
-      CommitOrder.Watch watch, List<Committed> firsts, List<Committer> members) {
-    Committer as = members.isEmpty() ? Committer.ADMIN : members.getFirst();
-    return watch
-        .exclusively(
-            committed -> {
-              List<Committed> due =
-                  firsts.stream()
-                      .filter(
-                          one ->
-                              !committed.contains(new PartitionId(one.stream(), one.partition())))
-                      .toList();
-              return due.isEmpty()
-                  ? CompletableFuture.completedFuture(Errors.NONE)
-                  : book.write(due, CommittedOffsets.FIRST, as);
-            })
-        .thenCompose(
-            error ->
-                error == Errors.UNKNOWN_MEMBER_ID && !members.isEmpty()
-                    ? store(watch, firsts, members.subList(1, members.size()))
-                    : CompletableFuture.completedFuture(error));
+  private CompletableFuture<?> store(List<Committed> firsts, Set<PartitionId> committed) {
+    List<Committed> due =
+        firsts.stream()
+            .filter(one -> !committed.contains(new PartitionId(one.stream(), one.partition())))
+            .toList();
+    return due.isEmpty() ? Futures.done() : book.writeFirst(due);
+  }
+
+  /** Forgets the deleted groups that share its row. A takeover would lose one that doesn't fit. */
+  private CompletableFuture<?> makeRoomFor(String group, StreamInfo stream) {
+    int shard = coordinator.shardOf(group);
+    Image image = node.metadata().image();
+    List<String> beside =
+        BegunGroups.beside(image, stream, group).stream()
+            .filter(other -> coordinator.shardOf(other) == shard && !other.equals(group))
+            .toList();
+    if (beside.isEmpty()) {
+      return Futures.done();
+    }
+    return book.lackingPositions(shard, beside, stream.name())
+        .thenAccept(
+            deleted -> {
+              book.begun.forget(stream, deleted);
+              if (!BegunGroups.hasRoom(image, stream, group)) {
+                String message =
+                    "New groups with `--start latest` wait, since too many have begun on this stream. Delete the consumer groups that are no longer used.";
+                node.alarms().raise(Alarm.of("group-waiting", message).onStream(stream.name()));
+                throw Refusal.unavailable(message);
+              }
+            });
   }
 }

@@ -29,6 +29,13 @@ import org.apache.kafka.storage.internals.log.VerificationGuard;
 
 /** Shows the shards that this node leads to Kafka's coordinator, as the logs that it expects. */
 final class ShardLogs implements PartitionWriter, CoordinatorLoader<CoordinatorRecord> {
+  /**
+   * The producer in whose name the cluster commits. Kafka's coordinator takes a transaction's
+   * offsets whatever their group is doing. These are stored as committed, and so have no end to
+   * store.
+   */
+  static final long OWN_PRODUCER = Long.MAX_VALUE;
+
   private final LogConfig config = new LogConfig(Map.of("max.message.bytes", 8 << 20));
 
   // The coordinator hears of an election some time after it. Until it has loaded the new tenure,
@@ -104,15 +111,18 @@ final class ShardLogs implements PartitionWriter, CoordinatorLoader<CoordinatorR
       TopicPartition shard, VerificationGuard guard, MemoryRecords records, short txnVersion) {
     ShardTerm tenure = require(loaded, shard);
     RecordBatch batch = records.firstBatch();
+    boolean own = batch.producerId() == OWN_PRODUCER;
     if (batch.isControlBatch()) {
-      return tenure.appendEnd(
-          EndTransactionMarker.deserialize(batch.iterator().next()).coordinatorEpoch());
+      return own
+          ? tenure.appendNothing()
+          : tenure.appendEnd(
+              EndTransactionMarker.deserialize(batch.iterator().next()).coordinatorEpoch());
     }
     List<Row> rows = new ArrayList<>();
     for (Record record : records.records()) {
       rows.add(new Row(Utils.toArray(record.key()), Utils.toNullableArray(record.value())));
     }
-    return batch.isTransactional()
+    return batch.isTransactional() && !own
         ? tenure.appendPending(new ProducerEpoch(batch.producerId(), batch.producerEpoch()), rows)
         : tenure.append(rows);
   }

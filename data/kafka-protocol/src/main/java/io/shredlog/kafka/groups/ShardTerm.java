@@ -136,6 +136,12 @@ final class ShardTerm {
         new Steps(List.of(), List.of(), List.of(Objects.requireNonNull(expected.remove(token)))));
   }
 
+  /** The same, for a record that needs no storing. */
+  synchronized long appendNothing() {
+    endOffset++;
+    return append(List.of());
+  }
+
   private synchronized long append(List<Row> rows, Steps steps) {
     if (ended) {
       throw new NotLeaderOrFollowerException("This node no longer leads the shard.");

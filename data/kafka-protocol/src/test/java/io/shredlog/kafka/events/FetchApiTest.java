@@ -24,7 +24,8 @@ class FetchApiTest {
     assertThat(skipping("librdkafka-by-another-name", 4)).isEqualTo(Skipping.MARKER);
     assertThat(skipping("my-program", 12)).isEqualTo(Skipping.MARKER);
     assertThat(skipping("", 11)).isEqualTo(Skipping.MARKER);
-    assertThat(skipping("", 4)).isEqualTo(Skipping.AT_THE_END);
+    assertThat(skipping("", 4)).isEqualTo(Skipping.BY_REPEAT);
+    assertThat(skipping("sarama", 4)).isEqualTo(Skipping.AT_THE_END);
   }
 
   private static Skipping skipping(String library, int version) {

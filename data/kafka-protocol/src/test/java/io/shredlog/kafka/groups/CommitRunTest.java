@@ -15,7 +15,8 @@ import org.junit.jupiter.api.Test;
 class CommitRunTest {
   private final SimWorld world = new SimWorld(14);
   private final SimCluster<Boolean> cluster = new SimCluster<>(world, _ -> true);
-  private final CommitRun run = new CommitRun(cluster.context(1), "app", "fraud");
+  private final CommitRun run =
+      new CommitRun(cluster.context(1), new CommitSender("app", "fraud", null));
 
   @Test
   void aSteadyConsumerIsRecordedAFewTimesAndWhereItStops() {

@@ -57,6 +57,10 @@ public final class ConsumerProgress {
   private long unbrokenFrom = Long.MAX_VALUE;
 
   private long searchedTo = -1;
+
+  /** Where the search for an event to repeat goes on. It starts at the last that was sent. */
+  private long repeatFrom;
+
   private long fetchedNanos = Long.MIN_VALUE;
 
   /** Whether its last fetch waited in vain for as many bytes as it asked for. Only for the loop. */
@@ -132,6 +136,7 @@ public final class ConsumerProgress {
     unwanted.passed(askedOffset, after);
     searchedTo = Math.max(searchedTo, after.to());
     for (PageSlice cut : cuts) {
+      repeatFrom = cut.afterLastEvent() - 1;
       for (PageSlice.Count count : cut.counts()) {
         Sent sent = lastType;
         if (sent == null || !sent.type.equals(count.type())) {
@@ -142,6 +147,14 @@ public final class ConsumerProgress {
         sent.before = Math.max(sent.before, cut.afterLastEvent());
       }
     }
+  }
+
+  synchronized long repeatFrom() {
+    return repeatFrom;
+  }
+
+  synchronized void repeatFrom(long offset) {
+    repeatFrom = offset;
   }
 
   synchronized long reach() {

@@ -26,6 +26,9 @@ record PageSlice(
     List<Count> counts,
     int generation,
     @Nullable ErasureGuard ticket) {
+  static final PageSlice NONE =
+      new PageSlice(ByteBuffer.allocate(0), Map.of(), 0, 0, List.of(), 0, null);
+
   record Count(String type, int events) {}
 
   boolean valid() {

@@ -6,10 +6,13 @@ import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.partitions.replica.Meter;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
 import io.shredlog.records.FilteredBatches;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What was gathered from one partition, and under what conditions. It never changes, so the thread
@@ -19,6 +22,8 @@ import java.util.List;
  * @param assignments and after this many changes to the assignments
  * @param vouched whether the replica held its lease at some moment of the fetch
  * @param searched every wanted event before this offset is in the cuts
+ * @param repeat for a reader that is moved by an earlier event: that event, no bytes if there is
+ *     none, or null if that isn't known
  */
 record PartitionAnswer(
     Fetch.Want want,
@@ -31,7 +36,8 @@ record PartitionAnswer(
     Outcome outcome,
     boolean vouched,
     List<PageSlice> cuts,
-    long searched) {
+    long searched,
+    @Nullable PageSlice repeat) {
 
   /**
    * A part of an answer.
@@ -64,6 +70,7 @@ record PartitionAnswer(
     List<ByteBuffer> batches = new ArrayList<>();
     long unwantedFrom = state.stableEnd();
     int valid = 0;
+    List<PageSlice> repeated = List.of();
     if (result == Outcome.OK && route.equals(routeNow) && isCurrent()) {
       long covered = want.offset();
       long afterLastEvent = want.offset();
@@ -82,7 +89,14 @@ record PartitionAnswer(
           && end > Math.max(afterLastEvent, want.offset())) {
         batches.add(FilteredBatches.marker(end - 1));
       } else if (batches.isEmpty() && end == state.stableEnd()) {
-        unwantedFrom = want.offset();
+        if (reader.skipping() != Fetch.Skipping.BY_REPEAT
+            || (repeat != null && repeat.bytes() == 0)) {
+          unwantedFrom = want.offset();
+        } else if (repeat != null && repeat.valid()) {
+          Event like = new EventBatch().read(repeat.batch().duplicate()).event(0);
+          batches.add(FilteredBatches.placeholder(want.offset(), end, like));
+          repeated = List.of(repeat);
+        }
       }
       progress.sent(
           want.offset(),
@@ -98,7 +112,7 @@ record PartitionAnswer(
             state.stableEnd(),
             unwantedFrom,
             batches);
-    return new Released(part, cuts.subList(0, valid));
+    return new Released(part, valid == 0 ? repeated : cuts.subList(0, valid));
   }
 
   /** From the newest marker on, one page serves both generations, so there the route tells. */

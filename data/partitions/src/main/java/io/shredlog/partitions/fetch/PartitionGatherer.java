@@ -9,8 +9,8 @@ import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers one partition's part of a fetch. It belongs to the loop. */
@@ -57,12 +57,18 @@ final class PartitionGatherer {
   private @Nullable CompletableFuture<OpenedPage> load;
   private long loadedFrom;
 
+  private final boolean skipsByRepeat;
+  private @Nullable PageSlice repeat;
+
+  /** While the cursor has gone back for an event to repeat, how far it had come. Otherwise -1. */
+  private long turnedAt = -1;
+
   PartitionGatherer(
       Fetch.Want want,
       PartitionPages feed,
       Consumers.View route,
       ConsumerProgress progress,
-      BooleanSupplier gone,
+      Fetch fetch,
       long nanos) {
     this.want = want;
     this.feed = feed;
@@ -71,7 +77,8 @@ final class PartitionGatherer {
     assignments = feed.partition.assignmentChanges();
     types = policies == 0 ? List.of() : route.types();
     this.progress = progress;
-    progress.connectedBy(gone, want.offset(), nanos);
+    skipsByRepeat = fetch.reader().skipping() == Fetch.Skipping.BY_REPEAT;
+    progress.connectedBy(fetch.gone(), want.offset(), nanos);
     firstOffset =
         progress.resume(feed.partition.skipDeleted(want.offset(), types), types, policies, nanos);
     next = firstOffset;
@@ -156,6 +163,7 @@ final class PartitionGatherer {
     horizon = feed.horizon(quick).at(beat);
     int limit = (int) Math.min(want.maxBytes(), (long) bytes + room);
     vouched = true;
+    turnForward();
     while (!full && !resting && next < horizon) {
       OpenedPage page = pageAtNext(state);
       if (page == null) {
@@ -169,6 +177,35 @@ final class PartitionGatherer {
       }
       next = cut.endOffset();
       full = next < page.endOffset || (bytes > 0 && bytes >= limit);
+    }
+    if (skipsByRepeat && bytes == 0 && !full && !resting && next > want.offset()) {
+      findRepeat(state);
+    }
+  }
+
+  private void findRepeat(PartitionState state) {
+    turnedAt = next;
+    next = Math.max(progress.repeatFrom(), state.startOffset());
+    while (repeat == null && next < want.offset()) {
+      OpenedPage page = pageAtNext(state);
+      if (page == null) {
+        starved = !resting;
+        resting = false;
+        return;
+      }
+      PageSlice cut = page.cut(next, types, 0, true);
+      repeat = cut.bytes() > 0 ? cut : null;
+      next = cut.bytes() > 0 ? cut.afterLastEvent() - 1 : cut.endOffset();
+      progress.repeatFrom(next);
+    }
+    repeat = Objects.requireNonNullElse(repeat, PageSlice.NONE);
+    turnForward();
+  }
+
+  private void turnForward() {
+    if (turnedAt >= 0) {
+      next = turnedAt;
+      turnedAt = -1;
     }
   }
 
@@ -244,6 +281,7 @@ final class PartitionGatherer {
 
   /** What it has gathered. */
   PartitionAnswer finish() {
+    turnForward();
     progress.owed = starved && next < dueTo;
     return new PartitionAnswer(
         want,
@@ -256,6 +294,7 @@ final class PartitionGatherer {
         outcome,
         vouched,
         List.copyOf(cuts),
-        next);
+        next,
+        repeat);
   }
 }

@@ -105,7 +105,7 @@ final class PendingFetch {
       cursors.add(
           feed != null && routes.get(want.partition().stream()) instanceof Consumers.View view
               ? new PartitionGatherer(
-                  want, feed, view, ConsumerPlaces.on(feed, places, name), fetch.gone(), now)
+                  want, feed, view, ConsumerPlaces.on(feed, places, name), fetch, now)
               : null);
     }
     enter(path.lanes.enter(fetch));

@@ -11,9 +11,12 @@ import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.partitions.LogBounds;
+import io.shredlog.raft.GroupId;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
@@ -27,6 +30,8 @@ import java.util.stream.Stream;
  * would begin afresh, and skip what was appended between the takeover and its return.
  */
 record LaterGroups(NodeContext node, String principal) {
+  private static final int PAGE_BYTES = 256 << 10;
+
   /** A group in one partition. */
   record Seat(String group, StreamInfo stream, int partition) {
     OffsetRoutes.Committed at(long offset) {
@@ -49,10 +54,7 @@ record LaterGroups(NodeContext node, String principal) {
   /** Keeps their names, for another takeover from the same backup. */
   static void inherit(MetadataEdit tx, Rows old) {
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
-      Set<String> groups = groupsOf(old, stream);
-      if (!groups.isEmpty()) {
-        tx.put(BegunGroups.TABLE, stream.id(), new BegunGroups(List.copyOf(groups)));
-      }
+      BegunGroups.add(tx, stream, groupsOf(old, stream));
     }
   }
 
@@ -75,6 +77,7 @@ record LaterGroups(NodeContext node, String principal) {
     if (seats.isEmpty()) {
       return Futures.done();
     }
+    Map<GroupId, CompletableFuture<Long>> ends = new HashMap<>();
     return node.admin()
         .call(principal, OffsetRoutes.LIST, Nothing.NOTHING)
         .thenApply(
@@ -89,21 +92,28 @@ record LaterGroups(NodeContext node, String principal) {
                         .filter(seat -> !taken.contains(seat.at(0).withdrawn()))
                         .map(
                             seat ->
-                                LogBounds.end(node, seat.stream.group(seat.partition))
+                                ends.computeIfAbsent(
+                                        seat.stream.group(seat.partition),
+                                        group -> LogBounds.end(node, group))
                                     .thenApply(seat::at))
                         .toList()))
-        .thenCompose(ends -> ends.isEmpty() ? Futures.done() : set(ends));
+        .thenCompose(this::set);
   }
 
   /**
    * Another call may have finished the takeover, and then these ends are no longer the backup's.
    */
   private CompletableFuture<Void> set(List<OffsetRoutes.Committed> ends) {
+    if (ends.isEmpty()) {
+      return Futures.done();
+    }
+    var page = OffsetRoutes.Offsets.pageOf(ends, PAGE_BYTES);
     return node.metadata()
         .latest()
         .thenAccept(Drills::requireLoaded)
-        .thenCompose(
-            _ -> node.admin().call(principal, OffsetRoutes.SET, new OffsetRoutes.Offsets(ends)))
-        .thenAccept(_ -> {});
+        .thenCompose(_ -> node.admin().call(principal, OffsetRoutes.SET, page))
+        .thenComposeAsync(
+            _ -> set(ends.subList(page.offsets().size(), ends.size())),
+            node.env().threads().bulk());
   }
 }

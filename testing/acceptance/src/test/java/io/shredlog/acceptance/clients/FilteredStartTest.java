@@ -7,10 +7,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import javax.net.SocketFactory;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -70,23 +73,81 @@ class FilteredStartTest extends SharedCluster {
     assertThat(lag.at("/consumers/0/groups")).isEmpty();
   }
 
+  /** Streams' assignor asks, for a table that is its own changelog. */
+  @Test
+  void aGroupThatIsFormingIsGivenItsStartAndKeepsItThroughARestart() throws Exception {
+    create("forming", 1, "latest");
+    append("forming", 0, Orders.refund("w", 0));
+    var partition = new TopicPartition("forming", 0);
+    var join =
+        new JoinGroupRequestData()
+            .setGroupId("forming")
+            .setProtocolType("other")
+            .setSessionTimeoutMs(600_000)
+            .setRebalanceTimeoutMs(600_000);
+    join.protocols().add(new JoinGroupRequestData.JoinGroupRequestProtocol().setName("any"));
+    var answers = new ArrayList<Errors>();
+    for (int node = 0; node < 3; node++) {
+      try (var wire = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), node, "forming")) {
+        answers.addAll(wire.call(join, 3).orElseThrow().errorCounts().keySet());
+      }
+    }
+    assertThat(answers).contains(Errors.NONE);
+
+    try (var consumer = Account.on(cluster, "forming").consumer()) {
+      assertThat(consumer.committed(Set.of(partition)).get(partition).offset()).isOne();
+      append("forming", 0, Orders.refund("w", 1));
+      cluster.nodes().subList(0, 3).forEach(node -> node.kill());
+      cluster.restart();
+      assertThat(consumer.committed(Set.of(partition)).get(partition).offset()).isOne();
+    }
+  }
+
+  @Test
+  void kafkaPythonsDeserializerIsHandedOnlyItsOwnEvents() {
+    var policy = Orders.policyIn(cluster.scratch());
+    for (String stream : List.of("some", "none")) {
+      cluster.shredlog().run("stream", "create", stream, "--partitions", 1, "--policy", policy);
+      declare("python", stream, "earliest");
+    }
+    append("some", 0, Orders.refund("w", 0));
+    List.of("some", "some", "none", "none")
+        .forEach(stream -> append(stream, 0, Orders.order("w", 1, "ada")));
+    String script = Program.CLIENTS.resolve("strict_deserializer.py").toString();
+
+    programs.add(
+        new Program(
+            cluster.scratch(),
+            List.of("/usr/bin/python3", script, "some=3", "none=0", "none=end"),
+            Account.on(cluster, "python").environment(),
+            List.of()));
+
+    assertThat(programs.getLast().succeed().lines()).containsExactly("some refund");
+  }
+
   /** Makes a stream, and a consumer of its refunds, that both have this name. */
   private static void create(String name, int partitions, String start) {
     var policy = Orders.policyIn(cluster.scratch());
     var shredlog = cluster.shredlog();
     shredlog.run("stream", "create", name, "--partitions", partitions, "--policy", policy);
-    shredlog.run(
-        "consumer",
-        "set",
-        name,
-        "--stream",
-        name,
-        "--reads",
-        "open",
-        "--types",
-        "refund",
-        "--start",
-        start);
+    declare(name, name, start);
+  }
+
+  private static void declare(String consumer, String stream, String start) {
+    cluster
+        .shredlog()
+        .run(
+            "consumer",
+            "set",
+            consumer,
+            "--stream",
+            stream,
+            "--reads",
+            "open",
+            "--types",
+            "refund",
+            "--start",
+            start);
   }
 
   private static void append(String stream, int partition, String event) {

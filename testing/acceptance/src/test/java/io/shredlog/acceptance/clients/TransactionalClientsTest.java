@@ -10,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -17,7 +18,10 @@ import org.apache.kafka.clients.admin.TransactionState;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InvalidProducerEpochException;
 import org.apache.kafka.common.errors.ProducerFencedException;
+import org.apache.kafka.common.message.ApiVersionsRequestData;
+import org.apache.kafka.common.message.EndTxnRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestPartition;
 import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommitRequestTopic;
@@ -128,6 +132,92 @@ class TransactionalClientsTest extends SharedCluster {
       assertThat(cluster.shredlog().json("transaction", "list").toString()).contains("\"late\"");
       cluster.shredlog().run("transaction", "abort", "late", "--yes");
       assertThat(consumer.committed(Set.of(late)).get(late).offset()).isEqualTo(4);
+    }
+  }
+
+  @Test
+  void theAuditTrailDoesNotSayThatAbortedOffsetsWereSet() throws Exception {
+    Account account = withTopics("undone", "undone");
+    try (var consumer = account.consumer();
+        var producer = account.producer("transactional.id=undoer")) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(
+          Map.of(new TopicPartition("undone", 0), new OffsetAndMetadata(7)),
+          consumer.groupMetadata());
+      producer.abortTransaction();
+    }
+
+    Supplier<List<String>> records =
+        () ->
+            cluster
+                .shredlog()
+                .run("audit", "list")
+                .out()
+                .lines()
+                .filter(line -> line.contains("undone/0@7"))
+                .toList();
+    Program.await(() -> !records.get().isEmpty(), () -> "its record");
+    assertThat(records.get())
+        .allSatisfy(line -> assertThat(line).contains("offsets send", "undoer"));
+  }
+
+  @Test
+  void javaGoesOnAfterItsTransactionWasAbortedForIt() throws Exception {
+    Account account = withTopics("slow", "slow");
+    try (var producer =
+            account.producer("transactional.id=slow", "transaction.timeout.ms=3600000");
+        var consumer = account.consumer()) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("slow", 0, null, "first")).get();
+      // This takes the path of a timeout.
+      cluster.shredlog().run("transaction", "abort", "slow", "--yes");
+      assertThatThrownBy(producer.send(new ProducerRecord<>("slow", 0, null, "second"))::get)
+          .hasCauseInstanceOf(InvalidProducerEpochException.class);
+      producer.abortTransaction();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("slow", 0, null, "committed"));
+      producer.commitTransaction();
+
+      consumer.assign(List.of(new TopicPartition("slow", 0)));
+      assertThat(Polls.values(consumer, 1)).containsExactly("committed");
+    }
+  }
+
+  /** It aborts a transaction whose adds got no answer, and takes a refusal of that for fatal. */
+  @Test
+  void librdkafkasAbortOfATransactionThatNeverBeganSucceedsAndUndoesNoCommit() throws Exception {
+    Account account = withTopics("unbegun", "unbegun");
+    try (var admin = account.admin();
+        var producer = account.producer("transactional.id=unbegun")) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.send(new ProducerRecord<>("unbegun", 0, null, "committed"));
+      producer.commitTransaction();
+      var holder = admin.describeTransactions(List.of("unbegun")).description("unbegun").get();
+      try (var wire =
+          new Wire(
+              SocketFactory.getDefault(),
+              cluster.bootstrap(),
+              holder.coordinatorId() - 1,
+              "unbegun")) {
+        wire.call(
+            new ApiVersionsRequestData()
+                .setClientSoftwareName("librdkafka")
+                .setClientSoftwareVersion("2.0.2"),
+            3);
+        var abort =
+            new EndTxnRequestData()
+                .setTransactionalId("unbegun")
+                .setProducerId(holder.producerId())
+                .setProducerEpoch((short) holder.producerEpoch());
+
+        assertThat(wire.call(abort, 1).orElseThrow().errorCounts()).containsOnlyKeys(Errors.NONE);
+      }
+      assertThat(
+              admin.describeTransactions(List.of("unbegun")).description("unbegun").get().state())
+          .isIn(TransactionState.PREPARE_COMMIT, TransactionState.COMPLETE_COMMIT);
     }
   }
 
