@@ -1,4 +1,6 @@
 package io.shredlog.cluster;
+import io.shredlog.raft.Standing;
+import io.shredlog.raft.GroupId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -42,6 +44,24 @@ class FewNodesTest {
                             .membership()
                             .voters())
                     .hasSize(3));
+  }
+
+  @Test
+  void itsFirstNodeThenMendsADamagedGroupFromTheOthers() {
+    var cluster =
+        new SimCluster<>(world, ClusterSettings.local("sim", 1, 4, 9092, false), Tallies::new);
+    var wanted = new NewStream("s", 1, Contents.PLAINTEXT, null, 0, 0);
+    GroupId group = world.await(cluster.context(1).streams().create(wanted)).group(0);
+    List.of(2, 3).forEach(id -> cluster.add(call(cluster, NodeRoutes.ADD, node(id))));
+    world.runFor(Duration.ofSeconds(60));
+
+    cluster.machine(1).kill();
+    cluster.machine(1).disk().overwrite(group.folder() + "/members", new byte[] {1});
+    cluster.start(1);
+    world.runFor(Duration.ofSeconds(20));
+
+    assertThat(cluster.context(1).groups().find(group).orElseThrow().status().standing())
+        .isEqualTo(Standing.SOUND);
   }
 
   @Test

@@ -1,4 +1,11 @@
 package io.shredlog.backup;
+import io.shredlog.backup.client.TakeoverJob;
+import io.shredlog.backup.client.Repository;
+import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.access.Quota;
+import org.junit.jupiter.params.provider.MethodSource;
+import java.util.stream.LongStream;
+import java.util.Random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,95 +38,57 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever is tried on a drill, its takeover ends as that of an untouched one does. */
 class TriedOnADrillTest {
-  private static final String VISITS = "{'stream':'visits'}";
-  private static final String ALL = "{'match':['*']}";
-  private static final String WITH_POLICY = "{'stream':'prices','policy':POLICY}";
-
-  /** A request for each changing route, in the order in which they are tried. */
-  private static final List<Map.Entry<String, String>> TRIALS =
-      List.of(
-          Map.entry("stream/rule/add", "{'pattern':'cdc.public.*','contents':'no-personal-data'}"),
-          Map.entry("stream/rule/remove", "{'pattern':'cdc.*'}"),
-          Map.entry(
-              "stream/create", "{'name':'tried','partitions':1,'contents':'no-personal-data'}"),
-          Map.entry("stream/alter", "{'name':'prices','override_holds':true}"),
-          Map.entry("stream/alter", "{'name':'prices','partitions':3,'retention_millis':1}"),
-          Map.entry("stream/classify", "{'name':'prices','contents':'no-personal-data'}"),
-          Map.entry("stream/compact", VISITS),
-          Map.entry("stream/trim", "{'stream':'visits','partition':0,'offset':1}"),
-          Map.entry("consumer/set", "{'name':'archive','stream':'visits','reads':'open'}"),
-          Map.entry(
-              "consumer/apply",
-              "{'consumers':[{'name':'tried','stream':'visits','reads':'open'}]}"),
-          Map.entry("consumer/remove", "{'name':'reader','stream':'visits'}"),
-          Map.entry("consumer/purged", "{'name':'reader'}"),
-          Map.entry("migrate/readers", WITH_POLICY),
-          Map.entry("restore/mask", WITH_POLICY),
-          Map.entry("policy/apply", "{'stream':'visits','policy':POLICY}"),
-          Map.entry("migrate/writers", VISITS),
-          Map.entry("migrate/backfill", VISITS),
-          Map.entry("migrate/cutover", "{'stream':'visits','all':true}"),
-          Map.entry("migrate/retire", VISITS),
-          Map.entry("migrate/rollback", VISITS),
-          Map.entry("migrate/run-matching", "{'match':['prices'],'policies':{'prices':POLICY}}"),
-          Map.entry("migrate/resume", VISITS),
-          Map.entry("migrate/resume-matching", ALL),
-          Map.entry("migrate/pause", VISITS),
-          Map.entry("migrate/pause-matching", ALL),
-          Map.entry(
-              "quarantine/assign", "{'stream':'visits','partition':0,'offset':0,'ids':['ben']}"),
-          Map.entry("schema/add", "{'id':1,'type':'json','schema':'{}'}"),
-          Map.entry(
-              "schema/load", "{'from':'tried','schemas':[{'id':2,'type':'json','schema':'{}'}]}"),
-          Map.entry("purpose/set", "{'name':'tax','keep_for':'10d','basis':'law'}"),
-          Map.entry("hold/add", "{'ids':['ada'],'ref':'TRIED'}"),
-          Map.entry("hold/release", "{'ids':['ben'],'ref':'CASE-1'}"),
-          Map.entry("erase", "{'ids':['ada']}"),
-          Map.entry("stream/delete", "{'name':'prices','override_holds':true}"));
-
-  /**
-   * These are about machines or backups, or are the restore's own. DrillTest has the offsets, and a
-   * drill has no transactions.
-   */
-  private static final Pattern NOT_TRIED =
-      Pattern.compile(
-          "(backup|cluster|copy|keeper|key-shard|node|offsets|partition|restore|transaction)/.*");
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void noChangingRouteLeavesATrace(boolean hasLaterPolicy) {
-    assertThat(afterTakeover(hasLaterPolicy, TriedOnADrillTest::tryEverything))
+    assertThat(afterTakeover(hasLaterPolicy, Trials::tryEverything))
         .isEqualTo(afterTakeover(hasLaterPolicy, _ -> {}));
   }
 
-  private static void tryEverything(Site drill) {
-    AdminApi admin = drill.node().admin();
-    assertThat(
-            admin.routes().stream()
-                .filter(Route::changes)
-                .map(Route::path)
-                .filter(NOT_TRIED.asMatchPredicate().negate()))
-        .as("each changing route has a trial")
-        .isSubsetOf(TRIALS.stream().map(Map.Entry::getKey).toList());
-    TRIALS.forEach(trial -> attempt(drill, admin.find(trial.getKey()), trial.getValue()));
+  static LongStream seeds() {
+    return LongStream.rangeClosed(1, Long.getLong("walk.seeds", 6));
   }
 
-  private static <Q> void attempt(Site drill, Route<Q, ?> route, String json) {
-    String policy =
-        ApiMappers.JSON.writeValueAsString(Site.POLICY + "  ping: {clear: [key, $.type]}\n");
-    Q request =
-        ApiMappers.JSON.readValue(
-            json.replace('\'', '"').replace("POLICY", policy), route.request());
-    try {
-      drill.call(route, request);
-    } catch (Refusal _) {
-      // A refusal is one way to leave no trace.
-    }
-  }
-
-  private static List<Object> afterTakeover(boolean hasLaterPolicy, Consumer<Site> onDrill) {
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void theOwnersChangesStandAndSoDoThoseBetweenTwoRunsOfTheTakeover(long seed) {
+    var random = new Random(seed);
     var store = new MemoryStore();
-    Site owner = Site.owner(1, hasLaterPolicy ? null : Site.POLICY).visit("ada", "ben");
+    Site owner = Trials.withUsers(owner(seed, Site.POLICY));
+    owner.backUp(store);
+    Site heir = Trials.withUsers(owner.attached()).restore(store);
+    Trials.trySome(heir, random);
+    Trials.trySome(owner, random);
+    List<String> streams = owner.rows().all(StreamInfo.TABLE).stream().map(StreamInfo::name).filter(name -> !name.equals("tried")).toList();
+    List<Object> before = lasting(owner, streams);
+    owner.loseLogNodes();
+
+    var repository = new Repository(store);
+    heir.restoreJob(store).runForTakeover(List.of());
+    new TakeoverJob(heir, heir).fence(repository, repository.newest(), null);
+    assertThat(lasting(heir, streams)).isEqualTo(before);
+
+    Trials.trySome(heir, random);
+    List<Object> between = lasting(heir, streams);
+    assertThat(lasting(heir.restoreAndTakeOver(store), streams)).isEqualTo(between);
+  }
+
+  private static List<Object> lasting(Site site, List<String> streams) {
+    Rows rows = site.rows();
+    List<StreamInfo> saved = streams.stream().map(name -> StreamInfo.require(rows, name)).toList();
+    var people = new ErasureRoutes.Ids(List.of("ada", "ben"));
+    return List.of(
+        rows.all(StreamRule.TABLE),
+        rows.all(Quota.TABLE),
+        rows.all(PurposeNames.TABLE),
+        rows.all(StoredSchema.TABLE).stream().map(StoredSchema::name).toList(),
+        saved.stream().map(StreamInfo::policy).toList(),
+        saved.stream().flatMap(stream -> ConsumerInfo.of(rows, stream).stream()).map(consumer -> consumer.movedTo(0)).toList(),
+        site.call(ErasureRoutes.SHOW, people).people().stream().map(one -> one.held()).toList());
+  }
+
+  private static Site owner(long seed, String policy) {
+    Site owner = Site.owner(seed, policy).visit("ada", "ben");
     owner.call(
         StreamRoutes.CREATE,
         new Streams.NewStream("prices", 1, StreamInfo.Contents.PLAINTEXT, null, 0, 0));
@@ -132,11 +101,17 @@ class TriedOnADrillTest {
         new ConsumerRoutes.Declaration(
             "archive", Site.STREAM, ConsumerInfo.Reads.SEALED, null, null));
     owner.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("ben"), "CASE-1"));
+    return owner;
+  }
+
+  private static List<Object> afterTakeover(boolean hasLaterPolicy, Consumer<Site> onDrill) {
+    var store = new MemoryStore();
+    Site owner = owner(1, hasLaterPolicy ? null : Site.POLICY);
     owner.backUp(store);
     if (hasLaterPolicy) {
       owner.migrate(Site.POLICY, Step.READERS, Step.READERS);
     }
-    Site heir = owner.attached().restore(store);
+    Site heir = Trials.withUsers(owner.attached()).restore(store);
     onDrill.accept(heir);
     owner.loseLogNodes();
 
@@ -146,6 +121,8 @@ class TriedOnADrillTest {
         rows.all(StreamRule.TABLE),
         rows.all(ConsumerInfo.TABLE),
         rows.all(PurposeNames.TABLE),
+ rows.all(Quota.TABLE),
+ rows.all(User.TABLE).stream().map(User::name).toList(),
         rows.all(StoredSchema.TABLE),
         rows.all(ScheduledRun.TABLE),
         rows.all(Migration.TABLE).stream().map(one -> List.of(one.stage(), one.orders())).toList(),

@@ -1,4 +1,6 @@
 package io.shredlog.backup;
+import io.shredlog.cluster.admin.ApiMappers;
+import io.shredlog.partitions.holds.EventDeletion;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -184,6 +186,23 @@ class WholeTransactionsTest {
                 .state()
                 .stableEnd())
         .isEqualTo(1);
+  }
+
+  @Test
+  void aTrimPastABackupsMomentLeavesNothingThatWasTrimmedOrCameLater() {
+    Site owner = Site.owner(14, null);
+    Writer writer = new Writer(owner).visit("ada").end(true);
+
+    owner.backUp(
+        store,
+        BackupRoutes.EVENTS,
+        () -> {
+          writer.visit("bea").end(true).visit("cy").end(true);
+          owner.call(EventDeletion.TRIM, ApiMappers.JSON.readValue("{\"stream\":\"visits\",\"partition\":0,\"offset\":2}", EventDeletion.Trim.class));
+        });
+
+    Site heir = owner.attached().restoreAndTakeOver(store).visit("dee");
+    assertThat(heir.readSealed()).map(Site::nameIn).containsExactly("DEE");
   }
 
   @Test
