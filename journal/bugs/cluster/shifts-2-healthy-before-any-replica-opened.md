@@ -8,6 +8,6 @@
 
 **Fix.** A node with no open replica lacks all that are placed on it.
 
-**Test.** `HealthyTest.aNodesLastReportDoesNotSpeakForItOnceItHasStoppedOrHasAnEmptyDisk`, unchanged.
+**Test.** `MembersTest.aNodeThatHasYetToOpenAnyReplicaLacksThemAll`. `HealthyTest`, which found it, depends on timing, and later passed without the fix.
 
 **Cost.** None.

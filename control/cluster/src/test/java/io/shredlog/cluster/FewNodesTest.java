@@ -1,6 +1,4 @@
 package io.shredlog.cluster;
-import io.shredlog.raft.Standing;
-import io.shredlog.raft.GroupId;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +9,8 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimWorld;
+import io.shredlog.raft.GroupId;
+import io.shredlog.raft.Standing;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -209,4 +209,22 @@ class MembersTest {
         .extracting(AuditTrail.Event::operation)
         .contains("node vouch");
   }
+
+  @Test
+  void aNodeThatHasYetToOpenAnyReplicaLacksThemAll() {
+    // Nothing here hosts the ledger, as on a keeper that has only just started.
+    world.runFor(Duration.ofSeconds(3));
+
+    assertThat(cluster.context(ClusterSettings.FIRST_KEEPER).hosting().lacking()).isOne();
+  }
+
+  @Test
+  void aNodePutsItsAdvertisedAddressBackIfAnEarlierReleaseRewritesItsRow() {
+    NodeInfo right = cluster.context(2).self();
+    Metadata metadata = cluster.context(1).metadata();
+    world.await(metadata.update(tx -> tx.put(NodeInfo.TABLE, "2", right.advertising("other"))));
+    world.runFor(Duration.ofSeconds(3));
+
+    assertThat(NodeInfo.find(metadata.image(), right.id())).isEqualTo(right);
+  }
 }

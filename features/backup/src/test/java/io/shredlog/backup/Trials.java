@@ -1,40 +1,21 @@
 package io.shredlog.backup;
-import io.shredlog.env.Futures;
-import io.shredlog.cluster.access.UserAdmin;
-import io.shredlog.cluster.access.QuotaRoutes;
-import io.shredlog.cluster.NodeContext;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.Random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo;
-import io.shredlog.cluster.HoldStamp;
-import io.shredlog.cluster.PurposeNames;
-import io.shredlog.cluster.Recipients;
-import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.StreamRule;
-import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.access.QuotaRoutes;
+import io.shredlog.cluster.access.UserAdmin;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.ApiMappers;
 import io.shredlog.cluster.admin.Route;
-import io.shredlog.cluster.streams.ConsumerRoutes;
-import io.shredlog.cluster.streams.RuleRoutes;
-import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
-import io.shredlog.erasureapi.ErasureRoutes;
-import io.shredlog.migration.api.Step;
-import io.shredlog.migration.model.Migration;
-import io.shredlog.migration.model.ScheduledRun;
-import io.shredlog.schemas.StoredSchema;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
+import java.util.Random;
 import java.util.regex.Pattern;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Calls the admin routes that change something. */
 final class Trials {
@@ -112,7 +93,10 @@ final class Trials {
   static void trySome(Site site, Random random) {
     var order = new ArrayList<>(TRIALS);
     Collections.shuffle(order, random);
-    order.subList(0, order.size() / 2).forEach(trial -> attempt(site, site.node().admin().find(trial.getKey()), trial.getValue()));
+    order
+        .subList(0, order.size() / 2)
+        .forEach(
+            trial -> attempt(site, site.node().admin().find(trial.getKey()), trial.getValue()));
   }
 
   static void tryEverything(Site site) {
@@ -139,5 +123,4 @@ final class Trials {
       // A refusal is one way to leave no trace.
     }
   }
-
 }

@@ -1,14 +1,9 @@
 package io.shredlog.backup;
-import io.shredlog.backup.client.TakeoverJob;
-import io.shredlog.backup.client.Repository;
-import io.shredlog.cluster.access.User;
-import io.shredlog.cluster.access.Quota;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.stream.LongStream;
-import java.util.Random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.backup.client.Repository;
+import io.shredlog.backup.client.TakeoverJob;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.PurposeNames;
@@ -17,23 +12,22 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.Streams;
-import io.shredlog.cluster.admin.AdminApi;
-import io.shredlog.cluster.admin.ApiMappers;
-import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.access.Quota;
+import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.RuleRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
-import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.ScheduledRun;
 import io.shredlog.schemas.StoredSchema;
 import java.util.List;
-import java.util.Map;
+import java.util.Random;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whatever is tried on a drill, its takeover ends as that of an untouched one does. */
@@ -59,7 +53,11 @@ class TriedOnADrillTest {
     Site heir = Trials.withUsers(owner.attached()).restore(store);
     Trials.trySome(heir, random);
     Trials.trySome(owner, random);
-    List<String> streams = owner.rows().all(StreamInfo.TABLE).stream().map(StreamInfo::name).filter(name -> !name.equals("tried")).toList();
+    List<String> streams =
+        owner.rows().all(StreamInfo.TABLE).stream()
+            .map(StreamInfo::name)
+            .filter(name -> !name.equals("tried"))
+            .toList();
     List<Object> before = lasting(owner, streams);
     owner.loseLogNodes();
 
@@ -83,7 +81,10 @@ class TriedOnADrillTest {
         rows.all(PurposeNames.TABLE),
         rows.all(StoredSchema.TABLE).stream().map(StoredSchema::name).toList(),
         saved.stream().map(StreamInfo::policy).toList(),
-        saved.stream().flatMap(stream -> ConsumerInfo.of(rows, stream).stream()).map(consumer -> consumer.movedTo(0)).toList(),
+        saved.stream()
+            .flatMap(stream -> ConsumerInfo.of(rows, stream).stream())
+            .map(consumer -> consumer.movedTo(0))
+            .toList(),
         site.call(ErasureRoutes.SHOW, people).people().stream().map(one -> one.held()).toList());
   }
 
@@ -121,8 +122,8 @@ class TriedOnADrillTest {
         rows.all(StreamRule.TABLE),
         rows.all(ConsumerInfo.TABLE),
         rows.all(PurposeNames.TABLE),
- rows.all(Quota.TABLE),
- rows.all(User.TABLE).stream().map(User::name).toList(),
+        rows.all(Quota.TABLE),
+        rows.all(User.TABLE).stream().map(User::name).toList(),
         rows.all(StoredSchema.TABLE),
         rows.all(ScheduledRun.TABLE),
         rows.all(Migration.TABLE).stream().map(one -> List.of(one.stage(), one.orders())).toList(),

@@ -1,6 +1,4 @@
 package io.shredlog.backup;
-import io.shredlog.cluster.admin.ApiMappers;
-import io.shredlog.partitions.holds.EventDeletion;
 
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -12,6 +10,7 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.admin.ApiMappers;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
@@ -26,6 +25,7 @@ import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
@@ -198,7 +198,11 @@ class WholeTransactionsTest {
         BackupRoutes.EVENTS,
         () -> {
           writer.visit("bea").end(true).visit("cy").end(true);
-          owner.call(EventDeletion.TRIM, ApiMappers.JSON.readValue("{\"stream\":\"visits\",\"partition\":0,\"offset\":2}", EventDeletion.Trim.class));
+          owner.call(
+              EventDeletion.TRIM,
+              ApiMappers.JSON.readValue(
+                  "{\"stream\":\"visits\",\"partition\":0,\"offset\":2}",
+                  EventDeletion.Trim.class));
         });
 
     Site heir = owner.attached().restoreAndTakeOver(store).visit("dee");

@@ -44,6 +44,9 @@ final class GroupFiles {
   private final SharedVotes shared;
   private final GroupId id;
 
+  /** Guarded by this. */
+  private boolean foundedAlone;
+
   /** What the file of members should say, if there should be one. Guarded by this. */
   private @Nullable Changes members;
 
@@ -98,6 +101,18 @@ final class GroupFiles {
     MEMBERS.write(disk, path("members"), next);
     members = next;
     leaveTrace(path("had-members"));
+    noteGrowth(changes);
+  }
+
+  /** A second voter may lack what the first committed alone, until a third is added. */
+  private void noteGrowth(List<MembershipChange> changes) {
+    if (foundedAlone && !changes.isEmpty()) {
+      if (changes.getLast().membership().voters().size() > 2) {
+        leaveTrace(path("has-peers"));
+      } else {
+        disk.delete(path("has-peers"));
+      }
+    }
   }
 
   /** Writes the members again if their file is damaged, which would cost the whole log. */
@@ -136,6 +151,7 @@ final class GroupFiles {
 
   /** Reads the files. Before anything damaged is dropped, the replica durably gives up its vote. */
   synchronized Found load(GroupSpec<?> spec, LogStore log, long diskEra) {
+    foundedAlone = spec.founders().size() == 1;
     var none = new SnapshotPoint(0, 0, new Membership(spec.founders(), List.of()), 0, 0);
     // A killed process may have left a rename that a power cut could still undo.
     if (disk.exists(id.folder())) {
@@ -152,9 +168,10 @@ final class GroupFiles {
     if (!disk.exists(path("void"))) {
       try {
         var changes = loadChanges();
+        noteGrowth(changes);
         SnapshotPoint snapshot = loadSnapshot(log, none);
         if (log.endsInDamage()) {
-          requirePeers(spec, new DamagedException(id.logFolder()));
+          requirePeers(new DamagedException(id.logFolder()));
           vote = giveUp(vote);
         } else if (mayHaveLostEntries(log, vote) && vote.standing() == Standing.SOUND) {
           vote = vote.inDoubt();
@@ -164,7 +181,7 @@ final class GroupFiles {
         members = new Changes(List.copyOf(changes));
         return new Found(vote, changes, snapshot);
       } catch (DamagedException damage) {
-        requirePeers(spec, damage);
+        requirePeers(damage);
         LOG.warn("{} Group {} will be copied afresh from its leader.", damage.getMessage(), id);
         markVoid();
       }
@@ -254,8 +271,8 @@ final class GroupFiles {
   }
 
   /** A group's only copy is never dropped: its operator must look at it. */
-  private static void requirePeers(GroupSpec<?> spec, DamagedException damage) {
-    if (spec.founders().size() == 1) {
+  private void requirePeers(DamagedException damage) {
+    if (foundedAlone && !disk.exists(path("has-peers"))) {
       throw new IllegalStateException(
           damage.getMessage() + " It has no other replica. Restore it from a backup.", damage);
     }
