@@ -213,9 +213,11 @@ class MembersTest {
   @Test
   void aNodeThatHasYetToOpenAnyReplicaLacksThemAll() {
     // Nothing here hosts the ledger, as on a keeper that has only just started.
-    world.runFor(Duration.ofSeconds(3));
+    var own = new SimWorld(1);
+    var bare = new SimCluster<>(own, node -> node);
+    own.runFor(Duration.ofSeconds(3));
 
-    assertThat(cluster.context(ClusterSettings.FIRST_KEEPER).hosting().lacking()).isOne();
+    assertThat(bare.context(ClusterSettings.FIRST_KEEPER).hosting().lacking()).isOne();
   }
 
   @Test
