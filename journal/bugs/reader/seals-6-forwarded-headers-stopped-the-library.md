@@ -10,6 +10,8 @@
 
 **Test.** `SealedReaderTest.forwardedHeadersPassThroughOnlyFromAStreamWithNoPolicy`.
 
-**Cost.** A few calls to the cluster for each such record. `openEvents` knows no stream, and still throws.
+**Cost.** A few calls to the cluster for each such record. `openEvents` takes the stream's name too.
+
+**What stays.** Without that name it still throws, and no fix is possible, for the reasons below. `testing/bugs/reader/seals-6.py` is expected to fail.
 
 **Not taken.** Renaming the header on the server would break streams that archive whole sealed records. Passing every unopenable record through would hide damage: a sealed record whose value was changed has the very same bytes.

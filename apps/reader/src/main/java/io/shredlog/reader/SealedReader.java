@@ -1,5 +1,6 @@
 package io.shredlog.reader;
 
+import java.util.Collections;
 import io.shredlog.env.Clock;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
@@ -95,7 +96,12 @@ public final class SealedReader implements AutoCloseable {
         .toList();
   }
 
-  /** As {@link #open(Iterable)}, for records that were kept somewhere else. */
+  /** As {@link #open(Iterable)}, for records of that stream that were kept somewhere else. */
+  public List<Event> openEvents(String stream, List<Event> events) {
+    return openFetched(Collections.nCopies(events.size(), stream), events.stream().map(GivenEvent::of).toList());
+  }
+
+  /** The same, if their stream is not known. Any with a sealed record's headers must then be one. */
   public List<Event> openEvents(List<Event> events) {
     return openGiven(events.stream().map(GivenEvent::of).toList());
   }

@@ -586,6 +586,9 @@ class SealedReaderTest {
                     fetched("plain", derived, sealed), fetched("plain", sealed.value(), sealed))))
         .extracting(ConsumerRecord::value)
         .containsExactly(derived, note("a").value());
+    List<Event> kept = List.of(new Event(0, 0, sealed.key(), derived, sealed.headers()));
+    assertThat(reader.openEvents("plain", kept)).isEqualTo(kept);
+    assertThatThrownBy(() -> reader.openEvents("s", kept)).hasMessageContaining("cannot be opened");
     assertThatThrownBy(() -> reader.open(List.of(fetched("s", derived, sealed))))
         .hasMessageContaining("cannot be opened");
   }

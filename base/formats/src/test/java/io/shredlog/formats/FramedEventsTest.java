@@ -556,8 +556,8 @@ class FramedEventsTest {
           true  | "properties":{"buyer":{},"seller":{"properties":{"vendor":{}}}}
           false | "properties":{"buyer":{},"seller":{"$ref":"person.json"}}
           false | "allOf":[{"properties":{"buyer":{}}},{"properties":{"seller":{}}}]
-          false | "properties":{"buyer":{}},"additionalProperties":{"type":"object"}
-          false | "type":"object"
+          true  | "properties":{"buyer":{}},"additionalProperties":{"type":"object"}
+          true  | "type":"object"
           """)
   void inFramedJsonAPersonWithNoPlaceInTheSchemaIsNotAnothersDrift(boolean refused, String rules) {
     FramedStream stream =

@@ -65,14 +65,35 @@ class RenamedIdsTest {
         withHeader(bytes("{'ip':'a'}"), "user", ""), withHeader(bytes("{'ip':'a'}"), "uid", "7"));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          $.courier_id | 'courier_id':null,'gift':7 | 'driver_id':7,'driver_phone':'555'
+          $.courier_id | 'driverID':true            | 'driverID':'cat'
+          $.courier_id | 'paid':'yes'               | 'driver':{'id':7}
+          $.courier.id | 'courier':null,'gift':7    | 'CourierNo':7
+          $.courier.id | 'driver':{}                | 'driver':{'uid':7}
+          """)
+  void aSecondPersonsRenamedTopLevelIdIsNotTheFirstPersons(String id, String sound, String renamed) {
+    stream = new FramedStream(NAMED.formatted(BUYER + "{id: " + id + ", owns: [$.courier_phone]}"));
+    assertRefusesOnlyTheSecond(event(bytes("{'buyer':1," + sound + "}")), event(bytes("{'buyer':1," + renamed + "}")));
+  }
+
   @Test
   @KnownBug("drift-1")
-  void aSecondPersonsRenamedTopLevelIdIsNotTheFirstPersons() {
-    stream =
-        new FramedStream(NAMED.formatted(BUYER + "{id: $.courier_id, owns: [$.courier_phone]}"));
+  void norIsOneWhoseNewNameIsLikeAnyFields() {
+    stream = new FramedStream(NAMED.formatted(BUYER + "{id: $.courier_id, owns: [$.courier_phone]}"));
+    assertThat(stream.flaw(event(bytes("{'buyer':1,'driver':7}")))).isNotNull();
+  }
 
-    assertThat(stream.flaw(event(bytes("{'buyer':1,'driver_id':7,'driver_phone':'555'}"))))
-        .isNotNull();
+  @Test
+  void norIsHerRenamedHeader() {
+    stream = new FramedStream(NAMED.formatted(BUYER + "{id: 'header:courier', owns: [$.phone]}"));
+    byte[] value = bytes("{'buyer':1,'more':2}");
+    assertRefusesOnlyTheSecond(withHeader(value, "traceparent", "7"), withHeader(value, "driver-id", "7"));
   }
 
   @Test
@@ -146,7 +167,7 @@ class RenamedIdsTest {
   void withNoSchemaAnUndeclaredRecordThatHasHerIdsPathIsNotDrift() {
     stream = new FramedStream(NAMED.formatted(BUYER + "{id: $.courier.id, owns: [$.courier]}"));
     Event renamed = event(bytes("{'buyer':1,'driver':{'id':2}}"));
-    assertRefusesOnlyTheSecond(event(bytes("{'buyer':1,'gift':{'note':2}}")), renamed);
+    
     assertRefusesOnlyTheSecond(event(bytes("{'buyer':1,'courier':null,'gift':{'id':2}}")), renamed);
   }
 

@@ -62,8 +62,8 @@ final class Attribution {
   /** Whether it may record {@linkplain EventProgram programs}, and follow them. */
   boolean usesPrograms;
 
-  /** Whether an operator has said whose the next event is, so that it is not anonymous. */
-  boolean isAssigned;
+  /** Whether the next event is assigned or stays quarantined, so that it is not anonymous. */
+boolean hasItsKeys;
 
   /** The {@link AnonymousKey} that the next event is already stored under, if any. */
   @Nullable KeyId earlierDay;
@@ -492,7 +492,7 @@ final class Attribution {
       reason = Reason.UNDECLARED_FIELD;
       reasonPath = standIn;
     } else if (life != null
-        && !isAssigned
+        && !hasItsKeys
         && !mayHideSomeone
         && !walk.hasUnreadId
         && !cast.hasErasedName()) {

@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import java.util.stream.Stream;
 import io.shredlog.env.Release;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.PersonalSpans.Kind;
@@ -30,13 +31,15 @@ import org.jspecify.annotations.Nullable;
  *   <li>In an event that would be anonymous, anything undeclared, and any stand-in.
  *   <li>If the key's or the value's schema has no place for the id, anything undeclared, and a
  *       stand-in that has the rest of the id's path, whoever owns it.
- *   <li>With no schema, an undeclared stand-in that has the rest of the id's path.
+ *   <li>If no schema vouches for the id's place, an undeclared stand-in that is or has something {@linkplain IdNames named like it}.
  * </ul>
  */
 final class MissingIds {
   private record StandIn(int start, int end, String path) {}
 
-  private final Walk walk;
+  private static final Step UNLISTED = new Step("\0");
+
+private final Walk walk;
   private final Classifier classifier;
   private final PersonalSpans holes;
   private final boolean hasSwitched;
@@ -49,7 +52,7 @@ final class MissingIds {
   private int eventStart;
   private boolean wouldBeAnonymous;
   private boolean schemaLacksRole;
-  private boolean metOwnedStandIn;
+  private boolean turnsOnStandIn;
 
   /** All that counts until the switch to 0.5.0, since a node of 0.4.0 may be the auditor. */
   private boolean valuesSchemaLacksEveryId;
@@ -70,7 +73,7 @@ final class MissingIds {
     bytes = events.bytes();
     schemaLacksRole = false;
     valuesSchemaLacksEveryId = false;
-    metOwnedStandIn = false;
+    turnsOnStandIn = false;
     wouldBeAnonymous =
         walk.entity.anonymousFor() != null && !roles.isEmpty() && walk.cast.people.size() == 0;
     if (!wouldBeAnonymous && !hasSchema() && !hasUndeclared()) {
@@ -105,7 +108,7 @@ final class MissingIds {
 
   /** Whether the answer could differ for another event of this shape. */
   boolean turnsOnValues() {
-    return metOwnedStandIn || (schemaLacksRole && hasUndeclared());
+    return turnsOnStandIn || (schemaLacksRole && hasUndeclared());
   }
 
   private void search(List<FieldPath> ids, EventBatch events, int event, int headers) {
@@ -124,7 +127,7 @@ final class MissingIds {
       search(inKey, key, walk.entity.key());
     }
     List<FieldPath> inHeaders = in(Area.HEADER, ids);
-    if (wouldBeAnonymous && !inHeaders.isEmpty()) {
+    if (!inHeaders.isEmpty() && (wouldBeAnonymous || walk.entity.headers().other().value().isUndeclared())) {
       searchHeaders(inHeaders, events, event, headers);
     }
   }
@@ -132,7 +135,7 @@ final class MissingIds {
   private void search(List<FieldPath> ids, Payload payload, Place root) {
     boolean lacksAll = lacksAll(payload, ids);
     schemaLacksRole |= lacksAll;
-    if (!wouldBeAnonymous && !lacksAll && payload.encoding() != Payload.Encoding.PLAIN) {
+    if (!wouldBeAnonymous && !lacksAll && payload.encoding() == Payload.Encoding.BINARY) {
       return;
     }
     int before = standIns.size();
@@ -154,7 +157,7 @@ final class MissingIds {
       int start = events.headerValueStart(event, header);
       int length = events.headerValueLength(event, header);
       if (length > 0
-          && walk.entity.headers().named().get(name) == null
+          && walk.entity.headers().named().get(name) == null && (wouldBeAnonymous || ids.stream().anyMatch(id -> IdNames.mayStandFor(name, id.steps())))
           && !OwnHeaders.isCopied(events, event, header)
           && !classifier.isTypeHeader(events, event, header)
           && !Framing.isHeader(events, event, header)) {
@@ -290,11 +293,30 @@ final class MissingIds {
 
     private boolean isLookalike(Document document, int value, Place parent, int depth) {
       var rule = Objects.requireNonNull(parent.children()).other().value();
-      boolean isOwned = rule.role() >= 0;
-      metOwnedStandIn |= isOwned && depth + 1 < steps.size();
-      return ((isOwned && schemaLacksId) || rule.isUndeclared())
-          && depth + 1 < steps.size()
-          && hasRest(document, value, depth + 1);
+      if (rule.isUndeclared()) {
+return takesAnyMember(depth) && (hasNamesake(document, value, depth) || (depth + 1 < steps.size() && hasRest(document, value, depth + 1)));
+      }
+      boolean isOwnedRecord = rule.role() >= 0 && depth + 1 < steps.size();
+      turnsOnStandIn |= isOwnedRecord;
+      return isOwnedRecord && schemaLacksId && hasRest(document, value, depth + 1);
+    }
+
+    private boolean hasNamesake(Document document, int value, int depth) {
+      Tape tape = document.tape();
+      for (int member = value; member < tape.after(value); member++) {
+        if (tape.isMember(member) && IdNames.mayStandFor(tape.name(member), steps.subList(depth, steps.size()))) {
+          turnsOnStandIn = true;
+          if (mayNameSomeone(document, member)) {
+            return true;
+          }
+        }
+      }
+      return false;
+    }
+
+    /** If not, a renamed id would come with a schema that has no place for the old one. */
+    private boolean takesAnyMember(int depth) {
+      return payload.declares(Stream.concat(steps.stream().limit(depth), Stream.of(UNLISTED)).toList());
     }
 
     private boolean hasRest(Document document, int value, int depth) {

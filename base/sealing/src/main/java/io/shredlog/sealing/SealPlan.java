@@ -270,7 +270,7 @@ public final class SealPlan {
 
     long offset = events.offset(event);
     List<KeyId> owners = rules().assigned().ownersAt(offset);
-    found.isAssigned = !owners.isEmpty();
+    found.hasItsKeys = !owners.isEmpty() || verdicts.keyThatStaysAt(offset) != null;
     found.earlierDay = daysByOffset.isEmpty() ? null : daysByOffset.get(offset);
     found.attribute(events, event, form, holes);
     types.add(found.type());
@@ -386,8 +386,7 @@ public final class SealPlan {
     if (holesDropped.get(event)) {
       editedFrom = firstHole(types.size());
       holes.truncate(editedFrom);
-      Objects.requireNonNull(attribution).isAssigned =
-          !rules().assigned().ownersAt(events.offset(event)).isEmpty();
+      Objects.requireNonNull(attribution).hasItsKeys = !rules().assigned().ownersAt(events.offset(event)).isEmpty() || verdicts.keyThatStaysAt(events.offset(event)) != null;
       attribution.earlierDay = daysByOffset.get(events.offset(event));
       attribution.attribute(events, event, form, holes);
       attribution.release();

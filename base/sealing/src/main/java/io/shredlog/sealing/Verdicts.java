@@ -84,11 +84,13 @@ final class Verdicts {
     if (found.reason != null && (!isSettled(event) || found.unknownSchema != null)) {
       addFinding(found, found.reason, event, offset, isHistory);
     }
-    KeyId key = quarantinedUnder.isEmpty() ? null : quarantinedUnder.get(offset);
+    KeyId key = keyThatStaysAt(offset);
     return key == null ? null : keepQuarantined(found, event, key);
   }
 
-  boolean isAssigned(int event) {
+  @Nullable KeyId keyThatStaysAt(long offset) { return quarantinedUnder.isEmpty() ? null : quarantinedUnder.get(offset); }
+
+boolean isAssigned(int event) {
     return assigned.get(event);
   }
 

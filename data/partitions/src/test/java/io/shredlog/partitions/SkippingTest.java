@@ -86,6 +86,14 @@ class SkippingTest {
   }
 
   @Test
+  void butIsOutOfRangeOnceItWantsTheTypesThatWereDeleted() {
+    var log = trimmedBehindAConsumer();
+    log.declare("refunds", OPEN, 1);
+
+    assertThat(log.fetch("refunds", 1).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
   void itDoesSoHoweverManyOffsetsOneTrimTakes() {
     var log = LogWorld.sealed(21);
     log.declare("refunds", OPEN, 1, "refund");

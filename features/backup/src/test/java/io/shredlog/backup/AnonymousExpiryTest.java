@@ -1,5 +1,7 @@
 package io.shredlog.backup;
 
+import io.shredlog.migration.api.QuarantineRoutes;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.erasureapi.ReceiptHandler;
@@ -25,10 +27,7 @@ class AnonymousExpiryTest {
     Site owner = Site.owner(1, POLICY).visit("", "ada", "ben");
     pass(owner, 1);
     owner.visit("").erase("ada", ErasureState.ERASED);
-    var receipts =
-        owner.call(ReceiptHandler.RECEIPTS, new ReceiptHandler.Wanted(null, null, null)).receipts();
-    assertThat(receipts.getFirst().statement().anonymousEvents())
-        .containsExactly(
+assertThat(inFirstReceipt(owner))        .containsExactly(
             "events of the type visit in visits that name nobody, which expire after 3d");
     owner.backUp(store);
     owner.loseLogNodes();
@@ -181,6 +180,39 @@ class AnonymousExpiryTest {
     pass(owner, 4);
     assertThat(owner.cities()).containsExactly(false, true);
     assertThat(drill.cities()).containsExactly(false, true);
+  }
+
+  @Test
+  void whatWasQuarantinedBeforeAnAmendmentAllowedThemExpiresInNoBackup() {
+    String quarantines = "unattributed: quarantine\n";
+    Site owner = Site.owner(2, Site.STRICTER + quarantines).visit("", "ada");
+    owner.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(Site.STREAM, POLICY + quarantines));
+    owner.backUp(store);
+    pass(owner, 5);
+    var first = new QuarantineRoutes.At(Site.STREAM, 0, 0);
+    assertThat(owner.call(QuarantineRoutes.SHOW, first).value()).contains("Hull");
+
+    owner.loseLogNodes();
+    Site heir = owner.attached();
+    heir.logNodes().forEach(node -> heir.cluster.machine(node).jumpWallClock(Duration.ofDays(5)));
+
+    assertThat(heir.restoreAndTakeOver(store).call(QuarantineRoutes.SHOW, first).value()).contains("Hull");
+  }
+
+  @Test
+  void aReceiptMentionsThoseOfADeletedStreamUntilTheyHaveExpired() {
+    Site owner = Site.owner(2, POLICY).visit("", "ada");
+    owner.backUp(store);
+    owner.world.await(owner.node().streams().delete(Site.STREAM));
+    owner.erase("ada", ErasureState.ERASED);
+
+    assertThat(inFirstReceipt(owner)).singleElement().asString().contains("earlier policy");
+    pass(owner, 5);
+    assertThat(inFirstReceipt(owner)).isNull();
+  }
+
+  private static List<String> inFirstReceipt(Site site) {
+    return site.call(ReceiptHandler.RECEIPTS, new ReceiptHandler.Wanted(null, null, null)).receipts().getFirst().statement().anonymousEvents();
   }
 
   private static void pass(Site site, int days) {

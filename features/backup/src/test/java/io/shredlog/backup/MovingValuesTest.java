@@ -31,17 +31,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** No key is destroyed while something stored has values under it that are to stay. */
 class MovingValuesTest {
-  private static final String HEAD = Site.POLICY.replace(", $.city]", "]");
+  static final String HEAD = Site.POLICY.replace(", $.city]", "]");
   private static final String ANY_CASE = "ids: ignore-case\n";
   private static final String TAX = HEAD + role("tax", "$.city");
 
   private final MemoryStore store = new MemoryStore();
 
-  private static String role(String purpose, String owns) {
+  static String role(String purpose, String owns) {
     return "      - {id: $.id, purpose: %s, owns: [%s]}\n".formatted(purpose, owns);
   }
 
-  private static Site withPurposes(String policy) {
+  static Site withPurposes(String policy) {
     Site site = Site.owner(1, policy);
     site.call(PurposeHandler.SET, new PurposeHandler.Row("tax", "10y", null));
     site.call(PurposeHandler.SET, new PurposeHandler.Row("warranty", "1d", null));
@@ -55,7 +55,7 @@ class MovingValuesTest {
     return site;
   }
 
-  private static void eraseOnly(Site site, String id, String purpose) {
+  static void eraseOnly(Site site, String id, String purpose) {
     site.call(
         ErasureRoutes.ERASE,
         new ErasureRoutes.Erase(List.of(id), null, KEY_DESTROYED, true, null, purpose, true, null));
@@ -229,60 +229,6 @@ class MovingValuesTest {
     site.world.network().heal();
     site.eventually("it has ended", () -> site.kindsOfCopy().isEmpty());
     eraseOnly(site, "ada", "ads");
-  }
-
-  /** A city may go only with the key that some policy has given it since that key was asked for. */
-  @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4})
-  void whateverThePoliciesARestoreHasEveryValueThatNobodyErased(long seed) {
-    var random = new Random(seed);
-    List<String> policies = List.of(HEAD, Site.STRICTER, TAX, HEAD + role("ads", "$.city"));
-    String[] people = IntStream.range(0, 8).mapToObj(n -> "p" + n).toArray(String[]::new);
-    Site site = withPurposes(null).visit(people);
-    var erased = new HashSet<String>();
-    var gone = new HashSet<String>();
-    int policy = random.nextInt(policies.size());
-    for (int change = 0; change < 4; change++) {
-      policy = (policy + 1 + random.nextInt(policies.size() - 1)) % policies.size();
-      String key = List.of("", "", "tax", "ads").get(policy);
-      for (Step step : EnumSet.range(Step.READERS, Step.RETIRE)) {
-        site.migrate(policies.get(policy), step, step);
-        if (random.nextInt(3) == 0) {
-          erased.addAll(
-              tryToErase(
-                  site,
-                  people[random.nextInt(people.length)],
-                  List.of("", "tax", "ads").get(random.nextInt(3))));
-        }
-        Stream.of(people).filter(id -> erased.contains(id + key)).forEach(gone::add);
-      }
-      if (change == 0 || random.nextBoolean()) {
-        site.backUp(store);
-      }
-    }
-
-    List<Boolean> due = Stream.of(people).map(id -> !gone.contains(id)).toList();
-    assertThat(site.cities()).isEqualTo(due);
-    site.loseLogNodes();
-    assertThat(site.attached().restoreAndTakeOver(store).cities())
-        .zipSatisfy(due, (has, must) -> assertThat(has || !must).isTrue());
-  }
-
-  /** The keys that have gone, each as its person and purpose. */
-  private static List<String> tryToErase(Site site, String id, String purpose) {
-    try {
-      if (!purpose.isEmpty()) {
-        eraseOnly(site, id, purpose);
-        return List.of(id + purpose);
-      }
-      site.erase(id, KEY_DESTROYED);
-    } catch (Refusal refusal) {
-      assertThat(refusal).hasMessageContaining("nobody was erased");
-      return List.of();
-    }
-    var shown =
-        site.call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(List.of(id))).people().getFirst();
-    return shown.kept() == null ? List.of(id, id + "ads", id + "tax") : List.of(id, id + "ads");
   }
 
   @Test

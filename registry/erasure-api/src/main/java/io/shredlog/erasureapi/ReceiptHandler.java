@@ -1,5 +1,8 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.sealing.Lifetime;
+import io.shredlog.sealing.AnonymousKey;
+import io.shredlog.keeper.NotedDays;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -181,7 +184,8 @@ public final class ReceiptHandler {
             .thenApply(all -> all.stream().map(one -> new Purpose(one.name())).toList())
             .thenApply(all -> new DestroyedKeys(ledger, new People(node, ledger), keys, all));
     var seed = ledger.secret(SIGNING_SECRET);
-    return CompletableFuture.allOf(purges, copies, counter, seed)
+    var days = new NotedDays(node).living();
+return CompletableFuture.allOf(purges, copies, counter, seed, days)
         .thenApply(
             _ ->
                 new Issuer(
@@ -189,11 +193,11 @@ public final class ReceiptHandler {
                     seed.resultNow(),
                     purges.resultNow(),
                     copies.resultNow(),
-                    anonymousIn(copies.resultNow().image),
+                    anonymousIn(copies.resultNow().image, days.resultNow()),
                     counter.resultNow()));
   }
 
-  private static List<String> anonymousIn(Image image) {
+  private static List<String> anonymousIn(Image image, List<AnonymousKey> living) {
     var lines = new ArrayList<String>();
     var parsed = new HashMap<String, Policy>();
     for (StreamInfo stream : image.all(StreamInfo.TABLE)) {
@@ -209,6 +213,9 @@ public final class ReceiptHandler {
                             .formatted(type, stream.name(), life.text())));
       }
     }
+    List<Long> named = parsed.values().stream().flatMap(one -> one.anonymous().values().stream()).map(Lifetime::inSeconds).toList();
+    living.stream().filter(key -> !named.contains(key.expireSeconds())).mapToLong(AnonymousKey::dueMillis).max()
+        .ifPresent(due -> lines.add("events that named nobody under an earlier policy, in any backup or archive, which expire by " + Words.time(due)));
     return lines;
   }
 

@@ -1,5 +1,6 @@
 package io.shredlog.keeper;
 
+import java.util.List;
 import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
@@ -60,22 +61,14 @@ public final class NotedDays {
         .copy();
   }
 
+  /** The keys that have yet to be destroyed. */
+  public CompletableFuture<List<AnonymousKey>> living() {
+    return ledger.notes(PREFIX).thenApply(notes -> notes.keySet().stream().map(name -> KeyId.fromHex(name.substring(PREFIX.length()))).flatMap(id -> AnonymousKey.of(id).stream()).toList());
+  }
+
   /** Destroys the keys that are due by a time which several clocks have reached. */
   public CompletableFuture<Void> expire(long reachedMillis) {
-    return ledger
-        .notes(PREFIX)
-        .thenCompose(
-            notes ->
-                new AnonymousTables(node)
-                    .unneeded(
-                        notes.keySet().stream()
-                            .flatMap(
-                                name ->
-                                    AnonymousKey.of(KeyId.fromHex(name.substring(PREFIX.length())))
-                                        .stream())
-                            .filter(key -> key.dueMillis() <= reachedMillis)
-                            .toList(),
-                        reachedMillis))
+return living().thenCompose(all -> new AnonymousTables(node).unneeded(all.stream().filter(key -> key.dueMillis() <= reachedMillis).toList(), reachedMillis))
         .thenCompose(keys -> Repeat.forEach(node.env().threads().live(), keys, this::destroy));
   }
 

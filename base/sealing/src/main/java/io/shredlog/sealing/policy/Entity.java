@@ -38,13 +38,6 @@ public record Entity(
     return roles.stream().map(PersonRule::ids).distinct().count() > 1;
   }
 
-  /** Whether any id is below a member of its document. */
-  public boolean hasNestedId() {
-    return roles.stream()
-        .flatMap(role -> role.ids().stream())
-        .anyMatch(id -> id.steps().size() > 1);
-  }
-
   /** Whether its roles differ in their purpose, or in having one. */
   public boolean mixesPurposes() {
     return !roles.stream().allMatch(role -> role.hasPurposeOf(roles.getFirst()));

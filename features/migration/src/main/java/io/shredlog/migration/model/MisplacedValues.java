@@ -142,8 +142,7 @@ public record MisplacedValues(
         .anyMatch(
             entity ->
                 (entity.anonymousFor() != null && !entity.roles().isEmpty())
-                    || (entity.hasSeveralPeople()
-                        && (policy.readsFraming() || entity.hasNestedId()))
+                    || entity.hasSeveralPeople()
                     || (policy.ignoresCase() && entity.mixesPurposes()));
   }
 
