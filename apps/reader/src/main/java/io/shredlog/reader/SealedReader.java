@@ -1,6 +1,5 @@
 package io.shredlog.reader;
 
-import java.util.Collections;
 import io.shredlog.env.Clock;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
@@ -17,6 +16,7 @@ import io.shredlog.sealing.lending.Lending.KeyRequest;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
@@ -98,10 +98,13 @@ public final class SealedReader implements AutoCloseable {
 
   /** As {@link #open(Iterable)}, for records of that stream that were kept somewhere else. */
   public List<Event> openEvents(String stream, List<Event> events) {
-    return openFetched(Collections.nCopies(events.size(), stream), events.stream().map(GivenEvent::of).toList());
+    return openFetched(
+        Collections.nCopies(events.size(), stream), events.stream().map(GivenEvent::of).toList());
   }
 
-  /** The same, if their stream is not known. Any with a sealed record's headers must then be one. */
+  /**
+   * The same, if their stream is not known. Any with a sealed record's headers must then be one.
+   */
   public List<Event> openEvents(List<Event> events) {
     return openGiven(events.stream().map(GivenEvent::of).toList());
   }

@@ -60,6 +60,7 @@ class SealedReaderTest {
     boolean cutOff;
     int keysLent;
     int blanksAsked;
+    boolean streamIsDeleted;
     StreamRules rules;
     boolean lendsQuarantineKey;
     byte[] withheld;
@@ -130,7 +131,8 @@ class SealedReaderTest {
       reach();
       blanksAsked++;
       if (rules != null) {
-        return ErasedBranches.mend(rules, stored);
+        return ErasedBranches.mend(
+            streamIsDeleted ? List.of() : List.of(rules.policy()), HASHER, rules.schemas(), stored);
       }
       return new Blank(stored.type(), stored.value() + "00", stored.schemaHeader());
     }
@@ -322,8 +324,10 @@ class SealedReaderTest {
     assertThat(cluster.blanksAsked).isOne();
   }
 
-  @Test
-  void soDoesAnErasedBooleanKey() {
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void soDoesAnErasedBooleanKey(boolean streamIsDeleted) {
+    cluster.streamIsDeleted = streamIsDeleted;
     Type votes = Type.map(new Type(Type.Kind.BOOLEAN, ""), new Type(Type.Kind.STRING, ""));
     Type poll =
         new Type(Type.Kind.RECORD, "Poll").add(new Type.Member("m", votes, 1, Type.Absence.EMPTY));

@@ -77,15 +77,18 @@ class RenamedIdsTest {
           $.courier.id | 'courier':null,'gift':7    | 'CourierNo':7
           $.courier.id | 'driver':{}                | 'driver':{'uid':7}
           """)
-  void aSecondPersonsRenamedTopLevelIdIsNotTheFirstPersons(String id, String sound, String renamed) {
+  void aSecondPersonsRenamedTopLevelIdIsNotTheFirstPersons(
+      String id, String sound, String renamed) {
     stream = new FramedStream(NAMED.formatted(BUYER + "{id: " + id + ", owns: [$.courier_phone]}"));
-    assertRefusesOnlyTheSecond(event(bytes("{'buyer':1," + sound + "}")), event(bytes("{'buyer':1," + renamed + "}")));
+    assertRefusesOnlyTheSecond(
+        event(bytes("{'buyer':1," + sound + "}")), event(bytes("{'buyer':1," + renamed + "}")));
   }
 
   @Test
   @KnownBug("drift-1")
   void norIsOneWhoseNewNameIsLikeAnyFields() {
-    stream = new FramedStream(NAMED.formatted(BUYER + "{id: $.courier_id, owns: [$.courier_phone]}"));
+    stream =
+        new FramedStream(NAMED.formatted(BUYER + "{id: $.courier_id, owns: [$.courier_phone]}"));
     assertThat(stream.flaw(event(bytes("{'buyer':1,'driver':7}")))).isNotNull();
   }
 
@@ -93,7 +96,8 @@ class RenamedIdsTest {
   void norIsHerRenamedHeader() {
     stream = new FramedStream(NAMED.formatted(BUYER + "{id: 'header:courier', owns: [$.phone]}"));
     byte[] value = bytes("{'buyer':1,'more':2}");
-    assertRefusesOnlyTheSecond(withHeader(value, "traceparent", "7"), withHeader(value, "driver-id", "7"));
+    assertRefusesOnlyTheSecond(
+        withHeader(value, "traceparent", "7"), withHeader(value, "driver-id", "7"));
   }
 
   @Test
@@ -167,7 +171,7 @@ class RenamedIdsTest {
   void withNoSchemaAnUndeclaredRecordThatHasHerIdsPathIsNotDrift() {
     stream = new FramedStream(NAMED.formatted(BUYER + "{id: $.courier.id, owns: [$.courier]}"));
     Event renamed = event(bytes("{'buyer':1,'driver':{'id':2}}"));
-    
+
     assertRefusesOnlyTheSecond(event(bytes("{'buyer':1,'courier':null,'gift':{'id':2}}")), renamed);
   }
 

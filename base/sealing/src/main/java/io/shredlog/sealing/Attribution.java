@@ -63,7 +63,7 @@ final class Attribution {
   boolean usesPrograms;
 
   /** Whether the next event is assigned or stays quarantined, so that it is not anonymous. */
-boolean hasItsKeys;
+  boolean hasItsKeys;
 
   /** The {@link AnonymousKey} that the next event is already stored under, if any. */
   @Nullable KeyId earlierDay;

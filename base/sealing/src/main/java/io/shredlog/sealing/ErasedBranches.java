@@ -29,6 +29,9 @@ public final class ErasedBranches {
   /** Only a value's shortest branch can need mending. */
   private static final int LONGEST_BLANK_BYTES = 64 << 10;
 
+  /** Boolean keys need only their schema. */
+  private static final String OF_A_DELETED_STREAM = "{version: 2, entities: {any: {clear: [$]}}}";
+
   private static final HexFormat HEX = HexFormat.of();
 
   private final StreamRules rules;
@@ -101,10 +104,28 @@ public final class ErasedBranches {
   }
 
   /**
-   * What an open consumer of a stream with those rules gets for a key or value that was stored so.
+   * What an open consumer gets for a key or value that was stored so. A kept record doesn't say
+   * which stream it is from, so all the policies that have its type must agree.
    *
    * @throws IllegalArgumentException if it is not in hexadecimal
    */
+  public static Blank mend(
+      List<Policy> policies, PersonHasher hasher, Schemas schemas, Blank stored) {
+    List<Policy> fitting =
+        policies.stream()
+            .filter(policy -> policy.readsFraming() && policy.types().contains(stored.type()))
+            .toList();
+    List<Blank> answers =
+        (fitting.isEmpty() ? List.of(Policy.parse(OF_A_DELETED_STREAM)) : fitting)
+            .stream()
+                .map(policy -> new StreamRules(policy, hasher, hasher.quarantine("", 0)))
+                .map(rules -> mend(rules.with(schemas), stored))
+                .distinct()
+                .toList();
+    return answers.size() == 1 ? answers.getFirst() : stored;
+  }
+
+  /** The same, for a stream with those rules. */
   public static Blank mend(StreamRules rules, Blank stored) {
     boolean inKey = Boolean.TRUE.equals(stored.ofKey());
     byte[] bytes = HEX.parseHex(stored.value());

@@ -9,8 +9,10 @@ import java.util.stream.Stream;
 
 /** With no schema, only its name can tell a renamed id from a new field. */
 final class IdNames {
-  private static final Pattern WORD = Pattern.compile("\\p{Lu}+s?(?!\\p{Ll})|\\p{Lu}?[\\p{L}&&\\P{Lu}]+");
-  private static final Set<String> FOR_IDS = Set.of("id", "ids", "uid", "uuid", "guid", "identifier");
+  private static final Pattern WORD =
+      Pattern.compile("\\p{Lu}+s?(?!\\p{Ll})|\\p{Lu}?[\\p{L}&&\\P{Lu}]+");
+  private static final Set<String> FOR_IDS =
+      Set.of("id", "ids", "uid", "uuid", "guid", "identifier");
 
   private IdNames() {}
 
@@ -18,7 +20,10 @@ final class IdNames {
   static boolean mayStandFor(String name, List<Step> path) {
     List<String> words = wordsOf(name).toList();
     return words.stream().anyMatch(FOR_IDS::contains)
-        || path.stream().flatMap(step -> Stream.ofNullable(step.name())).flatMap(IdNames::wordsOf).anyMatch(words::contains);
+        || path.stream()
+            .flatMap(step -> Stream.ofNullable(step.name()))
+            .flatMap(IdNames::wordsOf)
+            .anyMatch(words::contains);
   }
 
   private static Stream<String> wordsOf(String name) {

@@ -1,6 +1,5 @@
 package io.shredlog.sealing;
 
-import java.util.stream.Stream;
 import io.shredlog.env.Release;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.PersonalSpans.Kind;
@@ -18,6 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>In an event that would be anonymous, anything undeclared, and any stand-in.
  *   <li>If the key's or the value's schema has no place for the id, anything undeclared, and a
  *       stand-in that has the rest of the id's path, whoever owns it.
- *   <li>If no schema vouches for the id's place, an undeclared stand-in that is or has something {@linkplain IdNames named like it}.
+ *   <li>If no schema vouches for the id's place, an undeclared stand-in that is or has something
+ *       {@linkplain IdNames named like it}.
  * </ul>
  */
 final class MissingIds {
@@ -39,7 +40,7 @@ final class MissingIds {
 
   private static final Step UNLISTED = new Step("\0");
 
-private final Walk walk;
+  private final Walk walk;
   private final Classifier classifier;
   private final PersonalSpans holes;
   private final boolean hasSwitched;
@@ -127,7 +128,8 @@ private final Walk walk;
       search(inKey, key, walk.entity.key());
     }
     List<FieldPath> inHeaders = in(Area.HEADER, ids);
-    if (!inHeaders.isEmpty() && (wouldBeAnonymous || walk.entity.headers().other().value().isUndeclared())) {
+    if (!inHeaders.isEmpty()
+        && (wouldBeAnonymous || walk.entity.headers().other().value().isUndeclared())) {
       searchHeaders(inHeaders, events, event, headers);
     }
   }
@@ -157,7 +159,9 @@ private final Walk walk;
       int start = events.headerValueStart(event, header);
       int length = events.headerValueLength(event, header);
       if (length > 0
-          && walk.entity.headers().named().get(name) == null && (wouldBeAnonymous || ids.stream().anyMatch(id -> IdNames.mayStandFor(name, id.steps())))
+          && walk.entity.headers().named().get(name) == null
+          && (wouldBeAnonymous
+              || ids.stream().anyMatch(id -> IdNames.mayStandFor(name, id.steps())))
           && !OwnHeaders.isCopied(events, event, header)
           && !classifier.isTypeHeader(events, event, header)
           && !Framing.isHeader(events, event, header)) {
@@ -294,7 +298,9 @@ private final Walk walk;
     private boolean isLookalike(Document document, int value, Place parent, int depth) {
       var rule = Objects.requireNonNull(parent.children()).other().value();
       if (rule.isUndeclared()) {
-return takesAnyMember(depth) && (hasNamesake(document, value, depth) || (depth + 1 < steps.size() && hasRest(document, value, depth + 1)));
+        return takesAnyMember(depth)
+            && (hasNamesake(document, value, depth)
+                || (depth + 1 < steps.size() && hasRest(document, value, depth + 1)));
       }
       boolean isOwnedRecord = rule.role() >= 0 && depth + 1 < steps.size();
       turnsOnStandIn |= isOwnedRecord;
@@ -304,7 +310,8 @@ return takesAnyMember(depth) && (hasNamesake(document, value, depth) || (depth +
     private boolean hasNamesake(Document document, int value, int depth) {
       Tape tape = document.tape();
       for (int member = value; member < tape.after(value); member++) {
-        if (tape.isMember(member) && IdNames.mayStandFor(tape.name(member), steps.subList(depth, steps.size()))) {
+        if (tape.isMember(member)
+            && IdNames.mayStandFor(tape.name(member), steps.subList(depth, steps.size()))) {
           turnsOnStandIn = true;
           if (mayNameSomeone(document, member)) {
             return true;
@@ -316,7 +323,8 @@ return takesAnyMember(depth) && (hasNamesake(document, value, depth) || (depth +
 
     /** If not, a renamed id would come with a schema that has no place for the old one. */
     private boolean takesAnyMember(int depth) {
-      return payload.declares(Stream.concat(steps.stream().limit(depth), Stream.of(UNLISTED)).toList());
+      return payload.declares(
+          Stream.concat(steps.stream().limit(depth), Stream.of(UNLISTED)).toList());
     }
 
     private boolean hasRest(Document document, int value, int depth) {

@@ -386,7 +386,9 @@ public final class SealPlan {
     if (holesDropped.get(event)) {
       editedFrom = firstHole(types.size());
       holes.truncate(editedFrom);
-      Objects.requireNonNull(attribution).hasItsKeys = !rules().assigned().ownersAt(events.offset(event)).isEmpty() || verdicts.keyThatStaysAt(events.offset(event)) != null;
+      Objects.requireNonNull(attribution).hasItsKeys =
+          !rules().assigned().ownersAt(events.offset(event)).isEmpty()
+              || verdicts.keyThatStaysAt(events.offset(event)) != null;
       attribution.earlierDay = daysByOffset.get(events.offset(event));
       attribution.attribute(events, event, form, holes);
       attribution.release();

@@ -88,9 +88,11 @@ final class Verdicts {
     return key == null ? null : keepQuarantined(found, event, key);
   }
 
-  @Nullable KeyId keyThatStaysAt(long offset) { return quarantinedUnder.isEmpty() ? null : quarantinedUnder.get(offset); }
+  @Nullable KeyId keyThatStaysAt(long offset) {
+    return quarantinedUnder.isEmpty() ? null : quarantinedUnder.get(offset);
+  }
 
-boolean isAssigned(int event) {
+  boolean isAssigned(int event) {
     return assigned.get(event);
   }
 

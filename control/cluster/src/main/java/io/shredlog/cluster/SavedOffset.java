@@ -13,7 +13,7 @@ public final class SavedOffset {
   /** How far a restored partition's original had expired, but for what a legal hold kept. */
   public static final SavedOffset EXPIRED = new SavedOffset("inherited-expiries");
 
-  /** Where a restored partition ended, if it has a limit of size and may have migrated history. */
+  /** Where a restore or an import ended, if sealing may have taken it past a limit of size. */
   public static final SavedOffset RESTORED = new SavedOffset("restored-ends");
 
   private record Row(int partition, long offset) {}

@@ -1,16 +1,16 @@
 package io.shredlog.backup;
 
-import io.shredlog.migration.api.QuarantineRoutes;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.erasureapi.ReceiptHandler;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.sealing.AnonymousKey;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -27,7 +27,8 @@ class AnonymousExpiryTest {
     Site owner = Site.owner(1, POLICY).visit("", "ada", "ben");
     pass(owner, 1);
     owner.visit("").erase("ada", ErasureState.ERASED);
-assertThat(inFirstReceipt(owner))        .containsExactly(
+    assertThat(inFirstReceipt(owner))
+        .containsExactly(
             "events of the type visit in visits that name nobody, which expire after 3d");
     owner.backUp(store);
     owner.loseLogNodes();
@@ -196,7 +197,8 @@ assertThat(inFirstReceipt(owner))        .containsExactly(
     Site heir = owner.attached();
     heir.logNodes().forEach(node -> heir.cluster.machine(node).jumpWallClock(Duration.ofDays(5)));
 
-    assertThat(heir.restoreAndTakeOver(store).call(QuarantineRoutes.SHOW, first).value()).contains("Hull");
+    assertThat(heir.restoreAndTakeOver(store).call(QuarantineRoutes.SHOW, first).value())
+        .contains("Hull");
   }
 
   @Test
@@ -212,7 +214,11 @@ assertThat(inFirstReceipt(owner))        .containsExactly(
   }
 
   private static List<String> inFirstReceipt(Site site) {
-    return site.call(ReceiptHandler.RECEIPTS, new ReceiptHandler.Wanted(null, null, null)).receipts().getFirst().statement().anonymousEvents();
+    return site.call(ReceiptHandler.RECEIPTS, new ReceiptHandler.Wanted(null, null, null))
+        .receipts()
+        .getFirst()
+        .statement()
+        .anonymousEvents();
   }
 
   private static void pass(Site site, int days) {

@@ -6,6 +6,8 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Objections;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.SavedOffset;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.access.NamePatterns;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
@@ -215,9 +217,21 @@ final class Promoter implements AutoCloseable {
     node.metadata()
         .update(
             more.andThen(tx -> barrier.replaceWith(tx, this::promoted))
+                .andThen(tx -> rows.forEach(row -> exemptFromSize(tx, row)))
                 .andThen(MetadataEdit::hurry))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .join();
+  }
+
+  /** Sealing alone may have made what the source had larger than its limit. */
+  private void exemptFromSize(MetadataEdit tx, Import row) {
+    StreamInfo stream = StreamInfo.require(tx, row.stream());
+    if (stream.policy() != null && stream.keptBytes() > 0) {
+      List<Long> copied = endsOf(row);
+      for (int partition = 0; partition < copied.size(); partition++) {
+        SavedOffset.RESTORED.raise(tx, stream.id(), partition, copied.get(partition));
+      }
+    }
   }
 
   private Import promoted(Import row) {

@@ -17,9 +17,7 @@ import io.shredlog.schemas.HeldSchemas;
 import io.shredlog.sealing.ErasedBranches;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.Policy;
-import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.lending.Lending;
 import io.shredlog.sealing.lending.Lending.Blank;
 import io.shredlog.sealing.lending.Lending.KeyReply;
@@ -116,7 +114,6 @@ public final class LendingHandler {
                     .thenComposeAsync(_ -> lend(principal, request), workersFor(request)));
   }
 
-  /** A kept record doesn't say which stream it is from, so all that have its type must agree. */
   private Blank mend(Blank stored) {
     if (!keys.leased()) {
       throw unavailable();
@@ -125,19 +122,13 @@ public final class LendingHandler {
         .allMatch(hex -> hex.length() % 2 == 0 && hex.chars().allMatch(HexFormat::isHexDigit))) {
       throw Refusal.invalid("Give the value and the header in hexadecimal.");
     }
-    PersonHasher hasher = keys.hasher();
-    var schemas = new HeldSchemas(node.metadata());
-    List<Blank> answers =
+    List<Policy> policies =
         node.metadata().image().all(StreamInfo.TABLE).stream()
             .flatMap(stream -> Stream.ofNullable(stream.policy()))
             .distinct()
             .map(Policy::parse)
-            .filter(policy -> policy.readsFraming() && policy.types().contains(stored.type()))
-            .map(policy -> new StreamRules(policy, hasher, hasher.quarantine("", 0)))
-            .map(rules -> ErasedBranches.mend(rules.with(schemas), stored))
-            .distinct()
             .toList();
-    return answers.size() == 1 ? answers.getFirst() : stored;
+    return ErasedBranches.mend(policies, keys.hasher(), new HeldSchemas(node.metadata()), stored);
   }
 
   private CompletableFuture<Renewed> renew(String principal, Renewal renewal) {

@@ -196,7 +196,10 @@ entities:
     var transaction = new TableTransaction(quayside, "job");
     transaction.write(List.of(delivered(1, 2)));
     transaction.end(false);
-    quayside.amend(COURIERS).awaitAlarm("erasure-held-by-amendment");
+    // With its ids in one place, nothing else has the stream searched at the switch.
+    quayside
+        .amend(BUYERS + "      - {id: $.buyer, kind: line, owns: [$.phone]}\n")
+        .awaitAlarm("erasure-held-by-amendment");
     var metadata = quayside.anyNode().metadata();
     String id = StreamInfo.require(metadata.image(), Quayside.STREAM).id();
     int version = metadata.image().get(MisplacedValues.TABLE, id).searchedVersion();

@@ -1,8 +1,5 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.sealing.Lifetime;
-import io.shredlog.sealing.AnonymousKey;
-import io.shredlog.keeper.NotedDays;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -19,12 +16,15 @@ import io.shredlog.env.Words;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.KeyInspector;
 import io.shredlog.keeper.NotedConsumers;
+import io.shredlog.keeper.NotedDays;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.Erasures.Story;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.Terms;
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.Lifetime;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.Purpose;
 import java.util.ArrayList;
@@ -185,7 +185,7 @@ public final class ReceiptHandler {
             .thenApply(all -> new DestroyedKeys(ledger, new People(node, ledger), keys, all));
     var seed = ledger.secret(SIGNING_SECRET);
     var days = new NotedDays(node).living();
-return CompletableFuture.allOf(purges, copies, counter, seed, days)
+    return CompletableFuture.allOf(purges, copies, counter, seed, days)
         .thenApply(
             _ ->
                 new Issuer(
@@ -213,9 +213,20 @@ return CompletableFuture.allOf(purges, copies, counter, seed, days)
                             .formatted(type, stream.name(), life.text())));
       }
     }
-    List<Long> named = parsed.values().stream().flatMap(one -> one.anonymous().values().stream()).map(Lifetime::inSeconds).toList();
-    living.stream().filter(key -> !named.contains(key.expireSeconds())).mapToLong(AnonymousKey::dueMillis).max()
-        .ifPresent(due -> lines.add("events that named nobody under an earlier policy, in any backup or archive, which expire by " + Words.time(due)));
+    List<Long> named =
+        parsed.values().stream()
+            .flatMap(one -> one.anonymous().values().stream())
+            .map(Lifetime::inSeconds)
+            .toList();
+    living.stream()
+        .filter(key -> !named.contains(key.expireSeconds()))
+        .mapToLong(AnonymousKey::dueMillis)
+        .max()
+        .ifPresent(
+            due ->
+                lines.add(
+                    "events that named nobody under an earlier policy, in any backup or archive, which expire by "
+                        + Words.time(due)));
     return lines;
   }
 

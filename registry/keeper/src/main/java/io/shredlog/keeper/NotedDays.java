@@ -1,6 +1,5 @@
 package io.shredlog.keeper;
 
-import java.util.List;
 import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
@@ -11,6 +10,7 @@ import io.shredlog.keeper.ledger.Command;
 import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.KeyId;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -63,12 +63,25 @@ public final class NotedDays {
 
   /** The keys that have yet to be destroyed. */
   public CompletableFuture<List<AnonymousKey>> living() {
-    return ledger.notes(PREFIX).thenApply(notes -> notes.keySet().stream().map(name -> KeyId.fromHex(name.substring(PREFIX.length()))).flatMap(id -> AnonymousKey.of(id).stream()).toList());
+    return ledger
+        .notes(PREFIX)
+        .thenApply(
+            notes ->
+                notes.keySet().stream()
+                    .map(name -> KeyId.fromHex(name.substring(PREFIX.length())))
+                    .flatMap(id -> AnonymousKey.of(id).stream())
+                    .toList());
   }
 
   /** Destroys the keys that are due by a time which several clocks have reached. */
   public CompletableFuture<Void> expire(long reachedMillis) {
-return living().thenCompose(all -> new AnonymousTables(node).unneeded(all.stream().filter(key -> key.dueMillis() <= reachedMillis).toList(), reachedMillis))
+    return living()
+        .thenCompose(
+            all ->
+                new AnonymousTables(node)
+                    .unneeded(
+                        all.stream().filter(key -> key.dueMillis() <= reachedMillis).toList(),
+                        reachedMillis))
         .thenCompose(keys -> Repeat.forEach(node.env().threads().live(), keys, this::destroy));
   }
 

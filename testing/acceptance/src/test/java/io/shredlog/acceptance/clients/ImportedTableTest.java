@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 
 /** Importing a topic that a live Kafka is compacting. */
 class ImportedTableTest extends SharedCluster {
+  private static final int ROWS = 500;
   private static ApacheKafka kafka;
   private static Account source;
 
@@ -112,6 +114,42 @@ class ImportedTableTest extends SharedCluster {
     assertThat(wanted.remove("7")).isNotNull();
     assertThat(here("customers")).isEqualTo(wanted);
     assertThat(Tables.isOnAnyDisk(cluster, 7)).isFalse();
+  }
+
+  @Test
+  void aTableWithinItsLimitOfSizeKeepsItsRowsThoughTheyAreSealed() throws Exception {
+    create("bounded", 600_000);
+    set("bounded", "cleanup.policy", "compact,delete");
+    set("bounded", "retention.bytes", "100000");
+    fill(source, "bounded");
+    String policy = " --policy " + Tables.file(cluster, Tables.BY_KEY);
+    importTopic("bounded", policy);
+    awaitCopy("bounded");
+    Tables.run(cluster, "stream promote bounded --yes");
+    String copy =
+        cluster
+            .shredlog()
+            .json("stream", "import-status", "bounded")
+            .findValue("copy_id")
+            .asString();
+    Tables.run(cluster, "copy write-off " + copy + " --reason deleted --yes");
+    Tables.run(cluster, "stream compact bounded");
+
+    // The same rows do exceed the limit if they are appended here, which shows retention's turn.
+    Tables.run(
+        cluster, "stream create twin --partitions 1 --compact --retain-bytes 100000" + policy);
+    fill(Account.on(cluster, "shop"), "twin");
+    Tables.run(cluster, "stream compact twin");
+    Program.await(() -> here("twin").size() < ROWS, () -> "retention");
+
+    assertThat(here("bounded").size()).isEqualTo(ROWS);
+  }
+
+  private static void fill(Account account, String topic) {
+    try (var producer = account.producer("compression.type=gzip", "linger.ms=100")) {
+      IntStream.range(1000, 1000 + ROWS)
+          .forEach(n -> producer.send(new ProducerRecord<>(topic, "" + n, "x".repeat(20_000))));
+    }
   }
 
   @Test
