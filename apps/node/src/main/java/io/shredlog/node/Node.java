@@ -9,6 +9,7 @@ import io.shredlog.cluster.Role;
 import io.shredlog.cluster.access.QuotaRoutes;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.UserAdmin;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.erasureapi.ErasureService;
 import io.shredlog.erasuretopic.NoticeService;
 import io.shredlog.grantlease.GrantLease;
@@ -42,13 +43,13 @@ public record Node(
     @Nullable GrantLease grants) {
   /** How a node joins its cluster. */
   public static ClusterMember.Setup setup(
-      NodeInfo self, ClusterSettings settings, Secrets.Verifiers administrator, long memoryBytes) {
+      NodeInfo self, ClusterSettings settings, Secrets.Verifiers administrator, NodeMemory memory) {
     return new ClusterMember.Setup(
         self,
         settings,
         administrator,
-        memoryBytes,
-        self.has(Role.KEEPER) ? SegmentLog::open : new JournaledLogs(),
+        memory,
+        self.has(Role.KEEPER) ? SegmentLog::open : new JournaledLogs(memory),
         new Policies());
   }
 

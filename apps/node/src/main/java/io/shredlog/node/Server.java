@@ -9,6 +9,7 @@ import io.shredlog.cluster.metadata.ControllerCalls;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.OlderPeers;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
@@ -78,6 +79,7 @@ public final class Server {
   private final NodeConfig config;
   private final @Nullable NodeTls tls;
   private final Env env;
+  private final NodeMemory memory;
   private final PeerNetwork network;
   private volatile @Nullable ClusterMember member;
 
@@ -96,12 +98,14 @@ public final class Server {
     NodeId self = config.node().id();
     var releases =
         new ReleaseGate(this::oldestPeer, Set.of(ControllerCalls.HEARSAY_NAME), new OnceJoining());
+    this.memory = new NodeMemory((long) config.memoryMb() << 20);
     this.network =
         new PeerNetwork(
             new PeerIdentity(self, config.peerSecret(), tls, releases),
             this::addressOf,
             threads,
-            entropy);
+            entropy,
+            memory);
     this.env =
         new Env(self, new SystemClock(), entropy, threads, disk, network.rpc(), Server::halt);
   }
@@ -144,10 +148,7 @@ public final class Server {
     var running = new AtomicReference<Node>();
     serveProbes(running::get);
     var joining =
-        new ClusterMember(
-            env,
-            Node.setup(
-                self, config.cluster(), config.administrator(), (long) config.memoryMb() << 20));
+        new ClusterMember(env, Node.setup(self, config.cluster(), config.administrator(), memory));
     joining.introduce(config.peers());
     member = joining;
     LOG.info("{} is joining cluster {}.", self.name(), config.cluster().clusterId());

@@ -10,15 +10,21 @@ import io.netty.handler.codec.ByteToMessageCodec;
 import io.netty.handler.codec.CorruptedFrameException;
 import io.shredlog.env.Frame;
 import io.shredlog.env.Parcel;
+import io.shredlog.env.Room;
 import io.shredlog.env.Rpc;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Frames on a connection: type, id, the lengths of the method's name and the body, when it is due
  * if its type says so, then the name and the body.
+ *
+ * <p>All of a node's connections share a room for the large frames that have begun to arrive. While
+ * it is full, those that want no answer are lost, as a network might lose them. They are Raft's,
+ * which every leader may send at once, and which it sends again.
  */
 final class FrameCodec extends ByteToMessageCodec<Frame> {
   private static final int HEADER_BYTES = 1 + 8 + 1 + 4;
@@ -26,14 +32,26 @@ final class FrameCodec extends ByteToMessageCodec<Frame> {
   private static final int LARGEST_GREETING = 1024;
   private static final Frame.Type[] TYPES = Frame.Type.values();
 
+  /** A frame of no more than this is not counted. */
+  private static final int SMALL_BYTES = 64 << 10;
+
+  /** A sender that is silent for this long within a counted frame loses its connection. */
+  private static final int SILENCE_SECONDS = 10;
+
   private final LongPredicate awaitsParcel;
+  private final Room room;
+  private int countedBytes;
+  private int bytesToSkip;
+  private boolean watching;
+  private boolean heard;
   private int largestBody = LARGEST_GREETING;
   // The frame whose body is arriving. It is filled as bytes come, so nothing is copied twice.
   private @Nullable Frame arriving;
   private int arrived;
 
   /** The test says, by its id, which reply is to be read into a parcel. */
-  FrameCodec(LongPredicate awaitsParcel) {
+  FrameCodec(LongPredicate awaitsParcel, Room room) {
+    this.room = room;
     this.awaitsParcel = awaitsParcel;
   }
 
@@ -75,6 +93,13 @@ final class FrameCodec extends ByteToMessageCodec<Frame> {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+    heard = true;
+    if (bytesToSkip > 0) {
+      int skipped = Math.min(bytesToSkip, in.readableBytes());
+      in.skipBytes(skipped);
+      bytesToSkip -= skipped;
+      return;
+    }
     Frame frame = arriving != null ? arriving : header(in);
     if (frame == null) {
       return;
@@ -92,7 +117,47 @@ final class FrameCodec extends ByteToMessageCodec<Frame> {
     if (arrived == length) {
       arriving = null;
       arrived = 0;
+      giveBack();
       out.add(frame);
+    } else {
+      watch(context);
+    }
+  }
+
+  /** A frozen sender would otherwise keep its room for as long as its machine answers. */
+  private void watch(ChannelHandlerContext context) {
+    if (watching || countedBytes == 0) {
+      return;
+    }
+    watching = true;
+    heard = false;
+    Runnable look =
+        () -> {
+          watching = false;
+          if (heard) {
+            watch(context);
+          } else {
+            context.close();
+          }
+        };
+    context
+        .executor()
+        .schedule(() -> context.executor().execute(look), SILENCE_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void giveBack() {
+    if (countedBytes > 0) {
+      room.giveBack(countedBytes);
+      countedBytes = 0;
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) throws Exception {
+    try {
+      super.channelInactive(context);
+    } finally {
+      giveBack();
     }
   }
 
@@ -113,6 +178,14 @@ final class FrameCodec extends ByteToMessageCodec<Frame> {
     }
     Long due = dueBytes == 0 ? null : in.readLong();
     String name = in.readString(nameLength, US_ASCII);
+    if (bodyLength > Math.max(SMALL_BYTES, in.readableBytes())) {
+      if (TYPES[type] == Frame.Type.ONE_WAY && room.isFull()) {
+        bytesToSkip = bodyLength;
+        return null;
+      }
+      countedBytes = bodyLength;
+      room.add(bodyLength);
+    }
     return TYPES[type] == Frame.Type.REPLY
             && bodyLength <= Parcel.MOST_BYTES
             && awaitsParcel.test(id)

@@ -61,7 +61,8 @@ final class PeerLink {
   private final Bootstrap dialler;
   private final EventLoop thread;
   private final Supplier<CompletableFuture<Optional<InetSocketAddress>>> address;
-  private final List<Frame> waiting = new ArrayList<>();
+  private final UnsentFrames unsent;
+  private final List<Runnable> waiting = new ArrayList<>();
   private long waitingBytes;
   private @Nullable Channel channel;
   private boolean dialling;
@@ -82,6 +83,7 @@ final class PeerLink {
       RpcEndpoint endpoint,
       Bootstrap dialler,
       EventLoop thread,
+      UnsentFrames unsent,
       Consumer<Channel> framing,
       Supplier<CompletableFuture<Optional<InetSocketAddress>>> address) {
     this.to = to;
@@ -91,6 +93,7 @@ final class PeerLink {
     this.endpoint = endpoint;
     this.dialler = dialler.clone(thread).handler(new Setup(framing));
     this.thread = thread;
+    this.unsent = unsent;
     this.address = address;
   }
 
@@ -107,7 +110,7 @@ final class PeerLink {
       closed(open);
       open = null;
     }
-    if (open != null && open.isWritable()) {
+    if (open != null && open.isActive() && unsent.hasRoom()) {
       if (!unanswered) {
         unanswered = true;
         unansweredSinceNanos = now;
@@ -117,10 +120,16 @@ final class PeerLink {
       endpoint.notListening(to, frame);
     } else if (open != null
         || now - failedAtNanos < REDIAL_NANOS
-        || waitingBytes > MOST_WAITING_BYTES) {
+        || waitingBytes > MOST_WAITING_BYTES
+        || !unsent.hasRoom()) {
       endpoint.notSent(to, frame);
     } else {
-      waiting.add(frame);
+      Runnable release = unsent.hold(frame);
+      waiting.add(
+          () -> {
+            release.run();
+            write(frame);
+          });
       waitingBytes += frame.body().length + 64;
       if (!dialling) {
         dial();
@@ -184,10 +193,10 @@ final class PeerLink {
       made.write(ReleaseGate.naming(Release.CURRENT));
       made.closeFuture().addListener(_ -> closed(made));
     }
-    List<Frame> frames = List.copyOf(waiting);
+    List<Runnable> writes = List.copyOf(waiting);
     waiting.clear();
     waitingBytes = 0;
-    frames.forEach(this::write);
+    writes.forEach(Runnable::run);
   }
 
   private void closed(Channel gone) {

@@ -9,18 +9,20 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.group.ChannelGroup;
 import io.netty.channel.group.DefaultChannelGroup;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
+import io.shredlog.env.Budget;
 import io.shredlog.env.Entropy;
 import io.shredlog.env.Frame;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Room;
 import io.shredlog.env.Rpc;
 import io.shredlog.env.RpcEndpoint;
 import io.shredlog.env.Workers;
@@ -47,12 +49,12 @@ public final class PeerNetwork implements AutoCloseable {
   static final int OPENING_SECONDS = 30;
 
   private static final int CONNECT_MILLIS = 2000;
-  private static final WriteBufferWaterMark UNSENT_BYTES =
-      new WriteBufferWaterMark(96 << 20, 128 << 20);
 
   private record Wire(NodeId to, Method.Lane lane) {}
 
   private final PeerIdentity identity;
+  private final Room unsent;
+  private final Room arriving;
   private final Function<NodeId, @Nullable InetSocketAddress> addresses;
   private final EventLoopGroup threads;
   private final EventLoopGroup bulkThreads;
@@ -71,7 +73,10 @@ public final class PeerNetwork implements AutoCloseable {
       PeerIdentity identity,
       Function<NodeId, @Nullable InetSocketAddress> addresses,
       SystemThreads nodeThreads,
-      Entropy entropy) {
+      Entropy entropy,
+      NodeMemory memory) {
+    unsent = memory.room(Budget.UNSENT_MESSAGES);
+    arriving = memory.room(Budget.ARRIVING_MESSAGES);
     this.identity = identity;
     this.addresses = addresses;
     resolvers = nodeThreads.disk();
@@ -120,7 +125,11 @@ public final class PeerNetwork implements AutoCloseable {
                         .pipeline()
                         .addLast(
                             new PeerSession(
-                                identity, endpoint, codec, PeerNetwork.this::threadFor));
+                                identity,
+                                endpoint,
+                                codec,
+                                new UnsentFrames(unsent),
+                                PeerNetwork.this::threadFor));
                   }
                 })
             .bind(address)
@@ -179,6 +188,7 @@ public final class PeerNetwork implements AutoCloseable {
                     endpoint,
                     dialler,
                     threadFor(lane),
+                    new UnsentFrames(unsent),
                     channel -> prepare(channel, NodeTls::peerClient).trust(),
                     () -> resolvers.submit(() -> resolve(to))))
         .send(frame);
@@ -193,8 +203,8 @@ public final class PeerNetwork implements AutoCloseable {
       handler.setHandshakeTimeout(OPENING_SECONDS, TimeUnit.SECONDS);
       channel.pipeline().addLast(handler);
     }
-    var codec = new FrameCodec(endpoint::awaitsParcel);
-    channel.config().setWriteBufferWaterMark(UNSENT_BYTES);
+    var codec = new FrameCodec(endpoint::awaitsParcel, arriving);
+
     channel.config().setRecvByteBufAllocator(new AdaptiveRecvByteBufAllocator(512, 8192, 1 << 20));
     channel.pipeline().addLast(new TurnFlush(), codec);
     return codec;

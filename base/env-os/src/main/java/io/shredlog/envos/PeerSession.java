@@ -27,6 +27,7 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
   private final PeerIdentity identity;
   private final RpcEndpoint endpoint;
   private final FrameCodec codec;
+  private final UnsentFrames unsent;
   private final Function<Method.Lane, EventLoop> threads;
   private @Nullable NodeId caller;
   private @Nullable Release release;
@@ -41,11 +42,13 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
       PeerIdentity identity,
       RpcEndpoint endpoint,
       FrameCodec codec,
+      UnsentFrames unsent,
       Function<Method.Lane, EventLoop> threads) {
     this.threads = threads;
     this.identity = identity;
     this.endpoint = endpoint;
     this.codec = codec;
+    this.unsent = unsent;
   }
 
   @Override
@@ -139,9 +142,9 @@ final class PeerSession extends SimpleChannelInboundHandler<Frame> {
   }
 
   /** An answer that the caller is too slow to take is lost, like any other message. */
-  private static void answer(Channel channel, Frame frame) {
-    if (channel.isWritable()) {
-      channel.writeAndFlush(frame, channel.voidPromise());
+  private void answer(Channel channel, Frame frame) {
+    if (channel.isActive() && unsent.hasRoom()) {
+      unsent.write(channel, frame);
     } else {
       frame.drop();
     }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.OlderPeers;
 import io.shredlog.env.Parcel;
 import io.shredlog.env.Refusal;
@@ -43,7 +44,8 @@ class PeerNetworkTest {
 
   private PeerNetwork network(int id, String secret) {
     var identity = new PeerIdentity(new NodeId(id), secret, null);
-    networks.add(new PeerNetwork(identity, _ -> address, THREADS, new SystemEntropy()));
+    networks.add(
+        new PeerNetwork(identity, _ -> address, THREADS, new SystemEntropy(), NodeMemory.usual()));
     return networks.getLast();
   }
 
@@ -115,7 +117,9 @@ class PeerNetworkTest {
     for (Release oldest : List.of(Release.PREVIOUS, next)) {
       var gate = new ReleaseGate(_ -> oldest, Set.of(), listener);
       var identity = new PeerIdentity(new NodeId(2), "secret", null, gate);
-      networks.add(new PeerNetwork(identity, _ -> address, THREADS, new SystemEntropy()));
+      networks.add(
+          new PeerNetwork(
+              identity, _ -> address, THREADS, new SystemEntropy(), NodeMemory.usual()));
       assertThat(reported).isEmpty();
       for (int call = 0; call < 10; call++) {
         networks
@@ -142,7 +146,8 @@ class PeerNetworkTest {
                     ? InetSocketAddress.createUnresolved(hosts.get(node.value()), node.value())
                     : null,
             THREADS,
-            new SystemEntropy());
+            new SystemEntropy(),
+            NodeMemory.usual());
     networks.add(network);
 
     assertThat(List.of(2, 3, 4))

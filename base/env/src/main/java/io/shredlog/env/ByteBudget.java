@@ -22,7 +22,8 @@ public final class ByteBudget {
   private record Waiting(long turn, long number, long bytes, CompletableFuture<Void> admitted) {}
 
   private final Workers workers;
-  private final long budgetBytes;
+  private final Room room;
+  private final long mostBytes;
   private final Queue<Waiting> waiting =
       new PriorityQueue<>(
           Comparator.comparingLong(Waiting::turn).thenComparingLong(Waiting::number));
@@ -32,11 +33,21 @@ public final class ByteBudget {
   private long turn;
 
   private long tasks;
-  private long usedBytes;
 
   public ByteBudget(Workers workers, long budgetBytes) {
+    this(workers, Room.of(budgetBytes));
+  }
+
+  /** Nothing else may use the room. */
+  public ByteBudget(Workers workers, Room room) {
+    this(workers, room, Long.MAX_VALUE);
+  }
+
+  /** The same, but it takes no more than so many bytes of it. */
+  public ByteBudget(Workers workers, Room room, long mostBytes) {
+    this.mostBytes = mostBytes;
     this.workers = workers;
-    this.budgetBytes = budgetBytes;
+    this.room = room;
   }
 
   /** Starts the task on the workers once there is room, and holds the room until it has ended. */
@@ -79,17 +90,21 @@ public final class ByteBudget {
   }
 
   private synchronized void release(long bytes) {
-    usedBytes -= bytes;
+    room.giveBack(bytes);
     admit();
   }
 
   private void admit() {
-    while (!waiting.isEmpty()
-        && (usedBytes == 0 || usedBytes + waiting.element().bytes() <= budgetBytes)) {
+    while (!waiting.isEmpty() && take(waiting.element().bytes())) {
       Waiting next = waiting.remove();
       turn = next.turn();
-      usedBytes += next.bytes();
+
       next.admitted().complete(null);
     }
+  }
+
+  private boolean take(long bytes) {
+    long used = room.usedBytes();
+    return (used == 0 || used + bytes <= mostBytes) && room.take(bytes);
   }
 }

@@ -3,6 +3,7 @@ package io.shredlog.raft;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.Env;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.RecentTimes;
 import io.shredlog.raft.host.ReplicaHost;
 import java.util.List;
@@ -26,15 +27,16 @@ public interface GroupHost {
    */
   static GroupHost start(
       Env env,
+      NodeMemory memory,
       LogStore.Factory logs,
       Supplier<List<NodeId>> witnesses,
       Predicate<NodeId> outsiders) {
-    return new ReplicaHost(env, logs, witnesses, outsiders);
+    return new ReplicaHost(env, memory, logs, witnesses, outsiders);
   }
 
-  /** The same, with witnesses that never change. */
+  /** The same, with the usual memory, and witnesses that never change. */
   static GroupHost start(Env env, LogStore.Factory logs, List<NodeId> witnesses) {
-    return start(env, logs, () -> witnesses, _ -> false);
+    return start(env, NodeMemory.usual(), logs, () -> witnesses, _ -> false);
   }
 
   DiskId diskId();

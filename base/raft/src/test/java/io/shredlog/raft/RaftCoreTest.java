@@ -2,8 +2,11 @@ package io.shredlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.env.Budget;
 import io.shredlog.env.Env;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
+import io.shredlog.env.Room;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.raft.core.Effects;
 import io.shredlog.raft.core.MembershipChange;
@@ -40,8 +43,9 @@ class RaftCoreTest {
   private final List<Message> sent = new ArrayList<>();
   private final ArrayDeque<Runnable> disk = new ArrayDeque<>();
   private final Effects effects = new Held();
+  private final NodeMemory memory = NodeMemory.usual();
   private final RaftLog log =
-      new RaftLog(store, effects, new SnapshotPoint(0, 0, MEMBERS, 0, 0), List.of());
+      new RaftLog(store, effects, new SnapshotPoint(0, 0, MEMBERS, 0, 0), List.of(), memory);
   private final RaftCore core =
       new RaftCore(
           env.self(),
@@ -71,6 +75,38 @@ class RaftCoreTest {
     assertThat(store.term(2)).isEqualTo(2);
     assertThat(sent.getLast())
         .isInstanceOfSatisfying(Accepted.class, m -> assertThat(m.syncedIndex()).isEqualTo(3));
+  }
+
+  @Test
+  void aBusyLogHoldsOnlyTheMessagesThatTheNodeHasRoomFor() {
+    Room room = memory.room(Budget.DEFERRED_MESSAGES);
+    long others = room.limitBytes() - 1;
+    room.add(others);
+    core.receive(LEADER, append(2, 1, 1, command(2, 2)));
+    core.receive(LEADER, append(2, 2, 2, command(2, 3)));
+
+    runDisk();
+    assertThat(store.lastIndex()).isEqualTo(2);
+    assertThat(store.term(2)).isEqualTo(2);
+    assertThat(room.usedBytes()).isEqualTo(others);
+
+    room.add(1);
+    core.receive(LEADER, append(3, 1, 1, command(3, 2)));
+    assertThat(log.isBusy()).as("a truncation that would hold its message").isFalse();
+  }
+
+  @Test
+  void unappliedEntriesLeaveMemoryWhileTheNodeHasTooManyAndWhenTheLogCloses() {
+    Room room = memory.room(Budget.LOG_TAILS);
+    long others = room.freeBytes();
+    room.add(others);
+    core.receive(LEADER, append(2, 2, 1, command(2, 3)));
+    core.applied(0);
+
+    assertThat(log.recent(1, 3, 1000)).isEmpty();
+    assertThat(log.recent(2, 3, 1000)).hasSize(2);
+    log.giveBackMemory();
+    assertThat(room.usedBytes()).isEqualTo(others);
   }
 
   @Test

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Env;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
@@ -15,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -58,11 +60,15 @@ final class TestGroup {
     return group;
   }
 
+  /** What a node that starts has. */
+  Function<Integer, NodeMemory> memory = _ -> NodeMemory.usual();
+
   GroupHost startHost(int node) {
     hosts.put(
         node,
         GroupHost.start(
             alteration.apply(machine(node).boot()),
+            memory.apply(node),
             WholeFileLog::new,
             () -> witnesses,
             outsiders::contains));

@@ -1,9 +1,11 @@
 package io.shredlog.segmentlog;
 
-import io.shredlog.env.ByteAllowance;
+import io.shredlog.env.Budget;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
+import io.shredlog.env.NodeMemory;
+import io.shredlog.env.Room;
 import io.shredlog.env.Workers;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -24,7 +26,6 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Journal {
   private static final Duration CHECKPOINT_PERIOD = Duration.ofSeconds(5);
   private static final long CHECKPOINT_BYTES = 64 << 20;
-  private static final long UNWRITTEN_PATCH_BYTES = 32 << 20;
 
   private record Request(SegmentLog log, Patch patch, CompletableFuture<Void> durable) {}
 
@@ -32,8 +33,8 @@ public final class Journal {
   private final JournalFolder folder;
   private final Deletions deletions;
   private final PatchChoice choice = new PatchChoice();
-  private final Pages pages = new Pages();
-  private final ByteAllowance patchRoom = new ByteAllowance(UNWRITTEN_PATCH_BYTES);
+  private final Pages pages;
+  private final Room patchRoom;
   private final Object checkpointing = new Object();
   private final Object writing = new Object();
   private final AtomicBoolean checkpointQueued = new AtomicBoolean();
@@ -51,7 +52,9 @@ public final class Journal {
   /** How many checkpoints had begun when a log last closed, or dropped all of its entries. */
   private final AtomicLong begunAtLastDrop = new AtomicLong(-1);
 
-  private Journal(Env env, JournalFolder folder) {
+  private Journal(Env env, JournalFolder folder, NodeMemory memory) {
+    pages = new Pages(memory.room(Budget.WRITE_BEHIND));
+    patchRoom = memory.room(Budget.JOURNAL_PATCHES);
     this.env = env;
     this.folder = folder;
 
@@ -64,10 +67,10 @@ public final class Journal {
    *
    * @param logFolders every log on the disk
    */
-  public static Journal open(Env env, String folder, List<String> logFolders) {
+  public static Journal open(Env env, String folder, List<String> logFolders, NodeMemory memory) {
     var replay = new Replay(env.disk(), logFolders);
     SegmentedJournal.replayAndDelete(env, folder, replay);
-    var journal = new Journal(env, JournalFolder.open(env.disk(), folder, replay));
+    var journal = new Journal(env, JournalFolder.open(env.disk(), folder, replay), memory);
     env.threads().sharedLoop().every(CHECKPOINT_PERIOD, journal::checkpointSoon);
     return journal;
   }
@@ -82,7 +85,7 @@ public final class Journal {
   }
 
   /** The memory for patches that are being gathered, or are queued here. */
-  ByteAllowance patchRoom() {
+  Room patchRoom() {
     return patchRoom;
   }
 

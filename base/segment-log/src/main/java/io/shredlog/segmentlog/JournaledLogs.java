@@ -1,13 +1,19 @@
 package io.shredlog.segmentlog;
 
 import io.shredlog.env.Env;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.raft.GroupId;
 import io.shredlog.raft.LogStore;
 import org.jspecify.annotations.Nullable;
 
 /** Opens the logs of one life of a node, which all share one {@link Journal}. Thread-safe. */
 public final class JournaledLogs implements LogStore.Factory {
+  private final NodeMemory memory;
   private @Nullable Journal journal;
+
+  public JournaledLogs(NodeMemory memory) {
+    this.memory = memory;
+  }
 
   @Override
   public SegmentLog open(Env env, String folder) {
@@ -38,7 +44,7 @@ public final class JournaledLogs implements LogStore.Factory {
   private synchronized Journal journal(Env env) {
     if (journal == null) {
       var logs = GroupId.stored(env.disk()).stream().map(GroupId::logFolder).toList();
-      journal = Journal.open(env, "journal", logs);
+      journal = Journal.open(env, "journal", logs, memory);
     }
     return journal;
   }

@@ -1,5 +1,6 @@
 package io.shredlog.segmentlog;
 
+import io.shredlog.env.Room;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -7,17 +8,20 @@ import java.util.List;
 /** The memory in which a node's logs hold what they have yet to write. Thread-safe. */
 final class Pages {
   static final int BYTES = 32 << 10;
-  static final int MOST = 1024;
 
   private final Deque<byte[]> idle = new ArrayDeque<>();
-  private int lent;
+  private final Room room;
+
+  Pages(Room room) {
+    this.room = room;
+  }
 
   /** Adds so many pages to the list; or none, and gives false, if too few are left. */
   synchronized boolean lend(int count, List<byte[]> to) {
-    if (lent + count > MOST) {
+    if (!room.takeIfFree((long) count * BYTES)) {
       return false;
     }
-    lent += count;
+
     for (int i = 0; i < count; i++) {
       to.add(idle.isEmpty() ? new byte[BYTES] : idle.pop());
     }
@@ -26,7 +30,7 @@ final class Pages {
 
   /** Takes the pages out of the list. */
   synchronized void takeBack(List<byte[]> from) {
-    lent -= from.size();
+    room.giveBack((long) from.size() * BYTES);
     from.forEach(idle::push);
     from.clear();
   }

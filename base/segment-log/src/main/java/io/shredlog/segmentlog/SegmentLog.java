@@ -1,9 +1,9 @@
 package io.shredlog.segmentlog;
 
-import io.shredlog.env.ByteAllowance;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Room;
 import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.env.Workers;
 import io.shredlog.raft.Entry;
@@ -55,10 +55,13 @@ public final class SegmentLog implements LogStore {
 
   private boolean folderUnsynced;
 
+  /** Whether files before the start may be left. Guarded by {@code reshaping}. */
+  private boolean deletionDue;
+
   /** The last segment, unless the next append must start a new one. */
   private @Nullable Segment growing;
 
-  private final ByteAllowance patchRoom;
+  private final Room patchRoom;
   private Unsynced sinceAsked;
   private long revision;
 
@@ -70,7 +73,7 @@ public final class SegmentLog implements LogStore {
 
   private SegmentLog(Env env, String path, Layout layout, @Nullable Journal journal) {
     this.journal = journal;
-    patchRoom = journal == null ? new ByteAllowance(0) : journal.patchRoom();
+    patchRoom = journal == null ? Room.of(0) : journal.patchRoom();
     sinceAsked = new Unsynced(patchRoom);
     this.env = env;
     this.layout = layout;
@@ -428,9 +431,8 @@ public final class SegmentLog implements LogStore {
 
   @Override
   public void dropBefore(long firstNeeded) {
-    if (!startFrom(firstNeeded).isEmpty()) {
-      deleteBeforeStart();
-    }
+    startFrom(firstNeeded);
+    deleteBeforeStart();
   }
 
   /** Durably moves the log's start, and gives the files that are no longer part of it. */
@@ -453,15 +455,20 @@ public final class SegmentLog implements LogStore {
           unsynced.removeAll(dropped);
         }
       }
+      deletionDue = true;
       dropped.forEach(Segment::close);
       return dropped.stream().map(Segment::path).toList();
     }
   }
 
+  /** It also finishes an earlier drop, which may have moved the start and then failed. */
   private void deleteBeforeStart() {
     synchronized (reshaping) {
-      folder.deleteBeforeStart();
-      deletedBefore = firstIndex();
+      if (deletionDue) {
+        folder.deleteBeforeStart();
+        deletedBefore = firstIndex();
+        deletionDue = false;
+      }
     }
   }
 
@@ -470,6 +477,7 @@ public final class SegmentLog implements LogStore {
     long began = env.clock().nanos();
     List<String> dropped = startFrom(firstNeeded);
     if (dropped.isEmpty()) {
+      deleteBeforeStart();
       return Futures.done();
     }
     long synced = env.clock().nanos();
@@ -659,6 +667,7 @@ public final class SegmentLog implements LogStore {
           unsynced.remove(old);
         }
       }
+      deletionDue |= dropsHead;
       old.close();
       if (empty) {
         fresh.close();
@@ -666,8 +675,7 @@ public final class SegmentLog implements LogStore {
         fresh.saveIndexFile();
       }
       if (dropsHead) {
-        folder.deleteBeforeStart();
-        deletedBefore = firstIndex();
+        deleteBeforeStart();
       }
       return true;
     }

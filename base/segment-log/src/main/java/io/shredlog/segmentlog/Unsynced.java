@@ -1,6 +1,6 @@
 package io.shredlog.segmentlog;
 
-import io.shredlog.env.ByteAllowance;
+import io.shredlog.env.Room;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +10,7 @@ import java.util.Optional;
 final class Unsynced {
   private static final int MAX_PATCH_BYTES = 4 << 20;
 
-  private final ByteAllowance room;
+  private final Room room;
   private final List<ByteBuffer> parts = new ArrayList<>();
   private long position;
   private long bytes;
@@ -18,7 +18,7 @@ final class Unsynced {
   private boolean needsOwnSync;
 
   /** The room is shared by all logs of a disk, whose syncs may all stall at once. */
-  Unsynced(ByteAllowance room) {
+  Unsynced(Room room) {
     this.room = room;
   }
 
@@ -30,7 +30,7 @@ final class Unsynced {
     for (ByteBuffer part : frames) {
       bytes += part.remaining();
     }
-    if (!needsOwnSync && bytes <= MAX_PATCH_BYTES && room.take(bytes - takenBytes)) {
+    if (!needsOwnSync && bytes <= MAX_PATCH_BYTES && room.takeIfFree(bytes - takenBytes)) {
       takenBytes = bytes;
       parts.addAll(frames);
     } else {

@@ -3,6 +3,7 @@ package io.shredlog.segmentlog;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.Env;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.raft.Entry;
@@ -91,8 +92,27 @@ class DeletionsTest {
     assertThat(machine.disk().contents().keySet()).noneMatch(name -> name.contains("00001.log"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDropThatFailedToUnlinkIsFinishedByTheNext(boolean inPieces) {
+    Env env = machine.boot();
+    SegmentLog log = inPieces ? open(env) : SegmentLog.open(env, "a", LAYOUT);
+    for (int index = 1; index <= ENTRIES; index++) {
+      log.append(List.of(new Entry(1, index, Entry.Kind.COMMAND, new byte[1 << 20])));
+    }
+    machine.disk().failNextDeletionOf("00001.log");
+    var failed = log.dropBefore(ENTRIES, env.threads().disk());
+    world.runUntil("the drop fails", failed::isCompletedExceptionally);
+
+    world.await(log.dropBefore(ENTRIES, env.threads().disk()));
+
+    assertThat(log.deletedBefore()).isEqualTo(log.firstIndex()).isGreaterThan(1);
+    assertThat(machine.disk().contents().keySet()).noneMatch(name -> name.contains("00001.log"));
+  }
+
   private static SegmentLog open(Env env) {
-    return SegmentLog.open(env, "a", LAYOUT, Journal.open(env, "journal", List.of("a")));
+    return SegmentLog.open(
+        env, "a", LAYOUT, Journal.open(env, "journal", List.of("a"), NodeMemory.usual()));
   }
 
   private long pieceAfterSyncsOf(long tookNanos) {

@@ -4,9 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.env.Budget;
 import io.shredlog.env.Codec;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
@@ -48,7 +50,7 @@ class JournalCrashTest {
     }
 
     void open() {
-      journal = Journal.open(env, "journal", List.of("a"));
+      journal = Journal.open(env, "journal", List.of("a"), NodeMemory.usual());
       log = SegmentLog.open(env, "a", Layout.PLAIN, journal);
     }
 
@@ -256,7 +258,7 @@ class JournalCrashTest {
   void pastTheLimitOfMemoryLogsWriteAtOnceUntilSomeIsGivenBack() {
     Node node = new Node(1).boot();
     List<SegmentLog> logs =
-        IntStream.range(0, Pages.MOST + 5)
+        IntStream.range(0, (int) (Budget.WRITE_BEHIND.ceilingBytes(0) / Pages.BYTES) + 5)
             .mapToObj(n -> SegmentLog.open(node.env, "many/" + n, Layout.PLAIN, node.journal))
             .toList();
     for (String text : List.of("first", "second")) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.env.Disk;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.raft.Entry;
@@ -56,7 +57,7 @@ class JournalTest {
 
     Node(Env env) {
       this.env = env;
-      journal = Journal.open(env, "journal", FOLDERS);
+      journal = Journal.open(env, "journal", FOLDERS, NodeMemory.usual());
       logs = FOLDERS.stream().map(folder -> SegmentLog.open(env, folder, LAYOUT, journal)).toList();
     }
 

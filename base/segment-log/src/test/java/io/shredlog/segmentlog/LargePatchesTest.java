@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.Env;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.raft.Entry;
@@ -23,7 +24,8 @@ class LargePatchesTest {
   private final List<String> written = new ArrayList<>();
 
   private static SegmentLog open(Env env) {
-    return SegmentLog.open(env, "log", Layout.PLAIN, Journal.open(env, "journal", List.of("log")));
+    return SegmentLog.open(
+        env, "log", Layout.PLAIN, Journal.open(env, "journal", List.of("log"), NodeMemory.usual()));
   }
 
   private boolean isJournaled(int kibibytes) {

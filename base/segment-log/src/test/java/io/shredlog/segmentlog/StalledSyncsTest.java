@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.raft.Entry;
@@ -26,7 +27,7 @@ class StalledSyncsTest {
   private final List<SegmentLog> logs = open(env);
 
   private static List<SegmentLog> open(Env env) {
-    Journal journal = Journal.open(env, "journal", NAMES);
+    Journal journal = Journal.open(env, "journal", NAMES, NodeMemory.usual());
     return NAMES.stream().map(name -> SegmentLog.open(env, name, Layout.PLAIN, journal)).toList();
   }
 

@@ -41,6 +41,7 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.OlderPeers;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
@@ -68,7 +69,7 @@ public final class ClusterMember {
       NodeInfo self,
       ClusterSettings settings,
       Secrets.Verifiers administrator,
-      long memoryBytes,
+      NodeMemory memory,
       LogStore.Factory logs,
       PolicyReader policies) {}
 
@@ -103,6 +104,7 @@ public final class ClusterMember {
     this.groups =
         GroupHost.start(
             env,
+            setup.memory(),
             setup.logs(),
             () -> witnesses(setup, cache.image(), keepers.heirs()),
             node -> isOutsider(node, setup, cache.image()));
@@ -119,7 +121,7 @@ public final class ClusterMember {
             metadata,
             leaders,
             setup.self().has(Role.LOG)
-                ? Capacity.of(setup.memoryBytes(), env.disk().mostOpenFiles())
+                ? Capacity.of(setup.memory().bytes(), env.disk().mostOpenFiles())
                 : 0);
     // The controller can't wait for the metadata to say where it is.
     Placement placed = Placement.find(cache.image(), ControllerCalls.GROUP);
@@ -339,7 +341,7 @@ public final class ClusterMember {
             env,
             setup.self().withDisk(groups.diskId()),
             settings,
-            setup.memoryBytes(),
+            setup.memory(),
             groups,
             metadata,
             hosting,

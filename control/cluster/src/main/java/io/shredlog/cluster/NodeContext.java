@@ -4,19 +4,18 @@ import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.health.FitnessWatch;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.Env;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.raft.GroupHost;
 
 /**
  * What each service of a node is started with. By then the metadata lists this node with this disk,
  * and has the placement of the ledger, the key shards and the consumer-group shards.
- *
- * @param memoryBytes the memory that the whole process aims to stay within, heap included
  */
 public record NodeContext(
     Env env,
     NodeInfo self,
     ClusterSettings settings,
-    long memoryBytes,
+    NodeMemory memory,
     GroupHost groups,
     Metadata metadata,
     Hosting hosting,
@@ -32,5 +31,10 @@ public record NodeContext(
   /** This node's data folder. */
   public DiskId diskId() {
     return groups.diskId();
+  }
+
+  /** The memory that the whole process aims to stay within, heap included. */
+  public long memoryBytes() {
+    return memory.bytes();
   }
 }

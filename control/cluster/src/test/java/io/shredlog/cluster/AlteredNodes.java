@@ -1,6 +1,7 @@
 package io.shredlog.cluster;
 
 import io.shredlog.env.Env;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.Threads;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -36,16 +37,16 @@ public final class AlteredNodes {
             return node.consumers().notes();
           }
         };
-    return with(node, node.memoryBytes(), node.access(), router);
+    return with(node, node.memory(), node.access(), router);
   }
 
   public static NodeContext withMemory(NodeContext node, long bytes) {
-    return with(node, bytes, node.access(), node.consumers());
+    return with(node, new NodeMemory(bytes), node.access(), node.consumers());
   }
 
   /** The same node, whose services find other grants. Its router is not changed. */
   public static NodeContext withAccess(NodeContext node, Access access) {
-    return with(node, node.memoryBytes(), access, node.consumers());
+    return with(node, node.memory(), access, node.consumers());
   }
 
   /** The same node, which tells of each limit on the cores for background work. */
@@ -68,21 +69,21 @@ public final class AlteredNodes {
                 });
     var telling =
         new Env(env.self(), env.clock(), env.entropy(), threads, env.disk(), env.rpc(), env.halt());
-    return with(node, telling, node.memoryBytes(), node.access(), node.consumers());
+    return with(node, telling, node.memory(), node.access(), node.consumers());
   }
 
   private static NodeContext with(
-      NodeContext node, long memoryBytes, Access access, Consumers router) {
-    return with(node, node.env(), memoryBytes, access, router);
+      NodeContext node, NodeMemory memory, Access access, Consumers router) {
+    return with(node, node.env(), memory, access, router);
   }
 
   private static NodeContext with(
-      NodeContext node, Env env, long memoryBytes, Access access, Consumers router) {
+      NodeContext node, Env env, NodeMemory memory, Access access, Consumers router) {
     return new NodeContext(
         env,
         node.self(),
         node.settings(),
-        memoryBytes,
+        memory,
         node.groups(),
         node.metadata(),
         node.hosting(),

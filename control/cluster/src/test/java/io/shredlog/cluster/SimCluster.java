@@ -4,6 +4,7 @@ import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.streams.PolicyReader;
 import io.shredlog.env.Env;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.raft.LogStore;
@@ -71,7 +72,8 @@ public final class SimCluster<S> {
     running.remove(node);
     Env env = machine(id).boot();
     var setup =
-        new ClusterMember.Setup(nodes.get(node), settings, NO_SECRETS, 64 << 20, logs, ANY_POLICY);
+        new ClusterMember.Setup(
+            nodes.get(node), settings, NO_SECRETS, new NodeMemory(64 << 20), logs, ANY_POLICY);
     var loop = env.threads().controlLoop();
     loop.execute(
         () ->

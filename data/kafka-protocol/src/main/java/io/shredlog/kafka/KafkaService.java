@@ -145,7 +145,7 @@ public final class KafkaService implements AutoCloseable {
           new KafkaServer(
               listener.address(),
               security,
-              Limits.standard(),
+              Limits.standard(node.memory()),
               count -> filesAllow(node, partitions, count),
               () -> Directions.isCutOff(node),
               new IdleAdministrators(node),

@@ -72,7 +72,7 @@ final class LateChanges {
   private static final long OWN_WORK_NANOS = Duration.ofSeconds(3).toNanos();
 
   /** No connection is silent for longer. */
-  private static final Duration MEMORY = Limits.standard().idle().multipliedBy(2);
+  private static final Duration MEMORY = Limits.USUAL_IDLE.multipliedBy(2);
 
   private sealed interface Subject {}
 

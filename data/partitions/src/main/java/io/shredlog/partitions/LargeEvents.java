@@ -2,6 +2,7 @@ package io.shredlog.partitions;
 
 import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Room;
 import io.shredlog.env.Workers;
 import io.shredlog.records.EventBatch;
 import io.shredlog.records.LargeEventException;
@@ -21,8 +22,8 @@ public final class LargeEvents {
   /** Counts the events' own bytes. Work on one takes about six times as much. */
   private final ByteBudget room;
 
-  public LargeEvents(Workers workers, long nodeMemoryBytes) {
-    room = new ByteBudget(workers, nodeMemoryBytes / 64);
+  public LargeEvents(Workers workers, Room room) {
+    this.room = new ByteBudget(workers, room);
   }
 
   /**

@@ -2,6 +2,7 @@ package io.shredlog.partitions;
 
 import io.shredlog.cluster.ClockPauseDetector;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Budget;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keyshards.Keys;
@@ -25,6 +26,7 @@ import io.shredlog.schemas.SchemaAdmin;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.transactions.coordinator.TransactionLimits;
 import io.shredlog.transactions.coordinator.Transactions;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,8 @@ public final class LogService implements Partitions {
   public static final long SEGMENT_BYTES = 32 << 20;
 
   private static final FoundOffset NO_LEADER = new FoundOffset(Outcome.NOT_LEADER, -1, -1);
+
+  private static final Duration WEIGH_EVERY = Duration.ofSeconds(2);
 
   private final Keys keys;
   private final LedgerEnd ledgerEnd;
@@ -57,6 +61,12 @@ public final class LogService implements Partitions {
     replicas.onEnd = transactions.participants()::noteEnd;
     appends = new AppendPath(node, keys, replicas);
     fetches = new FetchPath(node, replicas, pauseDetector, appends::recentAppendNanos);
+    Runnable weigh =
+        () -> {
+          node.memory().room(Budget.PRODUCERS).set(producers.heapBytes());
+          node.memory().room(Budget.TRANSACTIONAL_IDS).set(transactions.heapBytes());
+        };
+    node.env().threads().sharedLoop().every(WEIGH_EVERY, weigh);
   }
 
   /** Starts the service. The partitions placed on the node open soon afterwards. */

@@ -170,6 +170,17 @@ class UpkeepTest {
   }
 
   @Test
+  void expiredEventsLeaveTheDisksThoughAnUnlinkFails() {
+    var log = LogWorld.retaining(20_000, 0);
+    log.offer(batchOf(at(0, log.cluster.context(1).env().clock().epochMillis(), order("ada"))));
+    LogWorld.NODES.forEach(node -> log.cluster.machine(node).disk().failNextDeletionOf(".log"));
+
+    log.world.runFor(Duration.ofSeconds(60));
+
+    assertThat(log.onAnyDisk("Secret")).isFalse();
+  }
+
+  @Test
   void retentionByTimeEmptiesAnIdlePartitionButWaitsForAMigration() {
     for (boolean migrating : List.of(false, true)) {
       var log = LogWorld.retaining(20_000, 0);

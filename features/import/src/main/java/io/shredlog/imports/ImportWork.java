@@ -2,7 +2,9 @@ package io.shredlog.imports;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Budget;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Room;
 import io.shredlog.imports.GroupFollower.Pass;
 import io.shredlog.kafka.groups.CommittedOffsets;
 import io.shredlog.partitions.Partitions;
@@ -36,8 +38,9 @@ final class ImportWork {
   private static final Duration RETRY = Duration.ofSeconds(1);
   private static final Duration PATIENCE = Duration.ofSeconds(10);
 
-  // A lane holds some tens of megabytes, and most of a node's memory has other uses.
-  private static final long MEMORY_PER_LANE = 512 << 20;
+  /** About what one lane holds. */
+  private static final long LANE_BYTES = 32 << 20;
+
   private static final int MAX_LANES = 4;
 
   // A copier only reads. Sealing and replicating what it reads keeps this many cores busy.
@@ -97,6 +100,8 @@ final class ImportWork {
   }
 
   private void runTasks(Partitions partitions, CommittedOffsets book) throws InterruptedException {
+    Room room = node.memory().room(Budget.IMPORTS);
+    long counted = room.take(room.ceilingBytes()) ? room.ceilingBytes() : 0;
     try (var source = new Credentials(node).connect(link)) {
       var led = new LedPartitions(partitions, () -> rows);
       var follower = new GroupFollower(node, source, led.imports(), book);
@@ -122,12 +127,18 @@ final class ImportWork {
               shares -> tasks.add(new SourceChecker(source, shares, node.metadata(), copying)));
       tasks.forEach(task -> threads.execute(() -> repeat(source, task, task::reset)));
       Thread.sleep(Long.MAX_VALUE);
+    } finally {
+      room.giveBack(counted);
     }
   }
 
   /** This node's partitions in about so many shares, each for a thread. */
   private Stream<Shares> lanes(LedPartitions led, int wanted) {
-    int lanes = Math.clamp(Math.min(wanted, node.memoryBytes() / MEMORY_PER_LANE), 1, MAX_LANES);
+    int lanes =
+        Math.clamp(
+            Math.min(wanted, Budget.IMPORTS.ceilingBytes(node.memoryBytes()) / LANE_BYTES),
+            1,
+            MAX_LANES);
     return IntStream.range(0, lanes).mapToObj(lane -> new Shares(led, lane, lanes));
   }
 

@@ -3,6 +3,7 @@ package io.shredlog.imports;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Budget;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.imports.CheckProgress.Holes;
@@ -29,7 +30,7 @@ final class TableChecker implements ImportTask {
   private static final Duration PERIOD = Duration.ofMillis(250);
   private static final long SILENCE_NANOS = Duration.ofSeconds(30).toNanos();
   private static final int PAGE_BYTES = 2 << 20;
-  private static final int PARTS_OF_MEMORY = 64;
+  private static final int PARTS_OF_BUDGET = 4;
 
   /** Release 0.4.0 stopped an import for good with these words, though it had only a doubt. */
   static final String UNJUDGED_IN_0_4 = "the tombstone of a row that the source has trimmed since";
@@ -126,7 +127,7 @@ final class TableChecker implements ImportTask {
     // An erasure, or a cleaning that overtakes the reading, can mislead one comparison.
     for (int tries = 0; tries < 2; tries++) {
       if (!OrphanRows.exist(
-          node.memoryBytes() / PARTS_OF_MEMORY,
+          Budget.IMPORTS.ceilingBytes(node.memoryBytes()) / PARTS_OF_BUDGET,
           holesEnd,
           orphans -> read(doubt, trimmedToo, orphans))) {
         return false;

@@ -14,6 +14,7 @@ import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeyInspector;
 import io.shredlog.migration.api.MigrationRoutes;
@@ -152,7 +153,7 @@ class RetirementTest {
             new NodeId(4), "node-4", roles, "node-4", "127.0.0.1", 4001, 4002, 4003, null, false);
     quayside.cluster.add(quayside.call(NodeRoutes.ADD, fourth));
     quayside.machine(3).kill();
-    quayside.cluster.start(3, new JournaledLogs());
+    quayside.cluster.start(3, new JournaledLogs(NodeMemory.usual()));
     quayside.cluster.awaitJoined();
     quayside.world.runFor(Duration.ofSeconds(secondsLater));
     quayside.readers(Orders.STRICTER).append(0, Orders.history(0, 5, 5));

@@ -50,7 +50,7 @@ class OlderKeepersTest {
         new Env(env.self(), env.clock(), env.entropy(), env.threads(), env.disk(), rpc, env.halt()),
         node.self(),
         node.settings(),
-        node.memoryBytes(),
+        node.memory(),
         node.groups(),
         node.metadata(),
         node.hosting(),

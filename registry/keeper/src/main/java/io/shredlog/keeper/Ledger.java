@@ -35,6 +35,8 @@ public interface Ledger {
   /** Starts the reference under which a stream's quarantine key is destroyed. */
   String QUARANTINE_REF = "quarantine of ";
 
+  int NOTES_A_PAGE = 1000;
+
   static Ledger connect(NodeContext node) {
     return new LedgerClient(node);
   }
@@ -120,6 +122,12 @@ public interface Ledger {
 
   /** The notes whose names start with a prefix. */
   CompletableFuture<SortedMap<String, byte[]>> notes(String prefix);
+
+  /**
+   * About {@link #NOTES_A_PAGE} of them, after a name or the prefix itself. Those that differ only
+   * past their last slash come together. It needs keepers of release 0.5.0.
+   */
+  CompletableFuture<SortedMap<String, byte[]>> notesPage(String prefix, String after);
 
   /**
    * Makes this cluster, which must have an id of its own, the owner, in a new epoch. The last owner

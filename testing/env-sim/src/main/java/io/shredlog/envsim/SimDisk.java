@@ -39,6 +39,7 @@ public final class SimDisk {
   private boolean seemsToBlockReads;
   private long mostOpenFiles = Long.MAX_VALUE;
   private @Nullable String folderOfFailingWrite;
+  private @Nullable String endOfFailingDeletion;
   private final Map<SimFile, Long> unreadable = new HashMap<>();
 
   /** Every file's present bytes, by path. */
@@ -109,6 +110,11 @@ public final class SimDisk {
   /** Makes the next write to a file in that folder fail with an I/O error, or with null none. */
   public void failNextWriteIn(@Nullable String folder) {
     folderOfFailingWrite = folder;
+  }
+
+  /** Makes the next deletion of a path with that end fail with an I/O error. */
+  public void failNextDeletionOf(String end) {
+    endOfFailingDeletion = end;
   }
 
   /** Whether the error is, or was caused by, a write that was made to fail. */
@@ -206,6 +212,10 @@ public final class SimDisk {
   }
 
   void delete(String path) {
+    if (endOfFailingDeletion != null && path.endsWith(endOfFailingDeletion)) {
+      endOfFailingDeletion = null;
+      throw new UncheckedIOException(new FailedWrite());
+    }
     // A folder's files go one by one, so a power cut can leave some of them.
     for (String inner : List.copyOf(inside(files, path).keySet())) {
       rename(List.of(Disk.folderOf(inner)), names -> names.remove(inner));

@@ -9,6 +9,7 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.Refusal;
 import io.shredlog.envos.NodeTls;
 import io.shredlog.envos.PeerIdentity;
@@ -68,7 +69,8 @@ class CertificatesTest {
 
   private PeerNetwork network(NodeId id, NodeTls tls) {
     var identity = new PeerIdentity(id, "secret", tls);
-    networks.add(new PeerNetwork(identity, _ -> address, THREADS, new SystemEntropy()));
+    networks.add(
+        new PeerNetwork(identity, _ -> address, THREADS, new SystemEntropy(), NodeMemory.usual()));
     return networks.getLast();
   }
 

@@ -60,13 +60,14 @@ public final class ApiHandler implements HttpHandler {
   private final Tokens tokens;
 
   private final RequestScopes requestScopes;
-  private final Bodies bodies = new Bodies();
+  private final Bodies bodies;
 
   public ApiHandler(NodeContext context, GrantLease grants, Partitions partitions) {
     this.partitions = partitions;
     this.grants = grants;
     this.tokens = new Tokens(context.metadata(), grants, context.time());
     this.context = context;
+    this.bodies = new Bodies(context.memory());
     this.requestScopes = new RequestScopes(context);
   }
 
@@ -95,12 +96,7 @@ public final class ApiHandler implements HttpHandler {
       case "openapi" -> respond(exchange, 200, OpenApi.describe(context.admin().routes()));
       case "session" ->
           respond(exchange, 200, Session.of(context, tokens.confirmedPrincipalOf(exchange)));
-      default -> {
-        Object reply = call(exchange, principal, route(exchange));
-        Encoding encoding = Bodies.encodingOf(exchange);
-        AdminServer.respond(
-            exchange, 200, encoding.mediaType, encoding.mapper().writeValueAsBytes(reply));
-      }
+      default -> serve(exchange, principal, route(exchange));
     }
   }
 
@@ -121,13 +117,9 @@ public final class ApiHandler implements HttpHandler {
     return route;
   }
 
-  /**
-   * A right may end during any wait: for the body, for the audit trail, or for a query's answer.
-   */
-  private <Q, R> Object call(HttpExchange exchange, String principal, Route<Q, R> route)
+  private <Q> void serve(HttpExchange exchange, String principal, Route<Q, ?> route)
       throws IOException {
     admit(exchange, route);
-    var answered = new AtomicBoolean();
     long arrivedNanos = context.env().clock().nanos();
     var socket =
         route.changes()
@@ -135,11 +127,29 @@ public final class ApiHandler implements HttpHandler {
             : OwnSockets.UNKNOWN;
     var transit = new Transit(exchange, socket.unanswered());
     exchange.setStreams(transit, null);
-    Q request = bodies.read(exchange, principal, route);
-    EarlierCommands.checkRequest(exchange.getRequestHeaders(), route, context.metadata().image());
-    if (route.changes()) {
-      transit.requireInTime(route);
+    try (Bodies.Held<Q> body = bodies.read(exchange, principal, route)) {
+      EarlierCommands.checkRequest(exchange.getRequestHeaders(), route, context.metadata().image());
+      if (route.changes()) {
+        transit.requireInTime(route);
+      }
+      Object reply = call(exchange, principal, route, body.request(), socket, arrivedNanos);
+      Encoding encoding = Bodies.encodingOf(exchange);
+      AdminServer.respond(
+          exchange, 200, encoding.mediaType, encoding.mapper().writeValueAsBytes(reply));
     }
+  }
+
+  /**
+   * A right may end during any wait: for the body, for the audit trail, or for a query's answer.
+   */
+  private <Q, R> Object call(
+      HttpExchange exchange,
+      String principal,
+      Route<Q, R> route,
+      Q request,
+      OwnSockets.Found socket,
+      long arrivedNanos) {
+    var answered = new AtomicBoolean();
     if (route.changes()
         || context.settings().secure()
         || route.grant() == Grant.OPEN

@@ -6,6 +6,9 @@ import com.sun.net.httpserver.HttpExchange;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.env.Budget;
+import io.shredlog.env.FairRoom;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Rpc;
 import io.shredlog.node.Documents.Encoding;
@@ -14,15 +17,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
-import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads requests' bodies within a bound on memory. Small ones never wait, and one user's slow
- * uploads hold up only that user's large ones.
+ * Reads requests' bodies, and bounds the memory of the large requests and answers under way. Small
+ * ones never wait, and one user's large ones hold up only that user's.
  */
 final class Bodies {
   private static final int SMALL = 64 << 10;
@@ -34,15 +35,35 @@ final class Bodies {
   private static final Set<Route<?, ?>> LARGE =
       Set.of(BackupRoutes.BEGIN, RestoreRoutes.BEGIN, RestoreRoutes.EVENTS);
 
-  private final Semaphore room = new Semaphore(2 * LARGEST, true);
-  private final Map<String, Semaphore> shares = new ConcurrentHashMap<>();
+  /** Each of their answers is a chunk of a backup. */
+  private static final Set<Route<?, ?>> CHUNKS = Set.of(BackupRoutes.EVENTS, BackupRoutes.KEYS);
+
+  private static final int CHUNK_BYTES = 4 << 20;
+
+  /** A request, whose room is held until it is closed. */
+  record Held<Q>(Q request, FairRoom.@Nullable Claim claim) implements AutoCloseable {
+    @Override
+    public void close() {
+      if (claim != null) {
+        claim.close();
+      }
+    }
+  }
+
+  private final FairRoom requests;
+  private final FairRoom answers;
+
+  Bodies(NodeMemory memory) {
+    requests = new FairRoom(memory.room(Budget.ADMIN_REQUESTS));
+    answers = new FairRoom(memory.room(Budget.ADMIN_ANSWERS));
+  }
 
   static Encoding encodingOf(HttpExchange exchange) {
     String type = exchange.getRequestHeaders().getFirst("Content-Type");
     return Encoding.CBOR.mediaType.equals(type) ? Encoding.CBOR : Encoding.JSON;
   }
 
-  <Q> Q read(HttpExchange exchange, String principal, Route<Q, ?> route) throws IOException {
+  <Q> Held<Q> read(HttpExchange exchange, String principal, Route<Q, ?> route) throws IOException {
     int largest = LARGE.contains(route) ? Rpc.MAX_MESSAGE_BYTES : LARGEST;
     // The server has already refused a length that isn't a number.
     String declared = exchange.getRequestHeaders().getFirst("Content-Length");
@@ -55,38 +76,38 @@ final class Bodies {
     requireSmall(length, largest);
     byte[] start = in.readNBytes(SMALL);
     if (start.length < SMALL) {
-      return start.length == 0
-          ? Encoding.JSON.read("{}".getBytes(UTF_8), route.request())
-          : encodingOf(exchange).read(start, route.request());
+      Q request =
+          start.length == 0
+              ? Encoding.JSON.read("{}".getBytes(UTF_8), route.request())
+              : encodingOf(exchange).read(start, route.request());
+      return new Held<>(
+          request, CHUNKS.contains(route) ? take(answers, principal, CHUNK_BYTES) : null);
     }
-    int needed = (int) Math.min(length, LARGEST);
-    Semaphore share = shares.computeIfAbsent(principal, _ -> new Semaphore(LARGEST, true));
-    take(share, needed);
+    FairRoom.Claim claim = take(requests, principal, Math.min(length, LARGEST));
+    long keptBytes = 0;
     try {
-      take(room, needed);
-      try {
-        byte[] body =
-            new SequenceInputStream(new ByteArrayInputStream(start), in)
-                .readNBytes((int) length + 1);
-        requireSmall(body.length, largest);
-        return encodingOf(exchange).read(body, route.request());
-      } finally {
-        room.release(needed);
-      }
+      byte[] body =
+          new SequenceInputStream(new ByteArrayInputStream(start), in).readNBytes((int) length + 1);
+      requireSmall(body.length, largest);
+      Q request = encodingOf(exchange).read(body, route.request());
+      keptBytes = body.length;
+      return new Held<>(request, claim);
     } finally {
-      share.release(needed);
+      claim.keep(keptBytes);
     }
   }
 
-  private static void take(Semaphore bytes, int needed) {
-    try {
-      if (bytes.tryAcquire(needed, PATIENCE_SECONDS, TimeUnit.SECONDS)) {
-        return;
-      }
-    } catch (InterruptedException _) {
-      Thread.currentThread().interrupt();
+  private static FairRoom.Claim take(FairRoom room, String principal, long bytes) {
+    FairRoom.Claim claim = room.claim(principal, bytes);
+    for (int waited = 0; waited < PATIENCE_SECONDS && !claim.granted().isDone(); waited++) {
+      claim.granted().copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
+      room.grant();
     }
-    throw Refusal.unavailable("This node is busy reading other large requests. Try again.");
+    if (claim.granted().isDone()) {
+      return claim;
+    }
+    claim.close();
+    throw Refusal.unavailable("This node is busy with other large requests. Try again.");
   }
 
   private static void requireSmall(long length, int largest) {

@@ -21,8 +21,10 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.health.StatusRoutes.ClusterStatus;
 import io.shredlog.cluster.health.StatusRoutes.NodeState;
+import io.shredlog.env.Budget;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Room;
 import io.shredlog.env.Words;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.keeper.ErasureState;
@@ -137,6 +139,13 @@ public final class MetricsHandler implements HttpHandler {
       gauge("ledger_position", "Erasures that it has applied", keys.ledgerPosition());
       gauge("disk_free_bytes", "Free space in its data folder", node.env().disk().freeBytes());
       gauge("disk_size_bytes", "The size of that disk", node.env().disk().totalBytes());
+      node.memory().rooms().forEach(this::room);
+    }
+
+    private void room(Budget budget, Room room) {
+      String[] named = {"budget", Words.of(budget)};
+      gauge("memory_used_bytes", "What one use of its memory holds", room.usedBytes(), named);
+      gauge("memory_limit_bytes", "The most that it may hold now", room.limitBytes(), named);
     }
 
     void cluster(String principal) {

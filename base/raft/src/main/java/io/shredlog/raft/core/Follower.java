@@ -110,7 +110,7 @@ final class Follower implements ReplicaRole {
     }
     if (known < entries.size()) {
       List<Entry> fresh = entries.subList(known, entries.size());
-      if (!log.makeRoomFor(fresh, retry)) {
+      if (!log.makeRoomForSent(fresh, entries, retry)) {
         return false;
       }
       log.append(fresh, awaited);

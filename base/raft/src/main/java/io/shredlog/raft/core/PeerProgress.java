@@ -243,10 +243,7 @@ final class PeerProgress {
       progressNanos = context.now();
     }
     context.effects().send(node, append(entries));
-    long bytes = 0;
-    for (Entry entry : entries) {
-      bytes += Tail.weight(entry);
-    }
+    long bytes = Tail.weight(entries);
     nextIndex += entries.size();
     inFlight.add(new InFlight(nextIndex - 1, bytes));
     inFlightBytes += bytes;

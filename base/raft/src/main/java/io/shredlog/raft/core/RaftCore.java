@@ -253,7 +253,9 @@ public final class RaftCore {
     }
     // Heartbeats change nothing in the log, and keep the leader in place meanwhile.
     if (log.isBusy() && !(message instanceof Heartbeat || message instanceof HeartbeatReply)) {
-      log.defer(() -> receive(from, message));
+      log.defer(
+          message instanceof Append append ? append.entries() : List.of(),
+          () -> receive(from, message));
       return;
     }
     // A snapshot that is ahead of its log can't be compared with a recovered leader's entries.

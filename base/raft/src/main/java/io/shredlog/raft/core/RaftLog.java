@@ -1,6 +1,9 @@
 package io.shredlog.raft.core;
 
+import io.shredlog.env.Budget;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
+import io.shredlog.env.Room;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.LogStore;
 import io.shredlog.raft.Membership;
@@ -25,9 +28,16 @@ public final class RaftLog {
    */
   private static final int MAX_WAITING = 1024;
 
+  private static final int MESSAGE_OVERHEAD_BYTES = 128;
+
   private final LogStore store;
   private final Effects effects;
-  private final Tail tail = new Tail();
+  private final Tail tail;
+
+  /** All of a node's logs share it, for the messages that they hold while busy. */
+  private final Room deferred;
+
+  private long deferredBytes;
   private SnapshotPoint snapshot;
   private Membership membership;
 
@@ -55,7 +65,13 @@ public final class RaftLog {
    * Takes up a store that has just been opened, finishing any interrupted install of a snapshot.
    */
   public RaftLog(
-      LogStore store, Effects effects, SnapshotPoint snapshot, List<MembershipChange> changes) {
+      LogStore store,
+      Effects effects,
+      SnapshotPoint snapshot,
+      List<MembershipChange> changes,
+      NodeMemory memory) {
+    tail = new Tail(memory.room(Budget.LOG_TAILS));
+    deferred = memory.room(Budget.DEFERRED_MESSAGES);
     this.store = store;
     this.effects = effects;
     this.snapshot = snapshot;
@@ -111,11 +127,32 @@ public final class RaftLog {
         });
   }
 
-  /** Holds the handling of a message until the log is idle. */
-  void defer(Runnable handling) {
-    if (waiting.size() < MAX_WAITING) {
-      waiting.add(handling);
+  /** Holds the handling of a message, which has these entries, until the log is idle. */
+  void defer(List<Entry> entries, Runnable handling) {
+    if (waiting.size() < MAX_WAITING && !deferred.isFull()) {
+      waiting.add(counted(entries, handling));
     }
+  }
+
+  private Runnable counted(List<Entry> entries, Runnable handling) {
+    long bytes = MESSAGE_OVERHEAD_BYTES + Tail.weight(entries);
+    countDeferred(bytes);
+    return () -> {
+      countDeferred(-bytes);
+      handling.run();
+    };
+  }
+
+  private void countDeferred(long change) {
+    deferredBytes += change;
+    deferred.add(change);
+  }
+
+  /** Call it once the replica has taken its last step. */
+  public void giveBackMemory() {
+    tail.dropFrom(0);
+    waiting.clear();
+    countDeferred(-deferredBytes);
   }
 
   public long commitIndex() {
@@ -236,6 +273,12 @@ public final class RaftLog {
       remember(unsaved, retry);
     }
     return unsaved.isEmpty();
+  }
+
+  /** The same for a leader's message, which is dropped if the node can't hold it meanwhile. */
+  boolean makeRoomForSent(List<Entry> entries, List<Entry> wholeMessage, Runnable retry) {
+    return (entries.getFirst().index() > lastIndex() && unsavedChanges(entries).isEmpty())
+        || (!deferred.isFull() && makeRoomFor(entries, counted(wholeMessage, retry)));
   }
 
   /** Appends entries for which there is room. */

@@ -1,5 +1,6 @@
 package io.shredlog.raft.core;
 
+import io.shredlog.env.Room;
 import io.shredlog.raft.Entry;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,7 +11,21 @@ final class Tail {
   private static final int ENTRY_OVERHEAD_BYTES = 64;
 
   private final List<Entry> entries = new ArrayList<>();
+  private final Room room;
   private long bytes;
+
+  /** All of a node's logs share the room. */
+  Tail(Room room) {
+    this.room = room;
+  }
+
+  static long weight(List<Entry> entries) {
+    long sum = 0;
+    for (Entry entry : entries) {
+      sum += weight(entry);
+    }
+    return sum;
+  }
 
   /** What an entry costs to hold or to send. */
   static int weight(Entry entry) {
@@ -18,10 +33,13 @@ final class Tail {
   }
 
   void add(List<Entry> added) {
-    for (Entry entry : added) {
-      entries.add(entry);
-      bytes += weight(entry);
-    }
+    entries.addAll(added);
+    count(weight(added));
+  }
+
+  private void count(long change) {
+    bytes += change;
+    room.add(change);
   }
 
   /** A run of entries that starts at {@code from}, or none if that one is not held. */
@@ -41,15 +59,16 @@ final class Tail {
 
   void dropFrom(long index) {
     while (!entries.isEmpty() && entries.getLast().index() >= index) {
-      bytes -= weight(entries.removeLast());
+      count(-weight(entries.removeLast()));
     }
   }
 
-  /** Drops entries up to the index, and more if there are too many. */
+  /** Drops entries up to the index, and more if this log or the node has too many. */
   void dropThrough(long index) {
     int count = 0;
-    while (count < entries.size() && (entries.get(count).index() <= index || bytes > MAX_BYTES)) {
-      bytes -= weight(entries.get(count++));
+    while (count < entries.size()
+        && (entries.get(count).index() <= index || bytes > MAX_BYTES || room.freeBytes() < 0)) {
+      count(-weight(entries.get(count++)));
     }
     if (count > 0) {
       entries.subList(0, count).clear();

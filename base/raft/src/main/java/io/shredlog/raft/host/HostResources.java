@@ -1,6 +1,7 @@
 package io.shredlog.raft.host;
 
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.RecentTimes;
 import io.shredlog.raft.GroupId;
 import java.util.List;
@@ -10,6 +11,8 @@ import java.util.function.Predicate;
 
 /** What all of a node's replicas share. */
 record HostResources(
+    NodeMemory memory,
+    LoadTurns loads,
     Transport transport,
     SharedVotes votes,
     ElectionLimit elections,

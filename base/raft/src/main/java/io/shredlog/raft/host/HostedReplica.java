@@ -111,13 +111,13 @@ final class HostedReplica<R> implements Replica<R> {
     var effects = new World();
     endedInDoubt = store.endsInDoubt();
     GroupFiles.Found found = files.load(spec, store, counter.presumedEra(oneOfMany));
-    log = new RaftLog(store, effects, found.snapshot(), found.changes());
+    log = new RaftLog(store, effects, found.snapshot(), found.changes(), resources.memory());
     begunAfterDisproof = log.lastIndex() == 0 && counter.standingLeft(true) != Standing.SOUND;
     var random = new SplittableRandom(env.entropy().nextLong());
     core = new RaftCore(env.self(), env.clock(), random, log, found.vote(), effects);
     applier = new Applier<>(machine, core, this::loadToApply, executor, this::publish);
     snapshots = new Snapshots(env, files, store, core, machine, applier, executor);
-    reads = new LogReads(env, spec.id(), store, core, snapshots, executor);
+    reads = new LogReads(env, spec.id(), store, resources.loads(), core, snapshots, executor);
     replaced = new ReplacedEntries(env.clock(), machine, core, executor);
     placed = new PlacedHosts(env.clock(), executor, () -> resources.hostFinder().apply(id()));
     upkeep = new Upkeep(env, this, files, store);
@@ -369,6 +369,7 @@ final class HostedReplica<R> implements Replica<R> {
             core.resign();
             applier.stopLeading();
             snapshots.close(closedRefusal());
+            log.giveBackMemory();
             publish();
             var released =
                 executor.close().thenCompose(_ -> env.threads().disk().run(this::closeFiles));

@@ -25,6 +25,7 @@ final class LogReads {
   private final Env env;
   private final GroupId id;
   private final LogStore store;
+  private final LoadTurns turns;
   private final RaftCore core;
   private final RaftLog log;
   private final Snapshots snapshots;
@@ -34,12 +35,14 @@ final class LogReads {
       Env env,
       GroupId id,
       LogStore store,
+      LoadTurns turns,
       RaftCore core,
       Snapshots snapshots,
       ReplicaExecutor executor) {
     this.env = env;
     this.id = id;
     this.store = store;
+    this.turns = turns;
     this.core = core;
     this.log = core.log();
     this.snapshots = snapshots;
@@ -58,7 +61,7 @@ final class LogReads {
   private void load(
       long from, long to, int maxBytes, LogStore.Use use, Consumer<List<Entry>> loaded) {
     executor.when(
-        store.load(from, to, maxBytes, use, env.threads().disk()),
+        turns.load(store, from, to, maxBytes, use),
         loaded,
         error -> {
           LOG.warn(
@@ -83,7 +86,7 @@ final class LogReads {
     }
     var read = new CompletableFuture<List<Entry>>();
     executor.when(
-        store.load(from, to, PeerCalls.PIECE_BYTES, LogStore.Use.SEND, env.threads().disk()),
+        turns.load(store, from, to, PeerCalls.PIECE_BYTES, LogStore.Use.SEND),
         read::complete,
         _ -> read.completeExceptionally(Refusal.unavailable("This replica can't read them.")));
     return read;

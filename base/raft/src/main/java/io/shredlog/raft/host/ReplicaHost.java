@@ -4,6 +4,7 @@ import io.shredlog.env.DiskId;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.RecentTimes;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Timer;
@@ -55,6 +56,7 @@ public final class ReplicaHost implements GroupHost {
   /** See {@link GroupHost#start}. */
   public ReplicaHost(
       Env env,
+      NodeMemory memory,
       LogStore.Factory logs,
       Supplier<List<NodeId>> witnesses,
       Predicate<NodeId> outsiders) {
@@ -63,6 +65,8 @@ public final class ReplicaHost implements GroupHost {
     var transport = new Transport(env);
     resources =
         new HostResources(
+            memory,
+            new LoadTurns(env, memory),
             transport,
             new SharedVotes(env),
             new ElectionLimit(),

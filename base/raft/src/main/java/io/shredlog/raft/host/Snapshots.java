@@ -172,9 +172,16 @@ final class Snapshots {
         () -> {
           log.snapshotTaken(point);
           long first = log.forgetBefore(firstNeeded);
-          executor.await(store.dropBefore(first, env.threads().disk()), this::taken, this::failed);
+          executor.await(
+              store.dropBefore(first, env.threads().disk()), this::taken, this::dropFailed);
         },
         this::failed);
+  }
+
+  /** Nothing else need ever ask for another snapshot, and the files would stay until then. */
+  private void dropFailed(Throwable error) {
+    failed(error);
+    request();
   }
 
   private void taken() {

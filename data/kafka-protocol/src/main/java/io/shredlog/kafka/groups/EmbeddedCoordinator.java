@@ -117,17 +117,9 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
     kafka.startup(node.settings()::groupShards);
     showTopics(node.metadata().image());
     watch = node.metadata().watch(node.env().threads().sharedLoop(), this::showTopics);
-    room = new GroupRoom(node.memoryBytes());
-    weighing =
-        node.env()
-            .threads()
-            .sharedLoop()
-            .every(
-                WEIGH_EVERY,
-                () ->
-                    room.alarm(node.self().name())
-                        .ifPresent(
-                            alarm -> node.alarms().raise(alarm, WEIGH_EVERY.multipliedBy(3))));
+    room = new GroupRoom(node.memory());
+    weigh(node);
+    weighing = node.env().threads().sharedLoop().every(WEIGH_EVERY, () -> weigh(node));
     node.hosting().limitMemory(GroupKind.GROUP_SHARD, room::mostByMoves);
     node.hosting()
         .register(
@@ -140,6 +132,16 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
               room.add(shard);
               return new HostedShard(replica, shard, room);
             });
+  }
+
+  private void weigh(NodeContext node) {
+    room.weigh(node.env().clock().nanos());
+    room.alarm(node.self().name())
+        .ifPresent(alarm -> node.alarms().raise(alarm, WEIGH_EVERY.multipliedBy(3)));
+  }
+
+  GroupRoom room() {
+    return room;
   }
 
   GroupCoordinator kafka() {
@@ -294,7 +296,7 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
       implements Hosting.Hosted {
     @Override
     public long memoryBytes() {
-      return shard.heapBytes();
+      return shard.weight().bytes();
     }
 
     @Override

@@ -31,6 +31,11 @@ final class GroupRecords {
 
   /** A key and value in Kafka's {@code __consumer_offsets} format. No value deletes the key. */
   record Row(byte[] key, byte @Nullable [] value) {
+    /** A key begins with its type, of which the first two are those of offsets. */
+    boolean isOffset() {
+      return key.length >= Short.BYTES && ByteBuffer.wrap(key).getShort() <= 1;
+    }
+
     CoordinatorRecord decoded() {
       return SERDE.deserialize(ByteBuffer.wrap(key), Utils.wrapNullable(value));
     }

@@ -35,12 +35,21 @@ final class GroupShard implements StateMachine<Nothing> {
     void leave();
   }
 
+  /** About how much memory some rows take, and how much of that is not for offsets. */
+  record Weight(long bytes, long memberBytes) {
+    static final Weight NONE = new Weight(0, 0);
+
+    Weight plus(Weight other) {
+      return new Weight(bytes + other.bytes, memberBytes + other.memberBytes);
+    }
+  }
+
   /** What a row takes beyond its bytes, with a share of the leader's second copy. */
   private static final int ROW_OVERHEAD_BYTES = 300;
 
   private final Office office;
   private SequencedMap<ByteBuffer, Row> rows = new LinkedHashMap<>();
-  private volatile long heapBytes;
+  private volatile Weight weight = Weight.NONE;
   private volatile PendingRows pending = new PendingRows();
   private @Nullable Turns<Long> turns;
   private @Nullable Replica<Nothing> replica;
@@ -59,13 +68,13 @@ final class GroupShard implements StateMachine<Nothing> {
   @Override
   public Nothing apply(Entry command) {
     try {
-      long grown =
+      Weight grown =
           putAll(
               rows,
               pending,
               GroupRecords.read(new ByteArrayInputStream(command.payload())),
               Terms.recoveries(command.term()));
-      heapBytes = heapBytes() + grown;
+      weight = weight().plus(grown);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -83,11 +92,11 @@ final class GroupShard implements StateMachine<Nothing> {
   public Runnable restore(long index, InputStream in) throws IOException {
     var restored = new LinkedHashMap<ByteBuffer, Row>();
     var open = new PendingRows();
-    long bytes = putAll(restored, open, GroupRecords.read(in), 0);
+    Weight all = putAll(restored, open, GroupRecords.read(in), 0);
     return () -> {
       rows = restored;
       pending = open;
-      heapBytes = bytes;
+      weight = all;
     };
   }
 
@@ -131,9 +140,9 @@ final class GroupShard implements StateMachine<Nothing> {
     return Objects.requireNonNull(replica).loop();
   }
 
-  /** About how much memory the rows take. Any thread may ask. */
-  long heapBytes() {
-    return heapBytes;
+  /** Any thread may ask. */
+  Weight weight() {
+    return weight;
   }
 
   /** Replaces a tenure within its term. Everything that it proposed has been applied. */
@@ -143,21 +152,23 @@ final class GroupShard implements StateMachine<Nothing> {
   }
 
   /** Gives how much more memory the rows now take. */
-  private static long putAll(
+  private static Weight putAll(
       SequencedMap<ByteBuffer, Row> into,
       PendingRows pending,
       GroupRecords.Contents changes,
       long recoveries) {
     changes.rows().forEach(pending::supersededBy);
-    return putAll(into, changes.rows()) + putAll(into, pending.take(changes.steps(), recoveries));
+    return putAll(into, changes.rows())
+        .plus(putAll(into, pending.take(changes.steps(), recoveries)));
   }
 
-  private static long putAll(SequencedMap<ByteBuffer, Row> into, List<Row> changes) {
-    long grown = 0;
+  private static Weight putAll(SequencedMap<ByteBuffer, Row> into, List<Row> changes) {
+    Weight grown = Weight.NONE;
     for (Row row : changes) {
       ByteBuffer key = ByteBuffer.wrap(row.key());
       Row before = row.value() == null ? into.remove(key) : into.putLast(key, row);
-      grown += weightOf(row) - weightOf(before);
+      long more = weightOf(row) - weightOf(before);
+      grown = grown.plus(new Weight(more, row.isOffset() ? 0 : more));
     }
     return grown;
   }

@@ -26,6 +26,7 @@ import org.apache.kafka.common.requests.LeaveGroupRequest;
 import org.apache.kafka.common.requests.LeaveGroupResponse;
 import org.apache.kafka.common.requests.SyncGroupRequest;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Joining and leaving a consumer group, by the classic protocol and by KIP-848.
@@ -35,7 +36,11 @@ import org.apache.kafka.coordinator.group.GroupCoordinator;
  */
 public final class MembershipApi {
 
+  /** However full the node is, a member may join again, or assign, with so much. */
+  private static final int MODEST_BYTES = 16 << 10;
+
   private final GroupGate gate;
+  private final GroupRoom room;
   private final GroupReaders readers;
   private final GroupCoordinator kafka;
   private final ProtocolChanges changes;
@@ -44,6 +49,7 @@ public final class MembershipApi {
     this.readers = readers;
 
     this.gate = gate;
+    this.room = gate.coordinator().room();
     this.kafka = gate.coordinator().kafka();
     this.changes = new ProtocolChanges(kafka);
   }
@@ -70,8 +76,13 @@ public final class MembershipApi {
         data.groupId(),
         () ->
             refuseHiddenStreams(request, data.groupId(), topics)
+                .thenRun(
+                    () ->
+                        requireRoomIf(
+                            data.memberId().isEmpty()
+                                || UnsyncedJoins.weightOf(data) > MODEST_BYTES))
                 .thenCompose(_ -> gate.awaitPositions(request, data.groupId(), topics))
-                .thenCompose(_ -> changes.joinByClassicProtocol(request))
+                .thenCompose(_ -> room.joins.count(data, changes.joinByClassicProtocol(request)))
                 .thenApply(
                     reply -> {
                       if (reply.errorCode() == Errors.NONE.code()) {
@@ -84,6 +95,13 @@ public final class MembershipApi {
                       }
                       return new JoinGroupResponse(reply, request.body().version()).data();
                     }));
+  }
+
+  /** Fails with an error that every client retries, while members have used up their memory. */
+  private void requireRoomIf(boolean grows) {
+    if (grows && room.isFullOfMembers()) {
+      throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+    }
   }
 
   /**
@@ -124,11 +142,30 @@ public final class MembershipApi {
     if (!request.body().areMandatoryProtocolTypeAndNamePresent()) {
       return completedFuture(request.refuse(Errors.INCONSISTENT_GROUP_PROTOCOL));
     }
-    return gate.pass(request, data.groupId(), () -> kafka.syncGroup(request, data, NO_CACHING));
+    return gate.pass(
+        request,
+        data.groupId(),
+        () -> {
+          // Not every client retries a sync, but all join again after this.
+          if (data.assignments().stream().anyMatch(one -> one.assignment().length > MODEST_BYTES)
+              && room.isFullOfMembers()) {
+            throw Errors.REBALANCE_IN_PROGRESS.exception();
+          }
+          return kafka
+              .syncGroup(request, data, NO_CACHING)
+              .thenApply(
+                  reply -> {
+                    if (reply.errorCode() == Errors.NONE.code()) {
+                      room.joins.forget(data.groupId(), data.memberId());
+                    }
+                    return reply;
+                  });
+        });
   }
 
   private CompletableFuture<ApiMessage> heartbeat(Request<HeartbeatRequest> request) {
     var data = request.body().data();
+    room.joins.heard(data.groupId(), data.memberId());
     return gate.pass(
         request,
         data.groupId(),
@@ -173,6 +210,7 @@ public final class MembershipApi {
                     request,
                     data.groupId(),
                     topics == null || data.memberEpoch() != 0 ? List.of() : topics)
+                .thenRun(() -> requireRoomIf(data.memberEpoch() == 0 || isLong(topics)))
                 .thenCompose(
                     _ ->
                         data.memberEpoch() == 0
@@ -219,5 +257,9 @@ public final class MembershipApi {
                   ? kafka.consumerGroupHeartbeat(request, join)
                   : completedFuture(error.exception() instanceof RetriableException ? left : reply);
             });
+  }
+
+  private static boolean isLong(@Nullable List<String> topics) {
+    return topics != null && topics.stream().mapToInt(String::length).sum() > MODEST_BYTES;
   }
 }

@@ -14,15 +14,21 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.envos.IntakeLoop;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.ObjectSerializationCache;
+import org.apache.kafka.common.requests.RequestHeader;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +43,7 @@ import org.slf4j.LoggerFactory;
 final class Connection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
   private static final long WATCH_PERIOD_MILLIS = 1000;
+  private static final long ASK_FOR_ROOM_NANOS = 100_000_000;
 
   /** Ends, whenever the watch looks, before a request would be doubted for its silence. */
   private static final Duration SHORT_IDLE =
@@ -45,22 +52,64 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** A client that has logged in comes back with no back-off, and each login costs a handshake. */
   private static final long REFUSAL_PAUSE_MILLIS = 500;
 
+  /** These are safe to repeat, and their replies grow with the cluster. */
+  private static final Set<ApiKeys> LISTINGS =
+      EnumSet.of(
+          ApiKeys.METADATA,
+          ApiKeys.DESCRIBE_TOPIC_PARTITIONS,
+          ApiKeys.DESCRIBE_CONFIGS,
+          ApiKeys.DESCRIBE_LOG_DIRS,
+          ApiKeys.DESCRIBE_ACLS,
+          ApiKeys.LIST_GROUPS,
+          ApiKeys.DESCRIBE_GROUPS,
+          ApiKeys.CONSUMER_GROUP_DESCRIBE,
+          ApiKeys.OFFSET_FETCH,
+          ApiKeys.LIST_TRANSACTIONS,
+          ApiKeys.DESCRIBE_TRANSACTIONS,
+          ApiKeys.DESCRIBE_PRODUCERS);
+
   /** A request, from when it is decoded until its reply is with the kernel. */
   private static final class Turn {
-    final RequestDispatcher.Call call;
+    final RequestHeader header;
+    final int partitions;
     final int bytes;
     final RequestMemory.Claim claim;
+    RequestMemory.@Nullable Claim objects;
+
+    /** Kept for as long as the request may have to be decoded again. */
+    @Nullable ByteBuffer frame;
+
+    /** Dropped if the request must wait, since only its bytes are counted meanwhile. */
+    RequestDispatcher.@Nullable Call call;
+
     @Nullable CompletableFuture<Reply> reply;
     long startedNanos;
 
+    /** The size of a reply to it for which there was no room. */
+    int droppedBytes;
+
     Turn(RequestDispatcher.Call call, FrameReader.Frame frame) {
       this.call = call;
+      this.header = call.header();
+      this.partitions = call.partitions();
+      this.frame = frame.bytes();
       this.bytes = frame.bytes().capacity();
       this.claim = frame.claim();
     }
 
     boolean overlaps() {
-      return call.header().apiKey() == ApiKeys.PRODUCE;
+      return header.apiKey() == ApiKeys.PRODUCE;
+    }
+
+    boolean lists() {
+      return LISTINGS.contains(header.apiKey());
+    }
+
+    void release() {
+      claim.close();
+      if (objects != null) {
+        objects.close();
+      }
     }
   }
 
@@ -68,6 +117,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private final RequestDispatcher conversation;
   private final Limits limits;
   private final ConnectionCounts connectionCounts;
+  private final RequestMemory requests;
   private final ReplyMemory replies;
   private final FrameReader frames;
   private final Silences silences;
@@ -92,8 +142,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private volatile boolean moving;
   private boolean advancing;
 
-  /** Nothing is read meanwhile. The connection's end would drop a request that needs no answer. */
-  private boolean overQuota;
+  /** Whether the last turn waits for its quota, or for room for its reply. */
+  private boolean resting;
 
   private boolean pausesBeforeClosing;
   private boolean closesBetweenRequests;
@@ -110,6 +160,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     this.conversation = conversation;
     this.limits = resources.limits();
     this.connectionCounts = resources.connectionCounts();
+    this.requests = resources.requests();
     this.replies = resources.replies();
     this.frames = new FrameReader(resources.requests(), this::advanceLater);
   }
@@ -186,7 +237,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
         takeSeat();
         moved = answerFirst() || moveIfProducing() || startLast() || readNext();
       }
-      channel.config().setAutoRead(!moving && !overQuota && frames.hungry());
+      // The connection's end would drop a waiting request that needs no answer.
+      channel.config().setAutoRead(!moving && !resting && !waitsForObjects() && frames.hungry());
     } catch (BadRequestException e) {
       refuse(String.valueOf(e.getMessage()));
     } catch (RuntimeException e) {
@@ -292,12 +344,20 @@ final class Connection extends ChannelInboundHandlerAdapter {
     if (!last.overlaps() && (turns.size() > 1 || leaving != null)) {
       return false;
     }
-    if (waitsForQuota(last)) {
+    RequestDispatcher.Call call = last.call;
+    last.call = null;
+    if (rests(last) || !hasObjects(last)) {
       return false;
+    }
+    if (call == null) {
+      call = conversation.decode(Objects.requireNonNull(last.frame).rewind());
+    }
+    if (!last.lists()) {
+      last.frame = null;
     }
     last.startedNanos = IntakeLoop.requestBegins();
     try {
-      last.reply = last.call.start().apply(silences.senderSince(busySinceNanos));
+      last.reply = call.start().apply(silences.senderSince(busySinceNanos));
     } catch (Refusal refusal) {
       // Earlier appends are answered first, or their sender would repeat them.
       last.reply = CompletableFuture.failedFuture(refusal);
@@ -308,14 +368,35 @@ final class Connection extends ChannelInboundHandlerAdapter {
     return true;
   }
 
+  private boolean hasObjects(Turn turn) {
+    if (turn.objects == null) {
+      turn.objects =
+          requests.claimObjects(conversation.owner(), turn.header.apiKey(), turn.partitions);
+      if (!turn.objects.granted().isDone()) {
+        turn.objects.granted().thenRun(this::advanceLater);
+      }
+    }
+    return turn.objects.granted().isDone();
+  }
+
+  private boolean waitsForObjects() {
+    Turn last = turns.peekLast();
+    return last != null && last.reply == null && last.objects != null;
+  }
+
   /** It asks at least once a second, since the quota may have been raised. */
-  private boolean waitsForQuota(Turn turn) {
-    long nanos = overQuota ? 0 : conversation.waitNanos(turn.call);
+  private boolean rests(Turn turn) {
+    if (resting) {
+      return true;
+    }
+    boolean lacksRoom =
+        turn.droppedBytes > 0 && !replies.admits(conversation.owner(), turn.droppedBytes);
+    long nanos = lacksRoom ? ASK_FOR_ROOM_NANOS : conversation.waitNanos(turn.header.apiKey());
     if (nanos > 0) {
-      overQuota = true;
+      resting = true;
       Runnable askAgain =
           () -> {
-            overQuota = false;
+            resting = false;
             advance();
           };
       channel
@@ -325,7 +406,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
               Math.min(Math.ceilDiv(nanos, 1_000_000), WATCH_PERIOD_MILLIS),
               MILLISECONDS);
     }
-    return overQuota;
+    return resting;
   }
 
   private boolean answerFirst() {
@@ -337,7 +418,12 @@ final class Connection extends ChannelInboundHandlerAdapter {
       return true;
     }
     switch (turn.reply.join()) {
-      case Reply.Plain(ApiMessage message) -> send(encode(turn, message), () -> true);
+      case Reply.Plain(ApiMessage message) -> {
+        if (startsAgain(turn, message)) {
+          return true;
+        }
+        send(encode(turn, message), () -> true);
+      }
       case Reply.Perishable reply -> send(encode(turn, reply.message().get()), reply.valid());
       case Reply.Last(ApiMessage message) -> {
         leaving = () -> true;
@@ -358,6 +444,18 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
     }
     end(turn);
+    return true;
+  }
+
+  /** A listing that finds no room is dropped, and made again once there is some. */
+  private boolean startsAgain(Turn turn, ApiMessage reply) {
+    int bytes =
+        turn.lists() ? reply.size(new ObjectSerializationCache(), turn.header.apiVersion()) : 0;
+    if (bytes == 0 || replies.admits(conversation.owner(), bytes)) {
+      return false;
+    }
+    turn.droppedBytes = bytes;
+    turn.reply = null;
     return true;
   }
 
@@ -384,7 +482,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private void end(Turn turn) {
     if (turns.remove(turn)) {
       turnBytes -= turn.bytes;
-      turn.claim.close();
+      turn.release();
     }
     quietSinceNanos = System.nanoTime();
   }
@@ -397,7 +495,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   private List<ByteBuf> encode(Turn turn, ApiMessage message) {
-    return Messages.encode(channel.alloc(), turn.call.header(), message);
+    return Messages.encode(channel.alloc(), turn.header, message);
   }
 
   private void send(List<ByteBuf> frame, BooleanSupplier valid) {
@@ -436,6 +534,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
       }
     } else if (!turns.isEmpty() || !frames.hungry()) {
       quietSinceNanos = System.nanoTime();
+      if (waitsForObjects() || !frames.hungry()) {
+        requests.grant();
+      }
     } else if (passed(
         quietSinceNanos, frames.awaitingClient() ? limits.transfer() : limits.idle())) {
       close();
@@ -470,7 +571,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
     for (Turn turn : turns) {
       // A request's bytes stay in use until its handler has finished, whoever is listening.
       CompletableFuture<?> finished = turn.reply == null ? Futures.done() : turn.reply;
-      finished.whenComplete((_, _) -> turn.claim.close());
+      finished.whenComplete((_, _) -> turn.release());
     }
     turns.clear();
     if (pausesBeforeClosing) {

@@ -58,7 +58,7 @@ final class FrameReader {
       claim =
           follows && size <= Limits.SMALL_BYTES
               ? memory.claimFollowing(size)
-              : memory.claim(conversation.owner(), size);
+              : memory.claim(conversation.owner(), size, key == ApiKeys.PRODUCE.id);
       if (claim == null) {
         return null;
       }

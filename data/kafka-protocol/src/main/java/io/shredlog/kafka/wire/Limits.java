@@ -1,18 +1,28 @@
 package io.shredlog.kafka.wire;
 
+import io.shredlog.env.Budget;
+import io.shredlog.env.NodeMemory;
+import io.shredlog.env.Room;
 import java.time.Duration;
+import java.util.function.Function;
 
 /**
  * What clients may cost a node.
  *
- * @param memoryBytes over all clients, for large requests that are being read or answered, and as
- *     much again for replies that are unread
+ * @param rooms what all clients share
  * @param login from connecting to a proven password
  * @param transfer for one request to arrive, or one reply to leave, once it has begun to
  * @param idle for a connection with nothing to do
  */
 public record Limits(
-    int connections, long memoryBytes, Duration login, Duration transfer, Duration idle) {
+    int connections,
+    Function<Budget, Room> rooms,
+    Duration login,
+    Duration transfer,
+    Duration idle) {
+
+  /** How long a node lets a connection idle. */
+  public static final Duration USUAL_IDLE = Duration.ofMinutes(10);
 
   /** The largest Produce request. */
   public static final int PRODUCE_BYTES = 64 << 20;
@@ -48,13 +58,9 @@ public record Limits(
     return Math.max(mostOpenFiles / 16, mostOpenFiles - kept);
   }
 
-  /** The limits for this JVM's heap. */
-  public static Limits standard() {
+  /** The limits of a node with that memory. */
+  public static Limits standard(NodeMemory memory) {
     return new Limits(
-        10_000,
-        Math.clamp(Runtime.getRuntime().maxMemory() / 8, 2L * PRODUCE_BYTES, 1L << 30),
-        Duration.ofSeconds(20),
-        Duration.ofSeconds(30),
-        Duration.ofMinutes(10));
+        10_000, memory::room, Duration.ofSeconds(20), Duration.ofSeconds(30), USUAL_IDLE);
   }
 }

@@ -1,5 +1,7 @@
 package io.shredlog.kafka.wire;
 
+import io.shredlog.env.Budget;
+
 /** What all of a node's connections share, with a part of each for every principal. */
 record ListenerResources(
     Limits limits, ConnectionCounts connectionCounts, RequestMemory requests, ReplyMemory replies) {
@@ -7,7 +9,7 @@ record ListenerResources(
     this(
         limits,
         new ConnectionCounts(limits.connectionsEach()),
-        new RequestMemory(limits.memoryBytes()),
-        new ReplyMemory(limits.memoryBytes()));
+        new RequestMemory(limits.rooms()),
+        new ReplyMemory(limits.rooms().apply(Budget.UNREAD_REPLIES)));
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.kafka.wire;
 
+import io.shredlog.env.Room;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -12,14 +13,16 @@ public final class ReplyMemory {
   private static final int LEAST_ROOM_BYTES = 64 << 10;
 
   private final Map<Object, Long> heldByOwner = new HashMap<>();
+  private final Room room;
   private final long shareBytes;
 
   // What an owner holds beyond its share isn't taken from this: its connection limit bounds that.
   private long freeBytes;
 
-  ReplyMemory(long budgetBytes) {
-    freeBytes = budgetBytes;
-    shareBytes = budgetBytes / 2;
+  ReplyMemory(Room room) {
+    this.room = room;
+    freeBytes = room.ceilingBytes();
+    shareBytes = freeBytes / 2;
   }
 
   /** How many bytes of events one more reply to this principal may hold now. */
@@ -32,6 +35,11 @@ public final class ReplyMemory {
     return freeFor(principal) > 0;
   }
 
+  /** Whether a reply that can't be cut short may go now. An owner may always have one. */
+  synchronized boolean admits(Object owner, int bytes) {
+    return bytes <= LEAST_ROOM_BYTES || !heldByOwner.containsKey(owner) || freeFor(owner) > 0;
+  }
+
   private synchronized long freeFor(Object owner) {
     return Math.min(freeBytes, shareBytes - heldByOwner.getOrDefault(owner, 0L));
   }
@@ -40,6 +48,7 @@ public final class ReplyMemory {
   synchronized void add(Object owner, int bytes) {
     long before = heldByOwner.getOrDefault(owner, 0L);
     long after = before + bytes;
+    room.add(bytes);
     freeBytes -= Math.min(after, shareBytes) - Math.min(before, shareBytes);
     heldByOwner.compute(owner, (_, _) -> after == 0 ? null : after);
   }

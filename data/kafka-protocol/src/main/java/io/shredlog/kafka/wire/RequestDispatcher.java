@@ -18,7 +18,9 @@ import java.util.function.Supplier;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.ApiVersionsResponseData.ApiVersion;
+import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.MetadataResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SaslAuthenticateRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
 import org.apache.kafka.common.message.SaslHandshakeResponseData;
@@ -35,9 +37,19 @@ import org.jspecify.annotations.Nullable;
  * request reach a handler before that.
  */
 final class RequestDispatcher {
-  /** A decoded request that has not started. Its reply is encoded for this header. */
+  /**
+   * A decoded request that has not started. Its reply is encoded for this header.
+   *
+   * @param partitions how many it appends to or fetches
+   */
   record Call(
-      RequestHeader header, Function<RequestScopes.Sender, CompletableFuture<Reply>> start) {}
+      RequestHeader header,
+      int partitions,
+      Function<RequestScopes.Sender, CompletableFuture<Reply>> start) {
+    Call(RequestHeader header, Function<RequestScopes.Sender, CompletableFuture<Reply>> start) {
+      this(header, 0, start);
+    }
+  }
 
   private static final short API_VERSIONS_MAX = 3;
 
@@ -98,8 +110,8 @@ final class RequestDispatcher {
   }
 
   /** How long a call must wait for its principal's quota. */
-  long waitNanos(Call call) {
-    Api<?> api = apis.get(call.header().apiKey());
+  long waitNanos(ApiKeys key) {
+    Api<?> api = apis.get(key);
     return api != null && owner() instanceof String principal
         ? api.waitNanos().applyAsLong(principal)
         : 0;
@@ -183,10 +195,25 @@ final class RequestDispatcher {
     }
     return new Call(
         header,
+        partitionsOf(body.data()),
         sender -> {
           var reply = api.handle(new Request<>(header, body, peer, sender));
           return key == ApiKeys.METADATA ? reply.thenApply(this::noteController) : reply;
         });
+  }
+
+  private static int partitionsOf(ApiMessage request) {
+    int partitions = 0;
+    if (request instanceof ProduceRequestData produce) {
+      for (var topic : produce.topicData()) {
+        partitions += Math.max(1, topic.partitionData().size());
+      }
+    } else if (request instanceof FetchRequestData fetch) {
+      for (var topic : fetch.topics()) {
+        partitions += Math.max(1, topic.partitions().size());
+      }
+    }
+    return partitions;
   }
 
   private Reply noteController(Reply reply) {

@@ -1,122 +1,92 @@
 package io.shredlog.kafka.wire;
 
-import io.shredlog.env.ByteAllowance;
+import io.shredlog.env.Budget;
+import io.shredlog.env.FairRoom;
 import io.shredlog.env.Futures;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
+import io.shredlog.env.Room;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.apache.kafka.common.protocol.ApiKeys;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The bytes that all connections' large requests may hold. Owners that hold least go first, and
- * otherwise they are granted in order. No owner gets more than half, and one that is waiting for
- * its own half holds up nobody else. Small requests have a quarter as much again. Thread-safe.
- */
+/** The memory of all connections' requests: their bytes, and the objects for them. Thread-safe. */
 final class RequestMemory {
-  /** About what a request under way takes besides its bytes. */
+  /** About what a request under way takes besides its bytes. It covers one batch. */
   private static final long OBJECT_BYTES = 4096;
 
+  /** About what follows a batch to its answer: its submission, offer, proposal and futures. */
+  private static final long BATCH_BYTES = 2048;
+
+  /** About what a fetch takes for each partition that it names. */
+  private static final long FETCHED_PARTITION_BYTES = 320;
+
   /** One request's claim. It must be closed, whether or not it was granted. */
-  interface Claim {
-    default CompletableFuture<Void> granted() {
-      return Futures.done();
-    }
+  record Claim(CompletableFuture<Void> granted, Runnable release) {
+    static final Claim FREE = new Claim(Futures.done(), () -> {});
 
-    void close();
-  }
-
-  private final class Large implements Claim {
-    private final Object owner;
-    private final long bytes;
-    private final CompletableFuture<Void> granted = new CompletableFuture<>();
-
-    private Large(Object owner, long bytes) {
-      this.owner = owner;
-      this.bytes = bytes;
-    }
-
-    @Override
-    public CompletableFuture<Void> granted() {
-      return granted;
-    }
-
-    @Override
-    public void close() {
-      withdraw(this);
-      grant();
+    void close() {
+      release.run();
     }
   }
 
-  // A connection waits for one request at a time, so the connection limit bounds these.
-  private final Set<Large> waiting = new LinkedHashSet<>();
-  private final Map<Object, Long> heldByOwner = new HashMap<>();
-  private final ByteAllowance following;
-  private final long shareBytes;
-  private long freeBytes;
+  // A connection waits for one claim at a time, so the connection limit bounds their queues.
+  private final FairRoom large;
+  private final FairRoom batches;
+  private final FairRoom fetches;
+  private final Room first;
+  private final Room following;
 
-  RequestMemory(long bytes) {
-    freeBytes = bytes;
-    shareBytes = bytes / 2;
-    following = new ByteAllowance(bytes / 4);
+  RequestMemory(Function<Budget, Room> rooms) {
+    large = new FairRoom(rooms.apply(Budget.LARGE_REQUESTS));
+    batches = new FairRoom(rooms.apply(Budget.BATCHES));
+    fetches = new FairRoom(rooms.apply(Budget.FETCHED_PARTITIONS));
+    first = rooms.apply(Budget.FIRST_APPENDS);
+    following = rooms.apply(Budget.FOLLOWING_APPENDS);
   }
 
   /**
    * For a small request that follows others on its connection. Null if there is no room: it then
-   * waits only for those, since a connection's first is never counted.
+   * waits only for those.
    */
   @Nullable Claim claimFollowing(int requestBytes) {
-    long bytes = requestBytes + OBJECT_BYTES;
-    return following.take(bytes) ? () -> following.giveBack(bytes) : null;
+    return claimSmall(following, requestBytes);
   }
 
-  /** A small request is granted at once, and isn't counted. */
-  Claim claim(Object owner, int requestBytes) {
+  /**
+   * For any other request's bytes. Small appends queue with the large once their own room is full.
+   * Other small requests aren't counted, so that heartbeats and commits never wait.
+   */
+  Claim claim(Object owner, int requestBytes, boolean appends) {
+    Claim small = null;
     if (requestBytes <= Limits.SMALL_BYTES) {
-      return () -> {};
+      small = appends ? claimSmall(first, requestBytes) : Claim.FREE;
     }
-    var claim = new Large(owner, requestBytes);
-    synchronized (this) {
-      waiting.add(claim);
-    }
-    grant();
-    return claim;
+    return small != null ? small : queue(large, owner, Math.max(requestBytes, Limits.SMALL_BYTES));
   }
 
-  private synchronized void withdraw(Large claim) {
-    if (!waiting.remove(claim)) {
-      freeBytes += claim.bytes;
-      heldByOwner.computeIfPresent(
-          claim.owner, (_, held) -> held == claim.bytes ? null : held - claim.bytes);
-    }
+  /**
+   * For the objects that a request will take once it starts. One that holds such a claim waits for
+   * no other, so it is safe to wait for one while holding a request's bytes.
+   */
+  Claim claimObjects(Object owner, ApiKeys key, int partitions) {
+    boolean appends = key == ApiKeys.PRODUCE;
+    long bytes = partitions * (appends ? BATCH_BYTES : FETCHED_PARTITION_BYTES);
+    return bytes < OBJECT_BYTES ? Claim.FREE : queue(appends ? batches : fetches, owner, bytes);
   }
 
-  private void grant() {
-    takeTurns().forEach(claim -> claim.granted.complete(null));
+  /** See {@link FairRoom#grant}. */
+  void grant() {
+    List.of(large, batches, fetches).forEach(FairRoom::grant);
   }
 
-  private synchronized List<Large> takeTurns() {
-    List<Large> served = new ArrayList<>();
-    Set<Object> overShare = new LinkedHashSet<>();
-    List<Large> inTurn = new ArrayList<>(waiting);
-    inTurn.sort(Comparator.comparing(claim -> heldByOwner.getOrDefault(claim.owner, 0L)));
-    for (Large claim : inTurn) {
-      long held = heldByOwner.getOrDefault(claim.owner, 0L);
-      if (overShare.contains(claim.owner) || (held > 0 && held + claim.bytes > shareBytes)) {
-        overShare.add(claim.owner);
-      } else if (claim.bytes > freeBytes) {
-        break;
-      } else {
-        freeBytes -= claim.bytes;
-        heldByOwner.put(claim.owner, held + claim.bytes);
-        served.add(claim);
-      }
-    }
-    served.forEach(waiting::remove);
-    return served;
+  private static @Nullable Claim claimSmall(Room room, int requestBytes) {
+    long bytes = requestBytes + OBJECT_BYTES;
+    return room.takeIfFree(bytes) ? new Claim(Futures.done(), () -> room.giveBack(bytes)) : null;
+  }
+
+  private static Claim queue(FairRoom room, Object owner, long bytes) {
+    FairRoom.Claim claim = room.claim(owner, bytes);
+    return new Claim(claim.granted(), claim::close);
   }
 }

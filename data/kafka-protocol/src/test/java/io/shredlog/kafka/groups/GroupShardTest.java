@@ -9,6 +9,7 @@ import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.kafka.groups.GroupRecords.Row;
@@ -20,8 +21,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
+import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.JoinGroupResponseData;
 import org.junit.jupiter.api.Test;
 
 /** A shard on real Raft, in a simulated cluster, with the test in the coordinator's place. */
@@ -78,7 +82,7 @@ class GroupShardTest {
   @Test
   void theRoomFillsAndEmptiesWithTheRows() {
     int leader = awaitLeader();
-    var room = new GroupRoom(8 * 1000);
+    var room = new GroupRoom(new NodeMemory(8 * 1000));
     room.add(cluster.services(leader).shard);
 
     commit(leader, row("a", "1"), row("b", "1"), row("a", "2"));
@@ -90,6 +94,32 @@ class GroupShardTest {
     assertThat(room.isFull()).isTrue();
     commit(leader, row("a", null), row("b", null));
     assertThat(room.alarm("node")).isEmpty();
+  }
+
+  @Test
+  void membersFillTheRoomUntilTheyFallSilentAndOffsetsAloneKeepNoneOut() {
+    int leader = awaitLeader();
+    var room = new GroupRoom(new NodeMemory(8 * 1000));
+    room.add(cluster.services(leader).shard);
+    commit(leader, row("\0\1an offset", "1".repeat(1000)));
+    assertThat(room.isFull()).isTrue();
+    assertThat(room.isFullOfMembers()).isFalse();
+
+    var answer = new CompletableFuture<JoinGroupResponseData>();
+    var _ =
+        room.joins.count(
+            new JoinGroupRequestData().setGroupId("g").setSessionTimeoutMs(1000), answer);
+    assertThat(room.isFullOfMembers()).isTrue();
+    answer.complete(new JoinGroupResponseData().setMemberId("m"));
+    room.weigh(900_000_000);
+    room.joins.heard("g", "m");
+    room.weigh(1_800_000_000);
+    assertThat(room.isFullOfMembers()).isTrue();
+    room.weigh(2_000_000_000);
+    assertThat(room.isFullOfMembers()).isFalse();
+
+    commit(leader, row("\0\2a group", "its members"));
+    assertThat(room.isFullOfMembers()).isTrue();
   }
 
   @Test

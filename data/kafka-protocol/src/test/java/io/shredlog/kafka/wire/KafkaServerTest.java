@@ -5,7 +5,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.env.Budget;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Room;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -19,10 +22,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Function;
 import org.apache.kafka.common.message.ApiVersionsRequestData;
 import org.apache.kafka.common.message.ApiVersionsResponseData;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ListGroupsRequestData;
+import org.apache.kafka.common.message.ListGroupsResponseData;
 import org.apache.kafka.common.message.MetadataRequestData;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -31,10 +37,13 @@ import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.FetchRequest;
+import org.apache.kafka.common.requests.ListGroupsRequest;
 import org.apache.kafka.common.requests.ProduceRequest;
 import org.apache.kafka.common.requests.RequestHeader;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The listener's rules, over real sockets, with handlers that answer when the test says. */
 class KafkaServerTest {
@@ -47,7 +56,9 @@ class KafkaServerTest {
   private final BlockingQueue<CompletableFuture<Reply>> started = new LinkedBlockingQueue<>();
   private final List<AutoCloseable> open = new ArrayList<>();
   private final AtomicBoolean refusesNext = new AtomicBoolean();
+  private final NodeMemory memory = NodeMemory.usual();
   private KafkaServer server;
+  private volatile ReplyMemory replies;
   private int spareFiles = Integer.MAX_VALUE;
 
   @AfterEach
@@ -59,7 +70,7 @@ class KafkaServerTest {
 
   @Test
   void aClientThatIsTooNewIsToldOurVersionsAndKeepsItsConnection() throws Exception {
-    RawClient client = start(Limits.standard());
+    RawClient client = start(Limits.standard(memory));
     RequestHeader sent = client.send(new ApiVersionsRequestData(), 5);
     var asVersionZero =
         new RequestHeader(ApiKeys.API_VERSIONS, (short) 0, "", sent.correlationId());
@@ -73,7 +84,7 @@ class KafkaServerTest {
 
   @Test
   void appendsOverlapAndAreAnsweredInRequestOrder() throws Exception {
-    RawClient client = start(Limits.standard());
+    RawClient client = start(Limits.standard(memory));
     RequestHeader first = client.send(produce(10), 9);
     client.send(produce(10), 9);
     RequestHeader third = client.send(produce(10), 9);
@@ -89,7 +100,7 @@ class KafkaServerTest {
 
   @Test
   void aFetchStartsOnlyOnceEarlierAppendsAreAnswered() throws Exception {
-    RawClient client = start(Limits.standard());
+    RawClient client = start(Limits.standard(memory));
     client.send(produce(10), 9);
     client.send(new FetchRequestData(), 12);
     CompletableFuture<Reply> append = next();
@@ -102,7 +113,7 @@ class KafkaServerTest {
 
   @Test
   void aConnectionHasABoundedNumberOfAppendsInFlight() throws Exception {
-    RawClient client = start(Limits.standard());
+    RawClient client = start(Limits.standard(memory));
     for (int i = 0; i <= Limits.PIPELINED_REQUESTS; i++) {
       client.send(produce(1), 9);
     }
@@ -119,7 +130,7 @@ class KafkaServerTest {
 
   @Test
   void smallAppendsOverlapOnlyWhileTheNodeHasRoomAndEveryConnectionGoesOn() throws Exception {
-    RawClient flooding = start(new Limits(10, 130_000, LONG, LONG, LONG));
+    RawClient flooding = start(new Limits(10, rooms(130_000), LONG, LONG, LONG));
     for (int i = 0; i < 4; i++) {
       flooding.send(produce(10_000), 9);
     }
@@ -140,9 +151,51 @@ class KafkaServerTest {
     assertThat(next()).as("one that overlaps again").isNotDone();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void smallRequestsThatNameManyPartitionsWaitForTheirUsersShare(boolean appends) throws Exception {
+    start(new Limits(100, rooms(MEGABYTE), LONG, LONG, LONG));
+    ApiMessage wide = appends ? produceTo(150) : fetchOf(900);
+    int version = appends ? 9 : 4;
+    connect("wide").send(wide, version);
+    CompletableFuture<Reply> first = next();
+    connect("wide").send(wide, version);
+    assertNothingStarts();
+
+    connect("wide").send(produce(10), 9);
+    assertThat(next()).as("a narrow one").isNotDone();
+    connect("other").send(wide, version);
+    assertThat(next()).as("another user's").isNotDone();
+
+    first.complete(new Reply.Silence());
+    assertThat(next()).isNotDone();
+  }
+
+  @Test
+  void aLongListingIsMadeAgainOnceItsUserHasReadTheOthers() throws Exception {
+    start(new Limits(10, rooms(MEGABYTE), LONG, LONG, LONG));
+    RawClient deaf = connect("app");
+    RequestHeader unread = deaf.send(new FetchRequestData(), 12);
+    next().complete(Reply.of(fetched(32 * MEGABYTE)));
+    while (replies.hasSpare("app")) {
+      Thread.sleep(10);
+    }
+    RawClient asking = connect("app");
+    RequestHeader asked = asking.send(new ListGroupsRequestData(), 4);
+    var group = new ListGroupsResponseData.ListedGroup().setGroupId("g".repeat(100));
+    var listing = new ListGroupsResponseData().setGroups(Collections.nCopies(1000, group));
+    next().complete(Reply.of(listing));
+    assertNothingStarts();
+
+    deaf.receive(unread);
+
+    next().complete(Reply.of(listing));
+    assertThat(asking.receive(asked)).isEqualTo(listing);
+  }
+
   @Test
   void largeRequestsWaitForMemoryWhileSmallOnesGoOn() throws Exception {
-    RawClient holder = start(new Limits(10, 50_000, LONG, LONG, LONG));
+    RawClient holder = start(new Limits(10, rooms(50_000), LONG, LONG, LONG));
     holder.send(produce(30_000), 9);
     CompletableFuture<Reply> held = next();
     connect().send(produce(30_000), 9);
@@ -158,7 +211,7 @@ class KafkaServerTest {
 
   @Test
   void aRequestThatNeverEndsLosesItsConnectionAndItsMemory() throws Exception {
-    RawClient stalled = start(new Limits(10, 50_000, LONG, Duration.ofMillis(100), LONG));
+    RawClient stalled = start(new Limits(10, rooms(50_000), LONG, Duration.ofMillis(100), LONG));
     stalled.sendBytes(ByteBuffer.allocate(100).putInt(40_000).array());
 
     assertThat(stalled.bytesUntilClosed()).isZero();
@@ -169,7 +222,7 @@ class KafkaServerTest {
 
   @Test
   void aBadRequestClosesOnlyItsOwnConnection() throws Exception {
-    RawClient bystander = start(Limits.standard());
+    RawClient bystander = start(Limits.standard(memory));
     List<byte[]> bad =
         List.of(
             ByteBuffer.allocate(6).putInt(-1).array(),
@@ -193,7 +246,7 @@ class KafkaServerTest {
 
   @Test
   void aNodeThatCannotServeYetDoesNotHaveItsClientsReconnectAtOnce() throws Exception {
-    RawClient client = start(Limits.standard());
+    RawClient client = start(Limits.standard(memory));
     client.send(produce(10), 9);
     CompletableFuture<Reply> reply = next();
     long refusedNanos = System.nanoTime();
@@ -207,7 +260,7 @@ class KafkaServerTest {
 
   @Test
   void aLoginThatLapsesEndsItsConnectionOnlyOnceEarlierAppendsAreAnswered() throws Exception {
-    RawClient client = start(Limits.standard());
+    RawClient client = start(Limits.standard(memory));
     RequestHeader stored = client.send(produce(10), 9);
     CompletableFuture<Reply> reply = next();
 
@@ -226,7 +279,7 @@ class KafkaServerTest {
     ProduceRequestData request = produce(0);
     var empty = new ProduceRequestData.PartitionProduceData();
     request.topicData().iterator().next().setPartitionData(Collections.nCopies(300_000, empty));
-    RawClient client = start(Limits.standard());
+    RawClient client = start(Limits.standard(memory));
 
     client.send(request, 9);
 
@@ -236,7 +289,7 @@ class KafkaServerTest {
 
   @Test
   void aReplyThatAnErasureOvertakesNeverFinishesReachingASlowReader() throws Exception {
-    RawClient slow = start(Limits.standard());
+    RawClient slow = start(Limits.standard(memory));
     slow.send(new FetchRequestData(), 12);
     var valid = new AtomicBoolean(true);
     var overtaken = new CountDownLatch(1);
@@ -259,7 +312,7 @@ class KafkaServerTest {
 
   @Test
   void aSlowReaderGetsAReplyThatStaysValid() throws Exception {
-    RawClient slow = start(Limits.standard());
+    RawClient slow = start(Limits.standard(memory));
     RequestHeader sent = slow.send(new FetchRequestData(), 12);
     var asked = new CountDownLatch(1);
     next()
@@ -280,7 +333,7 @@ class KafkaServerTest {
 
   @Test
   void connectionsPastTheLimitAreClosed() throws Exception {
-    RawClient first = start(new Limits(1, MEGABYTE, LONG, LONG, LONG));
+    RawClient first = start(new Limits(1, rooms(MEGABYTE), LONG, LONG, LONG));
     assertServes(first);
 
     assertThat(connect().bytesUntilClosed()).isZero();
@@ -290,7 +343,7 @@ class KafkaServerTest {
   @Test
   void connectionsLeaveTheNodeItsFiles() throws Exception {
     spareFiles = 1;
-    assertServes(start(Limits.standard()));
+    assertServes(start(Limits.standard(memory)));
 
     assertThat(connect().bytesUntilClosed()).isZero();
     assertThat(Limits.connectionsWithin(4096, 3)).isLessThan(4096 - 2 * 1024);
@@ -299,7 +352,7 @@ class KafkaServerTest {
 
   @Test
   void onePrincipalGetsAFifthOfTheConnections() throws Exception {
-    assertServes(start(new Limits(10, MEGABYTE, LONG, LONG, LONG)));
+    assertServes(start(new Limits(10, rooms(MEGABYTE), LONG, LONG, LONG)));
     RawClient first = connect("greedy");
     assertServes(first);
     assertServes(connect("greedy"));
@@ -316,7 +369,7 @@ class KafkaServerTest {
 
   @Test
   void aPrincipalWhoseUploadsStallLeavesMemoryForOthers() throws Exception {
-    assertServes(start(new Limits(100, 100_000, LONG, LONG, LONG)));
+    assertServes(start(new Limits(100, rooms(100_000), LONG, LONG, LONG)));
     for (int i = 0; i < 10; i++) {
       RawClient greedy = connect("greedy");
       assertServes(greedy);
@@ -338,7 +391,7 @@ class KafkaServerTest {
                 new KafkaServer(
                     beyond,
                     null,
-                    Limits.standard(),
+                    Limits.standard(memory),
                     _ -> true,
                     KafkaServerTest::neverCutOff,
                     (_, _) -> false,
@@ -349,14 +402,14 @@ class KafkaServerTest {
 
   @Test
   void aPortInUseIsNamed() throws Exception {
-    start(Limits.standard());
+    start(Limits.standard(memory));
 
     assertThatThrownBy(
             () ->
                 new KafkaServer(
                     server.address(),
                     null,
-                    Limits.standard(),
+                    Limits.standard(memory),
                     _ -> true,
                     KafkaServerTest::neverCutOff,
                     (_, _) -> false,
@@ -365,11 +418,17 @@ class KafkaServerTest {
         .hasMessageContaining(":" + server.address().getPort());
   }
 
+  /** So much for large requests and for replies, and a quarter of it for small ones that follow. */
+  private static Function<Budget, Room> rooms(long bytes) {
+    return budget -> Room.of(budget == Budget.FOLLOWING_APPENDS ? bytes / 4 : bytes);
+  }
+
   private RawClient start(Limits limits) throws IOException {
     List<Api<?>> apis =
         List.of(
             new Api<>(ApiKeys.PRODUCE, 0, 11, ProduceRequest.class, _ -> begin()),
-            new Api<>(ApiKeys.FETCH, 4, 12, FetchRequest.class, _ -> begin()));
+            new Api<>(ApiKeys.FETCH, 4, 12, FetchRequest.class, _ -> begin()),
+            new Api<>(ApiKeys.LIST_GROUPS, 0, 4, ListGroupsRequest.class, _ -> begin()));
     server =
         new KafkaServer(
             ANY_PORT,
@@ -378,7 +437,10 @@ class KafkaServerTest {
             count -> count <= spareFiles,
             KafkaServerTest::neverCutOff,
             (_, _) -> false,
-            _ -> apis);
+            shared -> {
+              replies = shared;
+              return apis;
+            });
     open.add(server);
     return connect();
   }
@@ -429,6 +491,19 @@ class KafkaServerTest {
                 .setName("orders")
                 .setPartitionData(List.of(partition)));
     return request;
+  }
+
+  private static ApiMessage produceTo(int partitions) {
+    ProduceRequestData request = produce(10);
+    var topic = request.topicData().iterator().next();
+    topic.setPartitionData(Collections.nCopies(partitions, topic.partitionData().getFirst()));
+    return request;
+  }
+
+  private static ApiMessage fetchOf(int partitions) {
+    var wanted = Collections.nCopies(partitions, new FetchRequestData.FetchPartition());
+    return new FetchRequestData()
+        .setTopics(List.of(new FetchRequestData.FetchTopic().setPartitions(wanted)));
   }
 
   private static ApiMessage fetched(int bytes) {

@@ -2,12 +2,13 @@ package io.shredlog.kafka.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.env.Room;
 import org.junit.jupiter.api.Test;
 
 class ReplyMemoryTest {
   private static final int MEGABYTE = 1 << 20;
 
-  private final ReplyMemory memory = new ReplyMemory(128 * MEGABYTE);
+  private final ReplyMemory memory = new ReplyMemory(Room.of(128 * MEGABYTE));
 
   @Test
   void aPrincipalThatReadsNothingShrinksOnlyItsOwnFetches() {

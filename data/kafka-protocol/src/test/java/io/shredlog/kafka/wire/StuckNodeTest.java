@@ -12,6 +12,7 @@ import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.Threads;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.grantlease.GrantLease;
@@ -117,7 +118,7 @@ class StuckNodeTest {
             old.self(),
             old.settings(),
             new Secrets.Verifiers(new byte[0], 1, noKeys, noKeys, ""),
-            old.memoryBytes(),
+            new NodeMemory(old.memoryBytes()),
             SegmentLog::open,
             _ -> List.of());
     return world.await(new ClusterMember(env, setup).join());

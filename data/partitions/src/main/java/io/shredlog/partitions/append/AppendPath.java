@@ -1,11 +1,14 @@
 package io.shredlog.partitions.append;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Budget;
 import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Pool;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Room;
+import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.quarantine.Quarantines;
@@ -20,6 +23,9 @@ public final class AppendPath {
 
   private static final long LEAST_ROOM_BYTES = 256 << 10;
   private static final long GROWTH = 8;
+
+  /** However small a batch is, its plan takes three times this until the keys have come. */
+  private static final long DRAFT_BYTES = 11 << 10;
 
   final Env env;
   final Keys keys;
@@ -43,16 +49,18 @@ public final class AppendPath {
     env = node.env();
     this.keys = keys;
     outagePacing = new OutagePacing(env.threads().sharedLoop(), keys);
-    memory = new ByteBudget(env.threads().live(), node.memoryBytes() / 32);
-    memoryOfLarge = new ByteBudget(env.threads().live(), node.memoryBytes() / 40);
-    entries = new EntryRoom(node.memoryBytes() / 16, LEAST_ROOM_BYTES);
+    Room sealing = node.memory().room(Budget.SEALING);
+    memory = new ByteBudget(env.threads().live(), sealing);
+    memoryOfLarge = new ByteBudget(env.threads().live(), sealing.ceilingBytes() * 4 / 5);
+    entries = new EntryRoom(node.memory().room(Budget.ENTRIES), LEAST_ROOM_BYTES);
     taken = new TakenBatches(env.clock());
     var quarantines = new Quarantines(node, keys);
     this.replicas = replicas;
-    var drafts = new Pool<>(256, 256 << 10, Preparer.Draft::new);
+    int idleMib = Math.clamp(sealing.ceilingBytes() >> 20, 2, 64);
+    var drafts = new Pool<>(4 * idleMib, 256 << 10, Preparer.Draft::new);
     preparers =
         new Pool<>(
-            32,
+            idleMib / 2,
             2 << 20,
             () -> new Preparer(env, node.time(), keys, quarantines, drafts, replicas.justSealed));
   }
@@ -96,11 +104,12 @@ public final class AppendPath {
       ByteBudget.Share share, EntryRoom.Claim claim, List<Submission> batches, long wantedBytes) {
     int room = (int) wantedBytes;
     Supplier<CompletableFuture<Attempt>> work = () -> prepareWithin(room, claim, batches);
+    long bytes = room + DRAFT_BYTES * Math.max(0, batches.size() - 1);
+    Workers atOnce = room == LEAST_ROOM_BYTES ? env.threads().nearby() : env.threads().live();
     CompletableFuture<Attempt> tried =
-        room == LEAST_ROOM_BYTES
-            ? memory.run(room, env.threads().nearby(), work)
-            : memoryOfLarge.run(
-                share, room, env.threads().live(), () -> memory.run(room, Runnable::run, work));
+        room == LEAST_ROOM_BYTES && bytes <= 2 * LEAST_ROOM_BYTES
+            ? memory.run(bytes, atOnce, work)
+            : memoryOfLarge.run(share, bytes, atOnce, () -> memory.run(bytes, Runnable::run, work));
     return tried.thenCompose(
         attempt ->
             switch (attempt) {

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.append;
 
+import io.shredlog.env.Room;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -17,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
  * before them. Those wait for no other, so that half always empties.
  */
 final class EntryRoom {
-  private final long halfBytes;
+  private final Room room;
   private final long leastRequestBytes;
   private final NavigableMap<Claim, CompletableFuture<Void>> waiting =
       new TreeMap<>(Comparator.comparingLong(claim -> claim.number));
@@ -27,8 +28,8 @@ final class EntryRoom {
   private long followingBytes;
 
   /** For each {@code leastRequestBytes} that are free, one waiting request is woken. */
-  EntryRoom(long bytes, long leastRequestBytes) {
-    halfBytes = bytes / 2;
+  EntryRoom(Room room, long leastRequestBytes) {
+    this.room = room;
     this.leastRequestBytes = leastRequestBytes;
   }
 
@@ -52,14 +53,14 @@ final class EntryRoom {
     /** Whether it may seal now. One that must be sealed again would wait for its own room. */
     boolean hasRoom() {
       synchronized (EntryRoom.this) {
-        return bytes > 0 || (earlier.isDone() ? foremostBytes : followingBytes) < halfBytes;
+        return bytes > 0 || (earlier.isDone() ? foremostBytes : followingBytes) < halfBytes();
       }
     }
 
     /** Completes when it is worth asking again. Nothing else may be held meanwhile. */
     CompletableFuture<?> awaitRoom() {
       synchronized (EntryRoom.this) {
-        if (!earlier.isDone() || foremostBytes < halfBytes) {
+        if (!earlier.isDone() || foremostBytes < halfBytes()) {
           return earlier;
         }
         return waiting.computeIfAbsent(this, _ -> new CompletableFuture<>());
@@ -77,6 +78,7 @@ final class EntryRoom {
     }
 
     private void count(long change) {
+      room.add(change);
       if (foremost) {
         foremostBytes += change;
       } else {
@@ -94,9 +96,13 @@ final class EntryRoom {
 
   private synchronized List<CompletableFuture<Void>> takeWoken() {
     List<CompletableFuture<Void>> woken = new ArrayList<>();
-    while (!waiting.isEmpty() && foremostBytes + woken.size() * leastRequestBytes < halfBytes) {
+    while (!waiting.isEmpty() && foremostBytes + woken.size() * leastRequestBytes < halfBytes()) {
       woken.add(waiting.pollFirstEntry().getValue());
     }
     return woken;
+  }
+
+  private long halfBytes() {
+    return room.limitBytes() / 2;
   }
 }

@@ -1,9 +1,9 @@
 package io.shredlog.partitions.fetch;
 
 /**
- * Shares a quarter of a node's memory among the answers being gathered. A consumer has one fetch
- * here at a time, so its share bounds its rate. Modest fetches, whose last answer was small and
- * complete, will hold little, so the others need not make room for them.
+ * Sizes the answers being gathered, so that they seldom fill the room of {@link HeldPages}. A
+ * consumer has one fetch here at a time, so its share bounds its rate. Modest fetches, whose last
+ * answer was small and complete, will hold little, so the others need not make room for them.
  */
 final class AnswerBudget {
   private static final int SMALLEST_BYTES = 1 << 20;
@@ -13,8 +13,9 @@ final class AnswerBudget {
   private int all;
   private int demanding;
 
-  AnswerBudget(long memoryBytes) {
-    bytes = memoryBytes / 4;
+  /** It gives out twice the room, since answers share pages and few are full at once. */
+  AnswerBudget(long roomBytes) {
+    bytes = 2 * roomBytes;
   }
 
   static boolean isModest(long answerBytes) {

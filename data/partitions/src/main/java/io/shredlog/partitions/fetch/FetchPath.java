@@ -4,8 +4,11 @@ import io.shredlog.cluster.ClockPauseDetector;
 import io.shredlog.cluster.Consumers;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Budget;
+import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.PartitionId;
@@ -42,6 +45,7 @@ public final class FetchPath {
   final FetchPacing lanes;
   final Naps naps;
   final AnswerBudget room;
+  final HeldPages heldPages;
   final ConsumerPlaces places = new ConsumerPlaces();
 
   /** Apart, so that no reader behind can push out the tail that everyone else is reading. */
@@ -72,15 +76,25 @@ public final class FetchPath {
     loop = node.env().threads().servingLoop();
     lanes = new FetchPacing(node.env(), loop);
     naps = new Naps(loop);
-    room = new AnswerBudget(node.memoryBytes());
+    NodeMemory memory = node.memory();
+    heldPages = new HeldPages(memory.room(Budget.HELD_PAGES));
+    room = new AnswerBudget(Budget.HELD_PAGES.ceilingBytes(memory.bytes()));
     Env env = node.env();
-    long memory = node.memoryBytes();
+
     // Late readers may have half of the workers.
     long lateMaking =
         Math.ceilDiv(env.threads().cores(), 2L) * LargeEvents.ORDINARY_BYTES + LATE_WAITING_BYTES;
-    pages.put(Distance.TAIL, new PageBudget(env, Priority.LIVE, memory / 12));
-    pages.put(Distance.LATE, new PageBudget(env, Priority.LIVE, memory / 32, lateMaking));
-    pages.put(Distance.HISTORY, new PageBudget(env, Priority.BULK, memory / 32));
+    var tail = new ByteBudget(env.threads().live(), memory.room(Budget.UNMADE_TAIL_PAGES));
+    var late =
+        new ByteBudget(env.threads().live(), memory.room(Budget.UNMADE_LATE_PAGES), lateMaking);
+    var history = new ByteBudget(env.threads().bulk(), memory.room(Budget.UNMADE_HISTORY_PAGES));
+    pages.put(
+        Distance.TAIL, new PageBudget(env, Priority.LIVE, memory.room(Budget.TAIL_PAGES), tail));
+    pages.put(
+        Distance.LATE, new PageBudget(env, Priority.LIVE, memory.room(Budget.LATE_PAGES), late));
+    pages.put(
+        Distance.HISTORY,
+        new PageBudget(env, Priority.BULK, memory.room(Budget.HISTORY_PAGES), history));
     loop.every(Duration.ofMillis(500), this::sweep);
     loop.every(Duration.ofMillis(100), this::dropSpentPages);
   }

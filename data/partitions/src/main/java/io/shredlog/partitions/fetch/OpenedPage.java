@@ -45,6 +45,10 @@ final class OpenedPage {
   private final List<String> typeNames = new ArrayList<>();
   private final int[] types;
   private final Map<List<String>, PageSlice> cuts = new HashMap<>();
+
+  /** For {@link HeldPages}. */
+  int holders;
+
   private long copiedBytes;
   private long validAtLook = -1;
   private boolean keepsCopies = true;

@@ -3,6 +3,7 @@ package io.shredlog.partitions.fetch;
 import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Env;
+import io.shredlog.env.Room;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.replica.Priority;
@@ -29,23 +30,18 @@ final class PageBudget {
 
   private final ByteBudget making;
   private final Clock clock;
-  private final long limitBytes;
+  private final Room room;
   private final Deque<Held> held = new ArrayDeque<>();
 
   /** Older pages, which have given up their filtered copies. */
   private final Deque<Held> slim = new ArrayDeque<>();
 
-  private long bytes;
-
-  PageBudget(Env env, Priority priority, long limitBytes) {
-    this(env, priority, limitBytes, limitBytes / 4);
-  }
-
-  PageBudget(Env env, Priority priority, long limitBytes, long makingBytes) {
+  /** The room is for the cached pages. */
+  PageBudget(Env env, Priority priority, Room room, ByteBudget making) {
     this.priority = priority;
-    this.limitBytes = limitBytes;
+    this.room = room;
     clock = env.clock();
-    making = new ByteBudget(priority.workers(env.threads()), makingBytes);
+    this.making = making;
   }
 
   /**
@@ -62,15 +58,15 @@ final class PageBudget {
    */
   void add(OpenedPage page, BooleanSupplier spent, Runnable evict) {
     held.addLast(new Held(page, clock.nanos(), spent, evict));
-    bytes += weightOf(page);
-    while (bytes > limitBytes && !held.isEmpty()) {
+    room.add(weightOf(page));
+    while (room.freeBytes() < 0 && !held.isEmpty()) {
       Held oldest = held.removeFirst();
-      bytes -= weightOf(oldest.page());
+      room.giveBack(weightOf(oldest.page()));
       oldest.page().dropCopies();
-      bytes += weightOf(oldest.page());
+      room.add(weightOf(oldest.page()));
       slim.addLast(oldest);
     }
-    while (bytes > limitBytes) {
+    while (room.freeBytes() < 0 && !slim.isEmpty()) {
       evict(slim.removeFirst());
     }
   }
@@ -107,7 +103,7 @@ final class PageBudget {
   }
 
   private void evict(Held entry) {
-    bytes -= weightOf(entry.page());
+    room.giveBack(weightOf(entry.page()));
     entry.evict().run();
   }
 

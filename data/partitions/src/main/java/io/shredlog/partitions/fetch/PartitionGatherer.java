@@ -18,6 +18,7 @@ final class PartitionGatherer {
   private final Fetch.Want want;
   private final PartitionPages feed;
   private final Consumers.View route;
+  private final HeldPages.Holder held;
   final ConsumerProgress progress;
 
   /** Everything gathered was made under this many policies. */
@@ -69,7 +70,9 @@ final class PartitionGatherer {
       Consumers.View route,
       ConsumerProgress progress,
       Fetch fetch,
+      HeldPages.Holder held,
       long nanos) {
+    this.held = held;
     this.want = want;
     this.feed = feed;
     this.route = route;
@@ -173,6 +176,7 @@ final class PartitionGatherer {
       PageSlice cut = page.cut(next, types, limit - bytes, firstInAnswer && bytes == 0);
       if (cut.bytes() > 0) {
         cuts.add(cut);
+        held.add(page);
         bytes += cut.bytes();
       }
       next = cut.endOffset();
@@ -248,6 +252,7 @@ final class PartitionGatherer {
       loadedFrom =
           joins ? Math.clamp(state.startOffset(), feed.horizon(quick).pageStart(next), next) : next;
       load = feed.load(state, view(state), quick, distance(), loadedFrom, horizon);
+      held.await(load);
     }
     return load;
   }

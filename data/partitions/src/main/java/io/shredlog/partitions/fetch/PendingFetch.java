@@ -45,6 +45,7 @@ final class PendingFetch {
   /** One for each want; null where this node has no replica. */
   private final List<@Nullable PartitionGatherer> cursors;
 
+  private final HeldPages.Holder held;
   private final List<Timer> timers = new ArrayList<>(2);
 
   private boolean quick;
@@ -76,6 +77,7 @@ final class PendingFetch {
     this.answer = answer;
     this.path = path;
     this.fetch = fetch;
+    held = path.heldPages.holder(() -> path.loop.execute(this::hurry));
     cursors = new ArrayList<>(fetch.wants().size());
   }
 
@@ -105,7 +107,7 @@ final class PendingFetch {
       cursors.add(
           feed != null && routes.get(want.partition().stream()) instanceof Consumers.View view
               ? new PartitionGatherer(
-                  want, feed, view, ConsumerPlaces.on(feed, places, name), fetch, now)
+                  want, feed, view, ConsumerPlaces.on(feed, places, name), fetch, held, now)
               : null);
     }
     enter(path.lanes.enter(fetch));
@@ -195,6 +197,13 @@ final class PendingFetch {
     round();
   }
 
+  private void hurry() {
+    if (!finished) {
+      gather();
+      finish();
+    }
+  }
+
   private void deadline() {
     due = true;
     if (loading && gather() == 0) {
@@ -213,6 +222,10 @@ final class PendingFetch {
       return;
     }
     long bytes = gather();
+    if (held.isInTheWay()) {
+      finish();
+      return;
+    }
     boolean enough = bytes >= minBytes;
     boolean late = due || (ending && beats().current() > lastBeat);
     boolean mayLoad =
@@ -269,9 +282,10 @@ final class PendingFetch {
     List<CompletableFuture<OpenedPage>> loads = new ArrayList<>();
     long expected = gatheredBytes;
     int heaviest = 1;
+    long mostBytes = path.heldPages.isFull() ? 0 : maxBytes;
     boolean strained = path.strained();
     for (PartitionGatherer cursor : cursors) {
-      if (cursor != null && cursor.starved() && (expected == 0 || expected < maxBytes)) {
+      if (cursor != null && cursor.starved() && (expected == 0 || expected < mostBytes)) {
         if (strained && heaviest == HISTORY_WEIGHT && cursor.inHistory()) {
           continue;
         }
@@ -296,6 +310,7 @@ final class PendingFetch {
   private void finish() {
     finished = true;
     timers.forEach(Timer::cancel);
+    held.close();
     if (awaited != null) {
       awaited.abandon();
     }

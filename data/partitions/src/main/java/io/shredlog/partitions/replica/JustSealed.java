@@ -1,6 +1,7 @@
 package io.shredlog.partitions.replica;
 
 import io.shredlog.env.Clock;
+import io.shredlog.env.Room;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.StoredBatch;
@@ -56,12 +57,12 @@ public final class JustSealed {
   private final Clock clock;
   private final Keys keys;
   private final Map<Key, Kept> kept = new HashMap<>();
-  private long roomBytes;
+  private final Room room;
 
-  JustSealed(Clock clock, Keys keys, long roomBytes) {
+  JustSealed(Clock clock, Keys keys, Room room) {
     this.clock = clock;
     this.keys = keys;
-    this.roomBytes = roomBytes;
+    this.room = room;
   }
 
   /**
@@ -92,18 +93,18 @@ public final class JustSealed {
   }
 
   private synchronized boolean hasRoom() {
-    return roomBytes > 0;
+    return !room.isFull();
   }
 
   private synchronized void put(Key key, Kept batch) {
     if (kept.putIfAbsent(key, batch) == null) {
-      roomBytes -= batch.weight;
+      room.add(batch.weight);
     }
   }
 
   private synchronized @Nullable Kept remove(Key key) {
     Kept batch = kept.remove(key);
-    roomBytes += batch == null ? 0 : batch.weight;
+    room.giveBack(batch == null ? 0 : batch.weight);
     return batch;
   }
 
@@ -136,7 +137,7 @@ public final class JustSealed {
       Kept batch = each.next();
       if (now - batch.sinceNanos > KEPT_NANOS || batch.ticket.check() != ErasureGuard.State.VALID) {
         each.remove();
-        roomBytes += batch.weight;
+        room.giveBack(batch.weight);
       }
     }
   }

@@ -3,6 +3,7 @@ package io.shredlog.partitions.replica;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Budget;
 import io.shredlog.env.Workers;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.raft.Entry;
@@ -22,7 +23,7 @@ final class LogLoads {
   private final OutboundScrub outbound;
 
   LogLoads(NodeContext node, OutboundScrub outbound) {
-    room = new LargeEvents(node.env().threads().disk(), node.memoryBytes());
+    room = new LargeEvents(node.env().threads().disk(), node.memory().room(Budget.LARGE_ENTRIES));
     this.outbound = outbound;
   }
 

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.env.Budget;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -26,12 +27,17 @@ public final class ProducerBudget {
 
   /** The room on a node with that much memory. */
   public static ProducerBudget within(long memoryBytes) {
-    long limit = Math.max(1000, memoryBytes / 16 / WINDOW_BYTES);
+    long limit = Math.max(1000, Budget.PRODUCERS.ceilingBytes(memoryBytes) / 2 / WINDOW_BYTES);
     return new ProducerBudget(limit, Duration.ofMinutes(15), Duration.ofDays(1));
   }
 
   public Duration leastIdle() {
     return leastIdle;
+  }
+
+  /** About how much memory the producers take. */
+  public long heapBytes() {
+    return windows.get() * WINDOW_BYTES + shelvedRows.get() * ProducerShelf.ROW_BYTES;
   }
 
   void add(long more) {

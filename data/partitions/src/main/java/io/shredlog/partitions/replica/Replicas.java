@@ -5,6 +5,7 @@ import io.shredlog.cluster.Hosting;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Budget;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
@@ -83,13 +84,17 @@ public final class Replicas {
     this.keys = keys;
 
     layout = new PartitionLayout(segmentBytes, new DiskSpace(node));
-    logs = node.groups().logs() instanceof JournaledLogs shared ? shared : new JournaledLogs();
+    logs =
+        node.groups().logs() instanceof JournaledLogs shared
+            ? shared
+            : new JournaledLogs(node.memory());
     logs.recover(node.env());
     policyCache = new PolicyCache(node, keys);
-    justSealed = new JustSealed(node.env().clock(), keys, node.memoryBytes() / 64);
-    largeEvents = new LargeEvents(node.env().threads().live(), node.memoryBytes());
+    justSealed = new JustSealed(node.env().clock(), keys, node.memory().room(Budget.JUST_SEALED));
+    largeEvents =
+        new LargeEvents(node.env().threads().live(), node.memory().room(Budget.LARGE_EVENTS));
     passRoom = new PassRoom(node.env(), layout.space()::isFullNow, layout.space()::noteFull);
-    passMemory = new PassMemory(node.memoryBytes());
+    passMemory = new PassMemory(node.memory().room(Budget.COMPACTION));
     pageMakers =
         new Pool<>(
             2 * node.env().threads().cores() + 2,

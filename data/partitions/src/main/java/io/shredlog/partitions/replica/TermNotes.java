@@ -2,6 +2,7 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.cluster.recovery.PartitionRecovery;
@@ -9,6 +10,7 @@ import io.shredlog.cluster.recovery.PartitionRecovery.Survey;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
+import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.Ledger;
@@ -50,6 +52,9 @@ final class TermNotes {
   private final NodeContext node;
   private final Keys keys;
 
+  /** It belongs to the shared loop. */
+  private CompletableFuture<Void> sweeping = Futures.done();
+
   TermNotes(NodeContext node, Keys keys) {
     this.node = node;
     this.keys = keys;
@@ -73,17 +78,34 @@ final class TermNotes {
         .thenApply(notes -> notes.entrySet().stream().map(TermNotes::decode).toList());
   }
 
-  /** The notes are read first, so a partition that the metadata then lacks is gone for good. */
   private void sweep() {
-    if (!keys.readOnly()) {
-      ledger()
-          .notes(PREFIX)
-          .thenCompose(
-              notes ->
-                  node.metadata()
-                      .witnessed()
-                      .thenComposeAsync(rows -> sweep(notes, rows), node.env().threads().bulk()));
+    if (keys.readOnly() || !sweeping.isDone()) {
+      return;
     }
+    sweeping =
+        Releases.allows(node.metadata().image(), Release.V0_5)
+            ? sweepAfter(PREFIX)
+            : ledger().notes(PREFIX).thenCompose(this::sweep);
+  }
+
+  private CompletableFuture<Void> sweepAfter(String name) {
+    return ledger()
+        .notesPage(PREFIX, name)
+        .thenCompose(
+            page ->
+                sweep(page)
+                    .thenCompose(
+                        _ ->
+                            page.size() < Ledger.NOTES_A_PAGE
+                                ? Futures.done()
+                                : sweepAfter(page.lastKey())));
+  }
+
+  /** The notes are read first, so a partition that the metadata then lacks is gone for good. */
+  private CompletableFuture<Void> sweep(Map<String, byte[]> notes) {
+    return node.metadata()
+        .witnessed()
+        .thenComposeAsync(rows -> sweep(notes, rows), node.env().threads().bulk());
   }
 
   private CompletableFuture<Void> sweep(Map<String, byte[]> notes, Rows rows) {

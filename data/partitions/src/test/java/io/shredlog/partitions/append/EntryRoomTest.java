@@ -3,11 +3,12 @@ package io.shredlog.partitions.append;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.Futures;
+import io.shredlog.env.Room;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class EntryRoomTest {
-  private final EntryRoom room = new EntryRoom(2000, 500);
+  private final EntryRoom room = new EntryRoom(Room.of(2000), 500);
 
   @Test
   void laterRequestsCannotShutOutTheOneThatTheyWaitFor() {

@@ -2,7 +2,10 @@ package io.shredlog.partitions.fetch;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.env.ByteBudget;
+import io.shredlog.env.Env;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.Room;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.partitions.ViewPage;
 import io.shredlog.partitions.replica.Priority;
@@ -18,7 +21,7 @@ class PageBudgetTest {
   @Test
   void aPageCountsAsLargeUntilItIsDecoded() {
     var world = new SimWorld(1);
-    var budget = new PageBudget(world.machine(new NodeId(1)).boot(), Priority.LIVE, 20 << 20);
+    var budget = budgetOf(world.machine(new NodeId(1)).boot(), 20 << 20);
     List<LongConsumer> begun = new ArrayList<>();
     for (int page = 0; page < 10; page++) {
       var _ =
@@ -40,7 +43,7 @@ class PageBudgetTest {
   @Test
   void aFullBudgetGivesUpCopiesBeforePagesAndThenTheOldestPages() {
     var env = new SimWorld(1).machine(new NodeId(1)).boot();
-    var budget = new PageBudget(env, Priority.LIVE, 1_050_000);
+    var budget = budgetOf(env, 1_050_000);
     List<OpenedPage> pages = new ArrayList<>();
     List<OpenedPage> evicted = new ArrayList<>();
     for (int count = 1; count <= 12; count++) {
@@ -55,5 +58,10 @@ class PageBudgetTest {
     budget.dropSpent();
     assertThat(evicted).isEqualTo(pages);
     assertThat(budget.isEmpty()).isTrue();
+  }
+
+  private static PageBudget budgetOf(Env env, long bytes) {
+    return new PageBudget(
+        env, Priority.LIVE, Room.of(bytes), new ByteBudget(env.threads().live(), bytes / 4));
   }
 }

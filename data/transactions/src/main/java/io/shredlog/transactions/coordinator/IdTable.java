@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** The replicated state of one shard: its transactional ids. It belongs to the replica's loop. */
@@ -33,7 +34,7 @@ final class IdTable implements StateMachine<Nothing> {
   /** Least recently used first. */
   private final SequencedMap<String, IdState> ids = new LinkedHashMap<>();
 
-  private long heapBytes;
+  private final AtomicLong heapBytes = new AtomicLong();
   private @Nullable Replica<Nothing> replica;
   private volatile @Nullable Coordinator coordinator;
 
@@ -56,7 +57,7 @@ final class IdTable implements StateMachine<Nothing> {
   }
 
   long heapBytes() {
-    return heapBytes;
+    return heapBytes.get();
   }
 
   @Override
@@ -74,8 +75,9 @@ final class IdTable implements StateMachine<Nothing> {
     change
         .put()
         .forEach(
-            state -> heapBytes += state.heapBytes() - weightOf(ids.putLast(state.id(), state)));
-    change.forget().forEach(id -> heapBytes -= weightOf(ids.remove(id)));
+            state ->
+                heapBytes.addAndGet(state.heapBytes() - weightOf(ids.putLast(state.id(), state))));
+    change.forget().forEach(id -> heapBytes.addAndGet(-weightOf(ids.remove(id))));
   }
 
   private static long weightOf(@Nullable IdState state) {
@@ -93,7 +95,7 @@ final class IdTable implements StateMachine<Nothing> {
     Change whole = FORMAT.decode("A transaction shard's snapshot", in.readAllBytes());
     return () -> {
       ids.clear();
-      heapBytes = 0;
+      heapBytes.set(0);
       make(whole);
     };
   }

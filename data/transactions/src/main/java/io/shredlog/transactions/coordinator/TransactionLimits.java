@@ -1,5 +1,6 @@
 package io.shredlog.transactions.coordinator;
 
+import io.shredlog.env.Budget;
 import io.shredlog.transactions.TransactionShards;
 import java.time.Duration;
 
@@ -16,9 +17,11 @@ public record TransactionLimits(long idBytes, int mostOpen, Duration idleFor) {
   /** Flink asks for this much by default. */
   static final Duration LONGEST_TIMEOUT = Duration.ofHours(1);
 
-  /** All the shards together get a sixteenth of a node's memory. */
+  /** Each shard gets an equal part of the budget of a node with that much memory. */
   public static TransactionLimits within(long nodeMemoryBytes) {
     return new TransactionLimits(
-        nodeMemoryBytes / 16 / TransactionShards.COUNT, 2000, Duration.ofDays(7));
+        Budget.TRANSACTIONAL_IDS.ceilingBytes(nodeMemoryBytes) / TransactionShards.COUNT,
+        2000,
+        Duration.ofDays(7));
   }
 }

@@ -94,6 +94,11 @@ public final class Transactions {
     }
   }
 
+  /** About how much memory this node's ids take. */
+  public long heapBytes() {
+    return shards.values().stream().mapToLong(IdTable::heapBytes).sum();
+  }
+
   /** Where this node's partitions and consumer groups make themselves known. */
   public Participants participants() {
     return participants;

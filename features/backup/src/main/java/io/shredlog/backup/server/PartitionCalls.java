@@ -17,6 +17,7 @@ import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Budget;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
@@ -91,7 +92,11 @@ final class PartitionCalls {
                         stilled(found, place)
                             .thenApplyAsync(
                                 _ -> ChunkReader.boundsOf(found), node.env().threads().bulk())));
-    var reads = new PendingChunks(node.env().threads().sharedLoop(), this::makeChunk);
+    var reads =
+        new PendingChunks(
+            node.env().threads().sharedLoop(),
+            node.memory().room(Budget.BACKUP_CHUNKS),
+            this::makeChunk);
     rpc.serve(
         READ,
         (_, read) -> reads.join(read, Releases.allows(node.metadata().image(), Release.V0_4)));

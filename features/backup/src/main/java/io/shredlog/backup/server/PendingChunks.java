@@ -2,9 +2,11 @@ package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.EventsFrom;
+import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Room;
 import io.shredlog.env.Timer;
 import java.time.Duration;
 import java.util.Map;
@@ -14,7 +16,8 @@ import java.util.function.Function;
 
 /**
  * The chunks that a leader is making for backups. Sealing one is work of low priority, which may
- * outlast any call, so a call that is repeated joins the first. Thread-safe.
+ * outlast any call, so a call that is repeated joins the first. Each waits for room, and has it
+ * until it has been sent or forgotten. Thread-safe.
  */
 final class PendingChunks {
   /** Within a try's time limit, with room for a busy node's delays. */
@@ -25,14 +28,22 @@ final class PendingChunks {
 
   private static final Duration LONGEST = Duration.ofMinutes(15);
 
+  /** A chunk of 4 MiB as it is read, joined and encrypted. */
+  private static final long MAKING_BYTES = 12 << 20;
+
+  /** A chunk, and when it is no longer kept. */
+  private record Pending(CompletableFuture<Events> chunk, CompletableFuture<Void> gone) {}
+
   private record Key(String backup, String streamId, int partition, long offset) {}
 
   private final Loop loop;
   private final Function<EventsFrom, CompletableFuture<Events>> reader;
-  private final Map<Key, CompletableFuture<Events>> reads = new ConcurrentHashMap<>();
+  private final ByteBudget turns;
+  private final Map<Key, Pending> reads = new ConcurrentHashMap<>();
 
-  PendingChunks(Loop loop, Function<EventsFrom, CompletableFuture<Events>> reader) {
+  PendingChunks(Loop loop, Room room, Function<EventsFrom, CompletableFuture<Events>> reader) {
     this.loop = loop;
+    this.turns = new ByteBudget(loop::execute, room);
     this.reader = reader;
   }
 
@@ -49,37 +60,54 @@ final class PendingChunks {
             asked.place().stream().info().id(),
             asked.place().partition(),
             asked.offset());
-    var fresh = new CompletableFuture<Events>();
-    CompletableFuture<Events> earlier = reads.putIfAbsent(key, fresh);
-    CompletableFuture<Events> read = earlier == null ? fresh : earlier;
+    var fresh = new Pending(new CompletableFuture<>(), new CompletableFuture<>());
+    Pending earlier = reads.putIfAbsent(key, fresh);
+    Pending read = earlier == null ? fresh : earlier;
     if (earlier == null) {
-      begin(key, asked, fresh);
+      begin(key, asked, fresh.chunk(), fresh.gone());
     }
     var answer = new CompletableFuture<Events>();
     var unfinished = new Events(asked.offset(), asked.offset(), new byte[0]);
     Timer timer =
         mayBeUnfinished ? loop.after(ANSWER_WITHIN, () -> answer.complete(unfinished)) : () -> {};
-    read.whenComplete(
-        (chunk, error) -> {
-          timer.cancel();
-          if (error == null ? answer.complete(chunk) : answer.completeExceptionally(error)) {
-            reads.remove(key, read);
-          }
-        });
+    read.chunk()
+        .whenComplete(
+            (chunk, error) -> {
+              timer.cancel();
+              if (error == null ? answer.complete(chunk) : answer.completeExceptionally(error)) {
+                forget(key, read.gone());
+              }
+            });
     return answer;
   }
 
-  private void begin(Key key, EventsFrom asked, CompletableFuture<Events> read) {
+  private void begin(
+      Key key, EventsFrom asked, CompletableFuture<Events> read, CompletableFuture<Void> gone) {
     String tooSlow =
         "Partition %d of '%s' has taken %d minutes over one chunk. Its leader is too busy, or can't get keys. See `shredlog alarms`."
             .formatted(key.partition, asked.place().stream().info().name(), LONGEST.toMinutes());
     Timer limit = loop.after(LONGEST, () -> read.completeExceptionally(Refusal.conflict(tooSlow)));
-    Futures.forward(Futures.done().thenCompose(_ -> reader.apply(asked)), read);
+    turns.runResizing(
+        MAKING_BYTES,
+        resize -> {
+          if (read.isDone()) {
+            return Futures.done();
+          }
+          Futures.forward(Futures.done().thenCompose(_ -> reader.apply(asked)), read);
+          return read.thenAccept(chunk -> resize.accept(chunk.bytes().length))
+              .thenCompose(_ -> gone);
+        });
     read.whenComplete(
         (_, _) -> {
           limit.cancel();
           // The task must not hold the chunk, which most often has been sent by then.
-          loop.after(KEPT_FOR, () -> reads.computeIfPresent(key, (_, r) -> r.isDone() ? null : r));
+          loop.after(KEPT_FOR, () -> forget(key, gone));
         });
+  }
+
+  private void forget(Key key, CompletableFuture<Void> gone) {
+    if (gone.complete(null)) {
+      reads.remove(key);
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.shredlog.migration.export;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Budget;
 import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
@@ -58,7 +59,7 @@ public final class PersonSearch {
   public PersonSearch(NodeContext node, Keys keys, Partitions partitions, Histories histories) {
     this.partitions = partitions;
     this.node = node;
-    this.memory = new ByteBudget(node.env().threads().bulk(), node.memoryBytes() / 8);
+    this.memory = new ByteBudget(node.env().threads().bulk(), node.memory().room(Budget.SEARCHES));
     this.keys = keys;
     this.schemas = new HeldSchemas(node.metadata());
     this.histories = histories;

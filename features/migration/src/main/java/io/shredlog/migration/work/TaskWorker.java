@@ -2,12 +2,14 @@ package io.shredlog.migration.work;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
+import io.shredlog.env.Budget;
 import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Room;
 import io.shredlog.env.Threads;
 import io.shredlog.migration.history.BackfillState;
 import io.shredlog.migration.history.Histories;
@@ -260,9 +262,18 @@ public final class TaskWorker {
     return migration != null && migration.auditable();
   }
 
+  private Room room() {
+    return node.memory().room(Budget.BACKFILL);
+  }
+
+  private void countTasks(int more) {
+    tasksInHand += more;
+    room().set(tasksInHand * Throttle.BYTES_PER_SLOT);
+  }
+
   private void seekWork() {
     // Confirming keys writes nothing and mostly waits, so appends gain nothing by its being slow.
-    int slots = allChecking ? throttle.mostSlots() : throttle.slots();
+    int slots = Throttle.slotsWithin(room(), allChecking ? throttle.mostSlots() : throttle.slots());
     if (busy >= slots) {
       return;
     }
@@ -344,7 +355,7 @@ public final class TaskWorker {
     } else {
       assignment.stirred = true;
       assignment.tasks.add(task);
-      tasksInHand++;
+      countTasks(1);
       long began = now();
       loop.when(
           perform(assignment, task),
@@ -413,7 +424,7 @@ public final class TaskWorker {
 
   private void ended(Assignment assignment, Task task) {
     assignment.tasks.remove(task);
-    tasksInHand--;
+    countTasks(-1);
     assignment.stirred = true;
     busy--;
     seekWork();

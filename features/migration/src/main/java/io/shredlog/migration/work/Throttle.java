@@ -1,5 +1,7 @@
 package io.shredlog.migration.work;
 
+import io.shredlog.env.Budget;
+import io.shredlog.env.Room;
 import java.time.Duration;
 import java.util.Arrays;
 
@@ -52,8 +54,8 @@ public final class Throttle {
   /** Quick appends halve it in seven seconds, so that a lull doesn't wipe it out. */
   private static final double UNLEARNING = 0.99;
 
-  /** What one task's buffers can take, with room for their garbage. */
-  private static final long BYTES_PER_SLOT = 96 << 20;
+  /** About what one task's buffers hold. */
+  static final long BYTES_PER_SLOT = 8 << 20;
 
   /** A task spends most of its time waiting for keys, disks and peers. */
   private static final int SLOTS_PER_CORE = 3;
@@ -89,7 +91,10 @@ public final class Throttle {
     long wanted = Math.max((long) SLOTS_PER_CORE * cores, SLOTS_TO_FILL_WAITS);
     this.cores = cores;
     this.mostSlots =
-        (int) Math.max(FEWEST_SLOTS_AT_BEST, Math.min(wanted, memoryBytes / BYTES_PER_SLOT));
+        (int)
+            Math.max(
+                FEWEST_SLOTS_AT_BEST,
+                Math.min(wanted, Budget.BACKFILL.ceilingBytes(memoryBytes) / BYTES_PER_SLOT));
     this.openSlots = firstSlots();
   }
 
@@ -99,6 +104,12 @@ public final class Throttle {
 
   public int mostSlots() {
     return mostSlots;
+  }
+
+  /** Of so many slots, those that fit in what the node can spare now. */
+  static int slotsWithin(Room room, int slots) {
+    return (int)
+        Math.min(slots, Math.max(FEWEST_SLOTS_AT_BEST, room.limitBytes() / BYTES_PER_SLOT));
   }
 
   /** How many tasks this node may have in hand. */

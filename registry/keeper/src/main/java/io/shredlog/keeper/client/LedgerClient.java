@@ -235,6 +235,12 @@ public final class LedgerClient implements Ledger {
   }
 
   @Override
+  public CompletableFuture<SortedMap<String, byte[]>> notesPage(String prefix, String after) {
+    return call(LedgerCalls.NOTES_PAGE, new LedgerCalls.NotesAfter(prefix, after))
+        .thenApply(LedgerCalls.Notes::byName);
+  }
+
+  @Override
   public CompletableFuture<Identity> takeOver() {
     // The new owner will send whatever this release has, and a leader may be too old to object.
     return call(LedgerQueries.STATUS, Nothing.NOTHING)

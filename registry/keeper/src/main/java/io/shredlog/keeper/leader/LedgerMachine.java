@@ -72,6 +72,7 @@ public final class LedgerMachine implements StateMachine<CompletableFuture<Outco
     serve(LedgerCalls.KEYRING, LedgerRpcHandler::keyring);
     serve(LedgerCalls.SECRET, LedgerRpcHandler::secret);
     serve(LedgerCalls.NOTES, LedgerRpcHandler::notes);
+    serve(LedgerCalls.NOTES_PAGE, LedgerRpcHandler::notesPage);
     serveSubmissions();
     serve(LedgerQueries.PROGRESS, LedgerRpcHandler::progress);
     serve(LedgerQueries.FIND, LedgerRpcHandler::find);

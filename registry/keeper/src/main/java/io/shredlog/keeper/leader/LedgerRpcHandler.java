@@ -330,6 +330,10 @@ final class LedgerRpcHandler {
     return confirmed(() -> new LedgerCalls.Notes(state.notes(prefix.name())));
   }
 
+  CompletableFuture<LedgerCalls.Notes> notesPage(LedgerCalls.NotesAfter asked) {
+    return confirmed(() -> new LedgerCalls.Notes(state.notesPage(asked.prefix(), asked.after())));
+  }
+
   CompletableFuture<LedgerQueries.Names> secrets(LedgerCalls.Named prefix) {
     return confirmed(() -> new LedgerQueries.Names(state.livingSecrets(prefix.name())));
   }

@@ -40,6 +40,11 @@ public final class LedgerCalls {
       new Method<>("ledger.secret", CONTROL, Codec.cbor(Named.class), Codec.BYTES);
   public static final Method<Named, Notes> NOTES =
       Method.of("ledger.notes", LIVE, Named.class, Notes.class);
+
+  /** Since release 0.5.0. */
+  public static final Method<NotesAfter, Notes> NOTES_PAGE =
+      Method.of("ledger.notes-page", LIVE, NotesAfter.class, Notes.class);
+
   public static final Method<Submission, Outcome> SUBMIT =
       Method.of("ledger.submit", LIVE, Submission.class, Outcome.class).asChange();
 
@@ -83,6 +88,8 @@ public final class LedgerCalls {
   public record PagesWanted(String cluster, List<Address> addresses) {}
 
   public record Pages(long puncturedThrough, List<OpenPage> pages) {}
+
+  public record NotesAfter(String prefix, String after) {}
 
   public record Notes(SortedMap<String, byte[]> byName) {}
 

@@ -225,6 +225,21 @@ public final class LedgerState {
     return withPrefix(notes, prefix);
   }
 
+  /** See {@link Ledger#notesPage}. */
+  public SortedMap<String, byte[]> notesPage(String prefix, String after) {
+    var page = new TreeMap<String, byte[]>();
+    String folder = "";
+    for (var note : notes.subMap(after + '\0', prefix + Character.MAX_VALUE).entrySet()) {
+      String own = note.getKey().substring(0, note.getKey().lastIndexOf('/') + 1);
+      if (page.size() >= Ledger.NOTES_A_PAGE && !own.equals(folder)) {
+        break;
+      }
+      folder = own;
+      page.put(note.getKey(), note.getValue());
+    }
+    return page;
+  }
+
   public SortedMap<String, byte[]> drills() {
     return notes(Ledger.DRILL_NOTES);
   }

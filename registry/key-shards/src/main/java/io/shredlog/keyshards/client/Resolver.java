@@ -3,6 +3,7 @@ package io.shredlog.keyshards.client;
 import static io.shredlog.sealing.KeyBatch.KEY_SIZE;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Budget;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Threads;
 import io.shredlog.keeper.KeyInspector;
@@ -67,14 +68,14 @@ public final class Resolver implements Keys {
     this.view = view;
     this.hosted = hosted;
     this.shards = new ShardClient(node);
-    this.liveCache = new LeasedCache(view, node.memoryBytes() / 16);
-    this.bulkCache = new LeasedCache(view, node.memoryBytes() / 8);
+    this.liveCache = new LeasedCache(view, Budget.LIVE_KEYS.ceilingBytes(node.memoryBytes()));
+    this.bulkCache = new LeasedCache(view, Budget.BULK_KEYS.ceilingBytes(node.memoryBytes()));
     this.warmer = new HotKeyLoader(node, this::warm);
     this.hasher = view.met().thenApply(identity -> new PersonHasher(identity.hashKey()));
     this.peerHashKey = new PeerHashKey(node, view);
     view.addKeyHolder(liveCache);
     this.sources = new KeySources(hosted, bulkCache, node.settings().keyShards());
-    this.trial = new CacheTrial(node.memoryBytes() / 8);
+    this.trial = new CacheTrial(Budget.BULK_KEYS.ceilingBytes(node.memoryBytes()));
     this.prover = new Prover(node, view);
     this.firstKeys = new FirstKeys(node);
     view.addKeyHolder(sources);

@@ -31,7 +31,12 @@ final class AdminHttp {
   private final HttpClient client;
 
   AdminHttp(LocalCluster cluster, SSLContext tls) {
-    url = cluster.profile().adminUrls().getFirst();
+    this(cluster, tls, 0);
+  }
+
+  /** The same at the numbered node. */
+  AdminHttp(LocalCluster cluster, SSLContext tls, int node) {
+    url = cluster.profile().adminUrls().get(node);
     adminToken = cluster.profile().token();
     client = HttpClient.newBuilder().proxy(HttpClient.Builder.NO_PROXY).sslContext(tls).build();
   }

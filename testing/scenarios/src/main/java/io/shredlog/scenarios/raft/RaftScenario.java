@@ -3,6 +3,7 @@ package io.shredlog.scenarios.raft;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.Env;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.envsim.SimMachine;
@@ -183,7 +184,7 @@ public final class RaftScenario implements Nemesis.Target {
             env,
             GROUP.logFolder(),
             layout,
-            Journal.open(env, "journal", List.of(GROUP.logFolder())))
+            Journal.open(env, "journal", List.of(GROUP.logFolder()), NodeMemory.usual()))
         : SegmentLog.open(env, GROUP.logFolder(), layout);
   }
 

@@ -8,6 +8,7 @@ import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Env;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.node.Node;
 import io.shredlog.raft.GroupId;
@@ -86,7 +87,9 @@ final class Fleet {
           env.threads()
               .controlLoop()
               .when(
-                  new ClusterMember(env, Node.setup(self, settings, nobody, MEMORY_BYTES)).join(),
+                  new ClusterMember(
+                          env, Node.setup(self, settings, nobody, new NodeMemory(MEMORY_BYTES)))
+                      .join(),
                   context -> running.put(self.id(), Node.start(context, SEGMENT_BYTES)),
                   error -> {
                     throw env.halt().now("the node can't join", error);

@@ -14,6 +14,7 @@ import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.NodeMemory;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.envsim.SimMachine;
@@ -138,7 +139,8 @@ final class Site {
                                 self,
                                 heirsSettings.getOrDefault(self.id(), settings),
                                 NOBODY,
-                                self.has(Role.KEEPER) ? keepersMemoryBytes : memoryBytes))
+                                new NodeMemory(
+                                    self.has(Role.KEEPER) ? keepersMemoryBytes : memoryBytes)))
                         .join(),
                     context -> {
                       metadata.put(machine.id(), context.metadata());
