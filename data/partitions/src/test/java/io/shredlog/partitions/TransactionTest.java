@@ -442,6 +442,31 @@ class TransactionTest {
     assertThat(Duration.ofNanos(log.world.nanos() - failedAt)).isLessThan(ofSeconds(3));
   }
 
+  private void failToPauseAgainAndAgain() {
+    PausedCommits.during(node(), () -> node().env().threads().sharedLoop().sleep(ofSeconds(10)))
+        .whenComplete(
+            (_, _) ->
+                node()
+                    .env()
+                    .threads()
+                    .sharedLoop()
+                    .after(Duration.ofMillis(200), this::failToPauseAgainAndAgain));
+  }
+
+  @Test
+  void aBackupThatKeepsFailingLeavesCommitsMostOfTheTime() {
+    failToPauseAgainAndAgain();
+    long heldNanos = 0;
+    for (long until = log.world.nanos() + ofSeconds(55).toNanos(); log.world.nanos() < until; ) {
+      producer.write(0, order("ada"));
+      long began = log.world.nanos();
+      assertThat(producer.end(true)).isEqualTo(Verdict.OK);
+      heldNanos += log.world.nanos() - began;
+      log.world.runFor(ofSeconds(1));
+    }
+    assertThat(Duration.ofNanos(heldNanos)).isLessThan(ofSeconds(25));
+  }
+
   private void lose(List<Integer> nodes, GroupId... groups) {
     for (int node : nodes) {
       log.cluster.machine(node).cutPower();

@@ -437,7 +437,8 @@ class BackupTest {
             if (route.equals(BackupRoutes.BEGIN)) {
               owner.world.await(owner.node().streams().delete("doomed"));
             } else if (route.equals(BackupRoutes.BOUNDS)) {
-              owner.call(EventDeletion.TRIM, new EventDeletion.Trim(Site.STREAM, 0, 1, null));
+              var led = owner.services(owner.leader()).partitions().find(Site.PARTITION);
+              owner.world.await(led.orElseThrow().commands().expireBefore(1));
             }
             return answer;
           }

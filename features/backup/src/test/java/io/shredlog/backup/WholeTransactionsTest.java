@@ -125,11 +125,15 @@ class WholeTransactionsTest {
   }
 
   private static List<String> namesIn(Site site) {
+    return namesIn(site, 0);
+  }
+
+  private static List<String> namesIn(Site site, long from) {
     var events = new EventBatch();
     site.eventually(
         "the last event is read",
         () -> {
-          Fetch.Part part = site.fetch(site.leader(), 0);
+          Fetch.Part part = site.fetch(site.leader(), from);
           events.clear();
           part.batches().forEach(batch -> events.readAll(batch.duplicate()));
           return events.count() > 0
@@ -151,6 +155,52 @@ class WholeTransactionsTest {
 
     assertThat(namesIn(owner.attached().restore(store)))
         .isEqualTo(next ? List.of("ADA", "BEA", "CY", "DEE") : List.of("ADA", "CY"));
+  }
+
+  @Test
+  void noTrimTakesEventsFromUnderABackup() {
+    Site owner = Site.owner(1, Site.POLICY);
+    new Writer(owner).visit("ada").visit("bea").end(true);
+    var trim = new EventDeletion.Trim(Site.STREAM, 0, 1, null);
+    owner.backUp(
+        store,
+        BackupRoutes.EVENTS,
+        () ->
+            assertThatThrownBy(() -> owner.call(EventDeletion.TRIM, trim))
+                .hasMessageContaining("A backup is copying"));
+
+    assertThat(owner.call(EventDeletion.TRIM, trim).startOffset()).isOne();
+    assertThat(namesIn(owner.attached().restore(store))).containsExactly("ADA", "BEA");
+  }
+
+  @Test
+  void aBackupThatWasSilentUntilATrimWentAheadBeginsAgain() {
+    Site owner = Site.owner(1, Site.POLICY);
+    Writer writer = new Writer(owner).visit("input").end(true);
+    owner.backUp(
+        store,
+        BackupRoutes.EVENTS,
+        () -> {
+          writer.visit("result").end(true);
+          owner.sleep(ofSeconds(301));
+          owner.call(EventDeletion.TRIM, new EventDeletion.Trim(Site.STREAM, 0, 1, null));
+        });
+
+    assertThat(namesIn(owner.attached().restore(store), 1)).containsExactly("RESULT");
+  }
+
+  @Test
+  void aBackupThatIsRevokedDoesNotBeginAgain() {
+    Site owner = Site.owner(1, Site.POLICY).visit("ada");
+    Runnable revoke =
+        () -> {
+          owner.call(BackupRoutes.REVOKE, new BackupRoutes.Of(owner.backups().getFirst().id()));
+          owner.sleep(ofSeconds(2));
+        };
+
+    assertThatThrownBy(() -> owner.backUp(store, BackupRoutes.EVENTS, revoke))
+        .hasMessageContaining("revoked");
+    assertThat(owner.backups()).hasSize(1);
   }
 
   @ParameterizedTest

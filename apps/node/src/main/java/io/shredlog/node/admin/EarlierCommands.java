@@ -8,6 +8,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.ReceiptHandler;
 import io.shredlog.transactions.TransactionShards;
 
@@ -31,13 +32,19 @@ final class EarlierCommands {
   }
 
   /**
-   * The command drops the members that it doesn't know, which spoils the signature. Other programs
-   * name no release either, so it is told by its user agent.
+   * The command drops the members that it doesn't know, which spoils a receipt's signature and
+   * hides a hold. Other programs name no release either, so it is told by its user agent.
    */
   static void checkReply(Headers headers, Object reply) {
+    if (headers.containsKey(AdminServer.RELEASE_HEADER)
+        || !String.valueOf(headers.getFirst("User-Agent")).startsWith("Java/")) {
+      return;
+    }
+    if (reply instanceof ErasureRoutes.Preview preview
+        && preview.otherCase().stream().anyMatch(form -> Boolean.TRUE.equals(form.heldApart()))) {
+      throw tooOld("see that a legal hold covers only one of an id's forms");
+    }
     if (reply instanceof ReceiptHandler.Issued issued
-        && !headers.containsKey(AdminServer.RELEASE_HEADER)
-        && String.valueOf(headers.getFirst("User-Agent")).startsWith("Java/")
         && issued.receipts().stream()
             .anyMatch(receipt -> receipt.statement().version() >= FIRST_RECEIPT_THAT_0_3_ALTERS)) {
       throw tooOld("save these receipts unaltered");

@@ -1,18 +1,22 @@
 package io.shredlog.partitions.compaction;
 
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.RequestScope;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Stops every pass while a backup copies events. It lapses unless it is renewed. No backup relies
- * on it to be right: one that a pass has overtaken fails.
+ * Stops every pass of compaction, and every trim, while a backup copies events. It lapses unless it
+ * is renewed, and a backup that either then overtakes fails.
  */
 public record CompactionPause(String backup, long renewedAtMillis) {
   private static final Table<CompactionPause> TABLE =
@@ -24,34 +28,74 @@ public record CompactionPause(String backup, long renewedAtMillis) {
     return rows.all(TABLE).stream().anyMatch(pause -> pause.age(nowMillis) < LASTS_MILLIS);
   }
 
-  /** Makes a backup's pause last a while yet, if any stream is compacted. */
-  public static CompletableFuture<Void> renew(NodeContext node, String backup) {
+  /** Begins a backup's pause. */
+  public static CompletableFuture<Void> begin(NodeContext node, String backup) {
     Image image = node.metadata().image();
     long now = node.time().bestGuess();
-    CompactionPause present = image.get(TABLE, backup);
-    if ((present != null && present.age(now) < LASTS_MILLIS / 4)
-        || image.all(StreamInfo.TABLE).stream().noneMatch(StreamInfo::compacted)) {
+    if (!Releases.allows(image, Release.V0_5)
+        && image.all(StreamInfo.TABLE).stream().noneMatch(StreamInfo::compacted)) {
       return Futures.done();
     }
     return node.metadata()
         .update(
             tx -> {
-              tx.all(TABLE).stream()
-                  .filter(pause -> pause.age(now) >= LASTS_MILLIS)
-                  .forEach(pause -> tx.delete(TABLE, pause.backup));
+              endLapsed(tx, now);
               tx.put(TABLE, backup, new CompactionPause(backup, now));
             });
   }
 
-  /** Ends a backup's pause, in the background. */
-  public static void end(NodeContext node, String backup) {
-    if (node.metadata().image().get(TABLE, backup) != null) {
-      node.alarms()
-          .watch(
-              "let compaction go on after a backup",
-              RequestScope.regardless(
-                  () -> node.metadata().update(tx -> tx.delete(TABLE, backup))));
+  /** Makes a backup's pause last a while yet. Gives false if it has been ended. */
+  public static CompletableFuture<Boolean> renew(NodeContext node, String backup) {
+    Image image = node.metadata().image();
+    long now = node.time().bestGuess();
+    CompactionPause present = image.get(TABLE, backup);
+    if (present != null && present.age(now) < LASTS_MILLIS / 4) {
+      return CompletableFuture.completedFuture(true);
     }
+    // A node of an earlier release begins no pause with a backup.
+    if (!Releases.allows(image, Release.V0_5)) {
+      return begin(node, backup).thenApply(_ -> true);
+    }
+    return node.metadata()
+        .transact(
+            tx -> {
+              boolean stands = tx.get(TABLE, backup) != null;
+              if (stands) {
+                tx.put(TABLE, backup, new CompactionPause(backup, now));
+              }
+              return stands;
+            });
+  }
+
+  /**
+   * Refuses while a backup copies events. One that is deleted then, because it has been handled,
+   * would be missing from a backup that lacks its results too.
+   */
+  public static CompletableFuture<Void> admitTrim(NodeContext node, Rows rows) {
+    long now = node.time().bestGuess();
+    return rows.all(TABLE).isEmpty() || !Releases.allows(rows, Release.V0_5)
+        ? Futures.done()
+        : node.metadata()
+            .update(
+                tx -> {
+                  if (stands(tx, now)) {
+                    throw Refusal.conflict(
+                        "A backup is copying events. Delete them once it has finished, or revoke it: see `shredlog backup list`.");
+                  }
+                  endLapsed(tx, now);
+                });
+  }
+
+  private static void endLapsed(MetadataEdit tx, long nowMillis) {
+    tx.all(TABLE).stream()
+        .filter(pause -> pause.age(nowMillis) >= LASTS_MILLIS)
+        .forEach(pause -> tx.delete(TABLE, pause.backup));
+  }
+
+  /** Ends a backup's pause. It never fails, since the pause would lapse anyway. */
+  public static CompletableFuture<?> end(NodeContext node, String backup) {
+    return RequestScope.regardless(() -> node.metadata().update(tx -> tx.delete(TABLE, backup)))
+        .handle((_, _) -> backup);
   }
 
   /** A clock that was far ahead must not make it last. */

@@ -16,6 +16,7 @@ import io.shredlog.env.RequestScope;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.LogBounds;
 import io.shredlog.partitions.Partitions;
+import io.shredlog.partitions.compaction.CompactionPause;
 import io.shredlog.partitions.holds.HoldSearch.Stretch;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
@@ -111,7 +112,8 @@ public final class EventDeletion {
     }
     GroupId group = stream.group(asked.partition());
     CompletableFuture<Stretch> stretch =
-        LogBounds.end(node, group)
+        CompactionPause.admitTrim(node, rows)
+            .thenCompose(_ -> LogBounds.end(node, group))
             .thenApply(end -> new Stretch(group, resolve(asked.offset(), end), null))
             .thenCompose(
                 doomed -> RequestScope.confirmEmptying(List.of(group)).thenApply(_ -> doomed));

@@ -1,7 +1,9 @@
 package io.shredlog.transactions.coordinator;
 
+import io.shredlog.env.Clock;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
+import io.shredlog.env.Refusal;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,14 +17,29 @@ import java.util.concurrent.CompletableFuture;
 final class CommitPause {
   private static final Duration LONGEST = Duration.ofSeconds(10);
 
+  /**
+   * A longer pause is followed by twice its time without one, since a backup tries again at once.
+   */
+  private static final long BRIEF_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private final Clock clock;
   private final Loop loop;
   private final Map<Long, CompletableFuture<Void>> pauses = new LinkedHashMap<>();
+  private long beganNanos;
+  private long restUntilNanos;
 
-  CommitPause(Loop loop) {
+  CommitPause(Clock clock, Loop loop) {
+    this.clock = clock;
+    restUntilNanos = clock.nanos();
     this.loop = loop;
   }
 
   void begin(long token) {
+    long now = clock.nanos();
+    if (holds() ? now - beganNanos > BRIEF_NANOS : now - restUntilNanos < 0) {
+      throw Refusal.unavailable("Commits have just been held back for seconds. Try again.");
+    }
+    beganNanos = holds() ? beganNanos : now;
     pauses.putIfAbsent(token, new CompletableFuture<>());
     loop.after(LONGEST, () -> end(token));
   }
@@ -30,6 +47,10 @@ final class CommitPause {
   /** Gives whether the pause had lasted until now. */
   boolean end(long token) {
     CompletableFuture<Void> pause = pauses.remove(token);
+    long heldNanos = clock.nanos() - beganNanos;
+    if (pause != null && heldNanos > BRIEF_NANOS) {
+      restUntilNanos = clock.nanos() + 2 * heldNanos;
+    }
     return pause != null && pause.complete(null);
   }
 

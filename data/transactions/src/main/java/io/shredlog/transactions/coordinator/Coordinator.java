@@ -83,7 +83,7 @@ final class Coordinator {
     loop = replica.loop();
     courier = new Courier(host.node);
     turns = new Turns<>(loop);
-    pause = new CommitPause(loop);
+    pause = new CommitPause(host.node.env().clock(), loop);
     for (IdState state : table.all()) {
       Transaction unfinished = state.unfinished();
       if (unfinished != null) {

@@ -237,8 +237,7 @@ public final class RestoreJob {
                 admin.call(
                     RestoreRoutes.ASSIGNMENTS, new RestoreRoutes.LoadAssignments(place, some)));
     Deletions deletions = Objects.requireNonNullElse(run.deletions(), Deletions.NONE);
-    // The same call exempts what was restored from a limit of size.
-    if (!deletions.equals(Deletions.NONE) || place.stream().info().keptBytes() > 0) {
+    if (!deletions.equals(Deletions.NONE)) {
       admin.call(RestoreRoutes.DELETIONS, new RestoreRoutes.LoadDeletions(place, deletions));
     }
     return run;

@@ -43,7 +43,13 @@ public final class BackupService {
         BackupRoutes.NEW_ID,
         (_, asked) -> CompletableFuture.completedFuture(backups.newId(asked.after())));
     new KeyRecovery(node, keys).serve(admin);
-    admin.serve(BackupRoutes.BEGIN, backups::begin);
+    admin.serve(
+        BackupRoutes.BEGIN,
+        (by, begin) ->
+            backups
+                .begin(by, begin)
+                .thenCompose(
+                    outline -> CompactionPause.begin(node, outline.id()).thenApply(_ -> outline)));
     admin.serve(BackupRoutes.BOUNDS, (_, place) -> chunks.bounds(place));
     admin.serve(BackupRoutes.EVENTS, (_, from) -> chunks.read(from));
     admin.serve(BackupRoutes.SHARE, (_, share) -> cipher.share(share));
@@ -56,20 +62,14 @@ public final class BackupService {
     admin.serve(BackupRoutes.COPIES, (_, _) -> backups.copies());
     admin.serve(
         BackupRoutes.FINISH,
-        (_, finish) ->
-            backups
-                .finish(finish)
-                .whenComplete((_, _) -> CompactionPause.end(node, finish.backup())));
+        (_, finish) -> thenUnpause(node, finish.backup(), backups.finish(finish)));
     admin.serve(BackupRoutes.LIST, (_, _) -> backups.list());
     admin.serve(BackupRoutes.CHECK, (_, claim) -> backups.check(claim));
     admin.serve(BackupRoutes.SEARCH, (_, search) -> chunks.search(search));
     admin.serve(BackupRoutes.SOUND, (_, stream) -> backups.noteSound(stream));
     admin.serve(
         BackupRoutes.REVOKE,
-        (_, of) ->
-            backups
-                .revoke(of.backup())
-                .whenComplete((_, _) -> CompactionPause.end(node, of.backup())));
+        (_, of) -> thenUnpause(node, of.backup(), backups.revoke(of.backup())));
 
     admin.serve(RestoreRoutes.BEGIN, (_, begin) -> drills.begin(begin));
     admin.serve(
@@ -84,7 +84,19 @@ public final class BackupService {
         RestoreRoutes.UNACCOUNTED,
         (_, _) -> takeover.unaccounted().thenApply(BackupService::array));
     admin.serve(
-        RestoreRoutes.COMPLETE, (by, _) -> takeover.complete(by).thenApply(BackupService::array));
+        RestoreRoutes.COMPLETE,
+        (by, _) ->
+            RestoredEnds.note(node)
+                .thenCompose(_ -> takeover.complete(by))
+                .thenApply(BackupService::array));
+  }
+
+  private static <T> CompletableFuture<T> thenUnpause(
+      NodeContext node, String backup, CompletableFuture<T> ending) {
+    return ending
+        .handle((_, _) -> backup)
+        .thenCompose(_ -> CompactionPause.end(node, backup))
+        .thenCompose(_ -> ending);
   }
 
   private static Unaccounted[] array(List<Unaccounted> slots) {

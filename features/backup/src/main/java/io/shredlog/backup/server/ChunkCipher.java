@@ -74,6 +74,10 @@ public final class ChunkCipher {
         });
   }
 
+  CompletableFuture<?> requireUnrevoked(Place place) {
+    return withSecret(place.backup(), place.stream(), _ -> true);
+  }
+
   /** Wraps a new key for a stream, from which its chunks' keys are derived. */
   CompletableFuture<byte[]> newKey(String backup, String streamId) {
     byte[] key = entropy.bytes(PARENT_KEY_BYTES);

@@ -122,7 +122,7 @@ final class PartitionCalls {
 
   CompletableFuture<Bounds> bounds(Place place) {
     return requireStream(place)
-        .thenCompose(_ -> CompactionPause.renew(node, place.backup()))
+        .thenCompose(_ -> renewPause(place))
         .thenCompose(_ -> call(place, BOUNDS, place));
   }
 
@@ -134,11 +134,27 @@ final class PartitionCalls {
       throw ChunkReader.changed(then);
     }
     return requireStream(place)
-        .thenCompose(_ -> CompactionPause.renew(node, place.backup()))
+        .thenCompose(_ -> renewPause(place))
         .thenCompose(_ -> call(place, READ, read))
         .thenCompose(events -> requireStillSound(place.stream()).thenApply(_ -> events))
         .exceptionallyCompose(PartitionCalls::notDone)
         .thenApply(events -> requireFinished(place, events));
+  }
+
+  private CompletableFuture<Void> renewPause(Place place) {
+    return CompactionPause.renew(node, place.backup())
+        .thenCompose(stood -> stood ? Futures.done() : refuseUnpaused(place));
+  }
+
+  /** A revocation ends the pause too, and that backup is not to begin again. */
+  private CompletableFuture<Void> refuseUnpaused(Place place) {
+    return cipher
+        .requireUnrevoked(place)
+        .thenRun(
+            () -> {
+              throw BackupRoutes.overtaken(
+                  "The backup was silent for minutes, so events may have been deleted under it.");
+            });
   }
 
   /** A read changes nothing, which leaves a time-out to mean that a leader is at work. */
@@ -355,14 +371,11 @@ final class PartitionCalls {
       throw Refusal.invalid("The first offset is past the partition's end.");
     }
     long end = partition.state().appendedEnd();
-    StreamInfo stream = load.place().stream().info();
-    boolean mayHaveOutgrownItsLimit = stream.policy() != null && stream.keptBytes() > 0;
     return partition
         .commands()
         .inherit(load.deletions())
         .thenCompose(
             _ -> save(SavedOffset.EXPIRED, partition, Math.min(load.deletions().expiredTo(), end)))
-        .thenCompose(_ -> save(SavedOffset.RESTORED, partition, mayHaveOutgrownItsLimit ? end : 0))
         .thenApply(_ -> Nothing.NOTHING);
   }
 

@@ -11,6 +11,7 @@ import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
 import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.Partitions;
@@ -23,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds a {@link Moment} for a backup. Transactions overlap, so no choice of ends alone would keep
@@ -55,8 +57,27 @@ record WholeTransactions(NodeContext node, Partitions partitions) {
     List<StreamInfo> streams =
         rows.all(StreamInfo.TABLE).stream().filter(stream -> ids.contains(stream.id())).toList();
     return TransactionShards.exist(rows)
-        ? PausedCommits.during(node, () -> look(principal, streams))
+        ? requireLeaders(rows, streams)
+            .thenCompose(_ -> PausedCommits.during(node, () -> look(principal, streams)))
         : completedFuture(Moment.NOT_NEEDED);
+  }
+
+  /** No commit is held back for a look that is bound to fail. */
+  private CompletableFuture<Void> requireLeaders(Rows rows, List<StreamInfo> streams) {
+    List<GroupId> needed =
+        Stream.concat(
+                TransactionShards.all(rows).stream(),
+                streams.stream().flatMap(stream -> stream.groups().stream()))
+            .toList();
+    return node.leaders()
+        .locate(needed)
+        .thenAccept(
+            led -> {
+              if (led.size() < needed.size()) {
+                throw Refusal.unavailable(
+                    "A partition or a shard has no leader. See `shredlog cluster status`.");
+              }
+            });
   }
 
   /** The offsets come first, since a consumer outside any transaction goes on committing. */

@@ -128,6 +128,33 @@ class MixedCommandsTest {
   }
 
   @Test
+  void anEarlierCommandErasesNoOtherFormOfAHeldId() {
+    try (var cluster = LocalCluster.start(Clusters.LAUNCHER, List.of())) {
+      var old = new Shredlog(EarlierRelease.require("0.4.0").launcher(), cluster.profile().file());
+      Path policy =
+          Folders.write(
+              cluster.scratch().resolve("policy.yaml"),
+              "entities: {order: {clear: [key, $.id], people: [{id: $.id, owns: [$.name]}]}}");
+      cluster.shredlog().run("stream", "create", "orders", "--policy", policy);
+      String held = "0f8fad5b-d9cb-469f-a165-70867728950e";
+      String other = held.replace("-", "");
+      String event = "{\"id\":\"%s\",\"name\":\"Ada\"}\n";
+      Path events =
+          Folders.write(
+              cluster.scratch().resolve("events"), event.formatted(held) + event.formatted(other));
+      Shredlog.execute(
+              "kcat", "-b", cluster.bootstrap(), "-t", "orders", "-P", "-l", events.toString())
+          .orThrow();
+      cluster.shredlog().run("hold", "add", held, "--ref", "CASE-1", "--yes");
+
+      assertThat(old.attempt("erase", held, "--other-forms", "include", "--yes").text())
+          .contains("too old");
+      assertThat(cluster.shredlog().json("erasure", "show", other).get("state").asString())
+          .isEqualTo("none");
+    }
+  }
+
+  @Test
   void theManualsStepAfterTheSwitchMigratesAgainWithThePresentPolicy() {
     try (var cluster = LocalCluster.start(Clusters.LAUNCHER, List.of())) {
       Path policy =
