@@ -10,4 +10,4 @@
 
 **Test.** `RecordKeysTest.theRestOfAnErasedKeyIsLeftUnlessItIsARows`, and `PartialKeysTest.aSealedReaderIsToldThatSuchARecordIsARow`.
 
-**Cost.** 18 bytes for each such record that is served sealed. Records that were archived from 0.4.0 lack the header, which their owner can add.
+**Cost.** 30 bytes for each such record that is served sealed. Records that were archived from 0.4.0 lack the header, which their owner can add.

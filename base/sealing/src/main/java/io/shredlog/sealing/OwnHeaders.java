@@ -24,11 +24,13 @@ final class OwnHeaders {
   /** Keeps the entity type of an event whose whole value is gone. */
   static final byte[] TYPE = reserved("type");
 
+  private static final byte[] ROW = RowMarks.ROW.getBytes(StandardCharsets.UTF_8);
+
   static final byte[] COPIED = CompiledPolicy.COPIED_PREFIX.getBytes(StandardCharsets.UTF_8);
 
   private static final byte[] RESERVED = reserved("");
 
-  private static final Set<String> COPIES = copies(SEALED, ERASED, LOST, QUARANTINED, TYPE);
+  private static final Set<String> COPIES = copies(SEALED, ERASED, LOST, QUARANTINED, TYPE, ROW);
   private static final Set<String> COPIED_LISTS = copies(ERASED, LOST);
 
   private OwnHeaders() {}

@@ -1,5 +1,10 @@
 package io.shredlog.sealing;
 
+import org.jspecify.annotations.Nullable;
+import java.util.zip.CRC32C;
+import java.util.Objects;
+import java.util.HexFormat;
+import java.nio.charset.StandardCharsets;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.json.JsonTape;
@@ -11,10 +16,35 @@ import java.util.function.IntPredicate;
  * been sealed, opened or masked.
  */
 public final class RowMarks {
-  /** Follows the seal of a table's record whose key is sealed in part, when it is served sealed. */
+  /** Follows the seal of a table's record whose key is sealed or gone in part, when it is served sealed. */
   public static final String ROW = CompiledPolicy.RESERVED_PREFIX + "row";
 
+  private static final int MARK_LENGTH = 16;
+
   private RowMarks() {}
+
+  /** The mark for a row. It has checksums, since a job may forward it with another key or value. */
+  public static Event.Header markFor(Event row) {
+    return new Event.Header(ROW, (checksum(row.key()) + checksum(row.value())).getBytes(StandardCharsets.UTF_8));
+  }
+
+  /** Whether its mark was made for another key. One that was added by hand has no checksums. */
+  public static boolean marksAnotherKey(Event event) {
+    String mark = event.headerText(ROW);
+    return mark != null && mark.length() == MARK_LENGTH && event.key() != null && !mark.startsWith(checksum(event.key()));
+  }
+
+  /** The same for its value. */
+  public static boolean marksAnotherValue(Event event) {
+    String mark = event.headerText(ROW);
+    return mark != null && mark.length() == MARK_LENGTH && !mark.endsWith(checksum(event.value()));
+  }
+
+  private static String checksum(byte @Nullable [] bytes) {
+    var crc = new CRC32C();
+    crc.update(Objects.requireNonNullElse(bytes, new byte[0]));
+    return HexFormat.of().toHexDigits((int) crc.getValue());
+  }
 
   /** Whether an erasure took any part of its key. */
   public static boolean isKeyErased(EventBatch events, int event) {

@@ -1,5 +1,6 @@
 package io.shredlog.migration;
 
+import io.shredlog.keeper.ErasureState;
 import static io.shredlog.migration.Customers.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -65,5 +66,17 @@ class PartialKeysTest {
     assertThat(table.site.read("archive", 0, 0).getFirst().headers())
         .map(Event.Header::name)
         .containsExactly("shredlog-sealed", "shredlog-row");
+  }
+
+  @Test
+  void soIsItOfOneWhoseKeyWasErasedBeforeItWasStored() {
+    var table = new Customers(4, POLICY);
+    table.site.erase(ErasureState.KEY_DESTROYED, "7");
+    table.write(record(MEMBER, null), record(MEMBER, "{}"));
+    table.site.declare("archive", ConsumerInfo.Reads.SEALED);
+
+    assertThat(table.site.read("archive", 0, 0))
+        .map(event -> event.headers().getLast().name())
+        .containsExactly("shredlog-row", "shredlog-row");
   }
 }

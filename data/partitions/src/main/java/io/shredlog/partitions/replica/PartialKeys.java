@@ -6,7 +6,6 @@ import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.RowMarks;
-import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
@@ -55,12 +54,11 @@ final class PartialKeys {
     EventBatch sealed = page.events();
     opening.collect(sealed, people.clear());
     people.clear();
-    IntPredicate partly = row -> sealed.keyLength(row) >= 0 && opening.sealsKey(row);
+    IntPredicate partly = row -> sealed.keyLength(row) >= 0 && (opening.sealsKey(row) || RowMarks.isKeyBroken(sealed, row));
     if (IntStream.range(0, sealed.count()).noneMatch(partly)) {
       return;
     }
     EventBatch marked = page.spare();
-    var mark = new Event.Header(RowMarks.ROW, "true".getBytes(StandardCharsets.UTF_8));
     for (int row = 0; row < sealed.count(); row++) {
       if (partly.test(row)) {
         Event event = sealed.event(row);
@@ -70,7 +68,7 @@ final class PartialKeys {
                 event.timestamp(),
                 event.key(),
                 event.value(),
-                StateChange.plus(event.headers(), mark)));
+                StateChange.plus(event.headers(), RowMarks.markFor(event))));
       } else {
         marked.add(sealed, row);
       }

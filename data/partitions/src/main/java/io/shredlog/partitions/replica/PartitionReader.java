@@ -1,5 +1,7 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -153,7 +155,8 @@ public final class PartitionReader implements PartitionEvents {
         priority,
         (maker, order, stored) -> {
           boolean table = partition.isCompacted();
-          var page = maker.serve(order, stored, table ? null : justSealed(order, stored), table);
+          boolean marksRows = table && Releases.allows(host.node.metadata().image(), Release.V0_5);
+          var page = maker.serve(order, stored, table ? null : justSealed(order, stored), table, marksRows);
           decoded.accept(maker.decodedBytes());
           return page;
         });
