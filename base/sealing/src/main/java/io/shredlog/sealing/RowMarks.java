@@ -1,22 +1,25 @@
 package io.shredlog.sealing;
 
-import org.jspecify.annotations.Nullable;
-import java.util.zip.CRC32C;
-import java.util.Objects;
-import java.util.HexFormat;
-import java.nio.charset.StandardCharsets;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.policy.CompiledPolicy;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
+import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What our headers say of an event as a table's row. They mean something only in an event that has
  * been sealed, opened or masked.
  */
 public final class RowMarks {
-  /** Follows the seal of a table's record whose key is sealed or gone in part, when it is served sealed. */
+  /**
+   * Follows the seal of a table's record whose key is sealed or gone in part, when it is served
+   * sealed.
+   */
   public static final String ROW = CompiledPolicy.RESERVED_PREFIX + "row";
 
   private static final int MARK_LENGTH = 16;
@@ -25,13 +28,17 @@ public final class RowMarks {
 
   /** The mark for a row. It has checksums, since a job may forward it with another key or value. */
   public static Event.Header markFor(Event row) {
-    return new Event.Header(ROW, (checksum(row.key()) + checksum(row.value())).getBytes(StandardCharsets.UTF_8));
+    return new Event.Header(
+        ROW, (checksum(row.key()) + checksum(row.value())).getBytes(StandardCharsets.UTF_8));
   }
 
   /** Whether its mark was made for another key. One that was added by hand has no checksums. */
   public static boolean marksAnotherKey(Event event) {
     String mark = event.headerText(ROW);
-    return mark != null && mark.length() == MARK_LENGTH && event.key() != null && !mark.startsWith(checksum(event.key()));
+    return mark != null
+        && mark.length() == MARK_LENGTH
+        && event.key() != null
+        && !mark.startsWith(checksum(event.key()));
   }
 
   /** The same for its value. */

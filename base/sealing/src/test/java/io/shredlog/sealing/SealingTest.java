@@ -402,7 +402,9 @@ class SealingTest {
 
   @Test
   void aForwardedRowMarkNeedsNoDeclaring() {
-    Event sale = order("'buyer':{'id':1,'name':'Ada'},'seller':{'id':2,'name':'Ben'}").withHeader("shredlog-row", "true");
+    Event sale =
+        order("'buyer':{'id':1,'name':'Ada'},'seller':{'id':2,'name':'Ben'}")
+            .withHeader("shredlog-row", "true");
     assertThat(bench.scan(sale).sealable()).isTrue();
     assertThat(bench.open(bench.seal(sale)).headerText("copied-shredlog-row")).isEqualTo("true");
   }

@@ -86,9 +86,11 @@ class SkippingTest {
   }
 
   @Test
-  void butIsOutOfRangeOnceItWantsTheTypesThatWereDeleted() {
+  void butIsOutOfRangeAtTheFirstDeletionAfterItDropsItsFilter() {
     var log = trimmedBehindAConsumer();
     log.declare("refunds", OPEN, 1);
+    assertThat(log.read("refunds", 1)).map(e -> e.offset()).containsExactly(5L);
+    log.world.await(log.replica(log.leader()).commands().dropBefore(6));
 
     assertThat(log.fetch("refunds", 1).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
   }

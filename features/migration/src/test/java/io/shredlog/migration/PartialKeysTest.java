@@ -1,10 +1,10 @@
 package io.shredlog.migration;
 
-import io.shredlog.keeper.ErasureState;
 import static io.shredlog.migration.Customers.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.keeper.ErasureState;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.replica.LocalPartition;

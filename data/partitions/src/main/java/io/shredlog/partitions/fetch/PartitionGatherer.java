@@ -31,6 +31,7 @@ final class PartitionGatherer {
   private final long firstOffset;
 
   private final long followsFrom;
+  private final String consumer;
   private final List<String> types;
   private final List<PageSlice> cuts = new ArrayList<>();
 
@@ -78,12 +79,14 @@ final class PartitionGatherer {
     this.route = route;
     policies = feed.partition.state().policies().size();
     assignments = feed.partition.assignmentChanges();
+    consumer = fetch.reader().name();
     types = policies == 0 ? List.of() : route.types();
     this.progress = progress;
     skipsByRepeat = fetch.reader().skipping() == Fetch.Skipping.BY_REPEAT;
     progress.connectedBy(fetch.gone(), want.offset(), nanos);
     firstOffset =
-        progress.resume(feed.partition.skipDeleted(want.offset(), types), types, policies, nanos);
+        progress.resume(
+            feed.partition.skipDeleted(want.offset(), consumer, types), types, policies, nanos);
     next = firstOffset;
     followsFrom = progress.followsFrom(firstOffset, feed.window.start(), nanos);
   }
@@ -214,7 +217,7 @@ final class PartitionGatherer {
   }
 
   private boolean outOfRange(PartitionState state) {
-    return feed.partition.skipDeleted(firstOffset, types) < state.startOffset()
+    return feed.partition.skipDeleted(firstOffset, consumer, types) < state.startOffset()
         || feed.partition.isPastEnd(want.offset());
   }
 

@@ -3,11 +3,15 @@ package io.shredlog.partitions.replica;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -19,9 +23,13 @@ import org.jspecify.annotations.Nullable;
  * Notes in the log where the last event of each wanted type lies, among those that are about to be
  * deleted. Some clients commit only the events that they are given. With a filter they then stand
  * below the log's start though they have missed nothing, and a reset would make them skip events.
+ * It notes the same for each consumer, which so keeps its place if it is given other types.
  */
 final class DeletedTypes {
   private static final int PAGE_BYTES = 1 << 20;
+
+  /** Stands for events whose type can't be told. */
+  private static final String ANY_TYPE = "";
 
   /** How far a search has come, and for each type the offset after its last event so far. */
   private record Progress(int generation, long from, long next, Map<String, Long> found) {}
@@ -43,6 +51,17 @@ final class DeletedTypes {
   }
 
   /**
+   * Whether the last note is from before 0.5.0. The next adds the consumers, even if it drops
+   * nothing.
+   */
+  boolean lacksConsumers() {
+    StateChange.Absent known = machine.absent();
+    return known.fromByConsumer() == null
+        && !known.fromByType().isEmpty()
+        && Releases.allows(node.metadata().image(), Release.V0_5);
+  }
+
+  /**
    * Notes that the events from one offset up to another will be dropped, but for some. It fails
    * while they can't be read, and the deletion must then wait. Calls come one at a time.
    */
@@ -51,29 +70,79 @@ final class DeletedTypes {
     PartitionState state = partition.state();
     StateChange.Absent known = machine.absent();
     long unread = Math.max(known.to(), state.expiredOffset());
-    Map<String, Long> before = unread == known.to() ? known.fromByType() : Map.of();
-    Map<String, Long> fromByType = new TreeMap<>();
-    image.withPrefix(ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), "")).stream()
-        .filter(consumer -> !consumer.types().isEmpty())
-        // Each is served tombstones too, from whenever the stream is compacted.
-        .flatMap(
-            consumer ->
-                Stream.concat(consumer.types().stream(), Stream.of(ConsumerInfo.TOMBSTONES)))
-        .forEach(type -> fromByType.put(type, before.getOrDefault(type, unread)));
-    if (from >= to || (fromByType.isEmpty() && known.fromByType().isEmpty())) {
+    List<ConsumerInfo> consumers =
+        image.withPrefix(ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), "")).stream()
+            .filter(
+                one ->
+                    !one.types().isEmpty() || known.since(one.name(), List.of(), unread) < unread)
+            .map(one -> one.asServedBy(partition.orders().stream()))
+            .toList();
+    if (from >= to ? !lacksConsumers() : consumers.isEmpty() && known.fromByType().isEmpty()) {
       return Futures.done();
     }
-    return search(state.oldestGeneration(), from, to, kept, fromByType)
-        .thenComposeAsync(
-            _ -> sequencer.propose(new StateChange.Absent(fromByType, Math.max(unread, to))),
-            partition.replica().loop())
+    Map<String, Long> found = new HashMap<>();
+    return (consumers.isEmpty()
+            ? Futures.done()
+            : search(state.oldestGeneration(), from, to, kept, found))
+        .thenApply(
+            _ ->
+                new StateChange.Absent(
+                    byType(consumers, known, unread, found),
+                    Math.max(unread, to),
+                    Releases.allows(image, Release.V0_5)
+                        ? byConsumer(consumers, known, unread, found)
+                        : null))
+        .thenComposeAsync(sequencer::propose, partition.replica().loop())
         .thenAccept(_ -> {});
+  }
+
+  private static Map<String, Long> byType(
+      List<ConsumerInfo> consumers,
+      StateChange.Absent known,
+      long unread,
+      Map<String, Long> found) {
+    Map<String, Long> before = unread == known.to() ? known.fromByType() : Map.of();
+    Map<String, Long> from = new TreeMap<>();
+    consumers.stream()
+        .flatMap(consumer -> consumer.types().stream())
+        // Each is served tombstones too, from whenever the stream is compacted.
+        .flatMap(type -> Stream.of(type, ConsumerInfo.TOMBSTONES))
+        .forEach(
+            type ->
+                from.put(
+                    type,
+                    Math.max(before.getOrDefault(type, unread), afterLast(List.of(type), found))));
+    return from;
+  }
+
+  private static Map<String, Long> byConsumer(
+      List<ConsumerInfo> consumers,
+      StateChange.Absent known,
+      long unread,
+      Map<String, Long> found) {
+    Map<String, Long> from = new TreeMap<>();
+    for (ConsumerInfo one : consumers) {
+      from.put(
+          one.name(),
+          Math.max(known.since(one.name(), one.types(), unread), afterLast(one.types(), found)));
+    }
+    return from;
+  }
+
+  /** The offset after the last event found that a consumer of these types may want, or 0. */
+  private static long afterLast(List<String> types, Map<String, Long> found) {
+    return (types.isEmpty()
+            ? found.keySet().stream()
+            : Stream.concat(types.stream(), Stream.of(ANY_TYPE)))
+        .mapToLong(type -> found.getOrDefault(type, 0L))
+        .max()
+        .orElse(0);
   }
 
   private CompletableFuture<Void> search(
       int generation, long from, long to, Set<Long> kept, Map<String, Long> found) {
     long[] next = {kept.isEmpty() ? resume(generation, from, to, found) : from};
-    if (found.isEmpty() || next[0] >= to) {
+    if (next[0] >= to) {
       return Futures.done();
     }
     var view = new View(generation, false, false);
@@ -89,12 +158,11 @@ final class DeletedTypes {
                       for (int event = 0; event < page.events().count(); event++) {
                         long offset = page.events().offset(event);
                         if (!kept.contains(offset)) {
-                          found.computeIfPresent(
-                              page.type(event), (_, last) -> Math.max(last, offset + 1));
+                          found.put(page.type(event), offset + 1);
                         }
                       }
                       if (page.ticket() instanceof UnknownSchemaTicket) {
-                        found.replaceAll((_, last) -> Math.max(last, page.endOffset()));
+                        found.put(ANY_TYPE, page.endOffset());
                       }
                       if (kept.isEmpty()) {
                         progress = new Progress(generation, from, next[0], Map.copyOf(found));
@@ -108,14 +176,10 @@ final class DeletedTypes {
    */
   private long resume(int generation, long from, long to, Map<String, Long> found) {
     Progress last = progress;
-    if (last == null
-        || last.generation != generation
-        || last.from != from
-        || last.next > to
-        || !last.found.keySet().containsAll(found.keySet())) {
+    if (last == null || last.generation != generation || last.from != from || last.next > to) {
       return from;
     }
-    last.found.forEach((type, end) -> found.computeIfPresent(type, (_, own) -> Math.max(own, end)));
+    found.putAll(last.found);
     return last.next;
   }
 }

@@ -177,7 +177,11 @@ public final class LocalPartition implements Partition {
     long expired = Math.max(state.expiredOffset(), inheritedExpiry());
     boolean keeps = expired > state.startOffset();
     return new Deletions(
-        machine.firstOffset(), absent.fromByType(), absent.to(), keeps ? expired : 0);
+        machine.firstOffset(),
+        absent.fromByType(),
+        absent.fromByConsumer(),
+        absent.to(),
+        keeps ? expired : 0);
   }
 
   /** How far its original had expired, if it was restored with events that a hold had kept. */
@@ -185,13 +189,14 @@ public final class LocalPartition implements Partition {
     return Math.min(orders().expiredTo(), state().appendedEnd());
   }
 
-  /** Where to read from an offset: further on, if no event of these types was deleted between. */
-  public long skipDeleted(long offset, List<String> types) {
+  /**
+   * Where to read from an offset: further on, if no event that the consumer wanted was deleted
+   * between.
+   */
+  public long skipDeleted(long offset, String consumer, List<String> types) {
     long start = state().startOffset();
     long from = offset < 0 ? offset : Math.max(offset, machine.firstOffset());
-    return from < start && !types.isEmpty() && from >= machine.absent().since(types, start)
-        ? start
-        : from;
+    return from < start && from >= machine.absent().since(consumer, types, start) ? start : from;
   }
 
   /** The lowest offset that {@link #skipDeleted} takes to the log's start for a consumer. */
@@ -201,10 +206,9 @@ public final class LocalPartition implements Partition {
             .metadata()
             .image()
             .get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(streamId, consumer));
-    long start = state().startOffset();
-    return declared == null || declared.types().isEmpty()
-        ? start
-        : machine.absent().since(declared.asServedBy(orders().stream()).types(), start);
+    List<String> types =
+        declared == null ? List.of() : declared.asServedBy(orders().stream()).types();
+    return machine.absent().since(consumer, types, state().startOffset());
   }
 
   /** Notes a committed event that this node sealed during a migration. */

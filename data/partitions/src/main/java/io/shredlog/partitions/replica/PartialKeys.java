@@ -54,7 +54,10 @@ final class PartialKeys {
     EventBatch sealed = page.events();
     opening.collect(sealed, people.clear());
     people.clear();
-    IntPredicate partly = row -> sealed.keyLength(row) >= 0 && (opening.sealsKey(row) || RowMarks.isKeyBroken(sealed, row));
+    IntPredicate partly =
+        row ->
+            sealed.keyLength(row) >= 0
+                && (opening.sealsKey(row) || RowMarks.isKeyBroken(sealed, row));
     if (IntStream.range(0, sealed.count()).noneMatch(partly)) {
       return;
     }

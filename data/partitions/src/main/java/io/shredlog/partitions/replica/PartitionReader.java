@@ -1,10 +1,10 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.env.Release;
 import io.shredlog.cluster.Releases;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.Workers;
 import io.shredlog.partitions.BatchScrubber;
 import io.shredlog.partitions.EventPage;
@@ -156,7 +156,9 @@ public final class PartitionReader implements PartitionEvents {
         (maker, order, stored) -> {
           boolean table = partition.isCompacted();
           boolean marksRows = table && Releases.allows(host.node.metadata().image(), Release.V0_5);
-          var page = maker.serve(order, stored, table ? null : justSealed(order, stored), table, marksRows);
+          var page =
+              maker.serve(
+                  order, stored, table ? null : justSealed(order, stored), table, marksRows);
           decoded.accept(maker.decodedBytes());
           return page;
         });

@@ -115,7 +115,10 @@ final class Proposals implements PartitionCommands {
   public CompletableFuture<Void> inherit(Deletions deletions) {
     return propose(new StateChange.Begin(deletions.firstOffset()))
         .thenCompose(
-            _ -> propose(new StateChange.Absent(deletions.absentFrom(), deletions.absentTo())))
+            _ ->
+                propose(
+                    new StateChange.Absent(
+                        deletions.absentFrom(), deletions.absentTo(), deletions.absentFor())))
         .thenAccept(_ -> {});
   }
 

@@ -180,17 +180,23 @@ sealed interface StateChange {
   /**
    * Says, before events are dropped, from which offset on none of each of some entity types is, up
    * to another. See {@link DeletedTypes}.
+   *
+   * @param fromByConsumer the same for what each consumer wanted when it was dropped. It is null
+   *     before 0.5.0.
    */
-  record Absent(Map<String, Long> fromByType, long to) implements StateChange {
-    static final Absent NOTHING_KNOWN = new Absent(Map.of(), 0);
+  record Absent(Map<String, Long> fromByType, long to, @Nullable Map<String, Long> fromByConsumer)
+      implements StateChange {
+    static final Absent NOTHING_KNOWN = new Absent(Map.of(), 0, null);
 
     /**
-     * The lowest offset from which no event of these types is known to be deleted before an end.
+     * The lowest offset from which a consumer of these types is known to have missed nothing before
+     * an end.
      */
-    long since(List<String> types, long end) {
-      long from =
+    long since(String consumer, List<String> types, long end) {
+      long byType =
           types.stream().mapToLong(type -> fromByType.getOrDefault(type, end)).max().orElse(end);
-      return end <= to ? Math.min(from, end) : end;
+      long own = fromByConsumer == null ? end : fromByConsumer.getOrDefault(consumer, end);
+      return end <= to ? Math.min(Math.min(byType, own), end) : end;
     }
   }
 

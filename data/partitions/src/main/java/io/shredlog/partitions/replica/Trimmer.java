@@ -103,6 +103,9 @@ final class Trimmer {
   void tick(StreamInfo stream) {
     Applied applied = machine.applied();
     long began = env.clock().nanos();
+    if (lastPass.isDone() && deletedTypes.lacksConsumers()) {
+      lastPass = deletedTypes.note(0, 0, Set.of());
+    }
     if (!lastPass.isDone()
         || began - endedAtNanos < restNanos
         || stream.migrating()
