@@ -70,8 +70,7 @@ final class Bodies {
     long length = declared == null ? largest : Long.parseLong(declared);
     InputStream in = exchange.getRequestBody();
     if (length > largest && length <= MOST_DISCARDED) {
-      // A client that is still sending would see a broken connection, and never the reason.
-      in.transferTo(OutputStream.nullOutputStream());
+      discard(in);
     }
     requireSmall(length, largest);
     byte[] start = in.readNBytes(SMALL);
@@ -81,9 +80,9 @@ final class Bodies {
               ? Encoding.JSON.read("{}".getBytes(UTF_8), route.request())
               : encodingOf(exchange).read(start, route.request());
       return new Held<>(
-          request, CHUNKS.contains(route) ? take(answers, principal, CHUNK_BYTES) : null);
+          request, CHUNKS.contains(route) ? take(answers, principal, CHUNK_BYTES, in) : null);
     }
-    FairRoom.Claim claim = take(requests, principal, Math.min(length, LARGEST));
+    FairRoom.Claim claim = take(requests, principal, Math.min(length, LARGEST), in);
     long keptBytes = 0;
     try {
       byte[] body =
@@ -97,7 +96,8 @@ final class Bodies {
     }
   }
 
-  private static FairRoom.Claim take(FairRoom room, String principal, long bytes) {
+  private static FairRoom.Claim take(FairRoom room, String principal, long bytes, InputStream body)
+      throws IOException {
     FairRoom.Claim claim = room.claim(principal, bytes);
     for (int waited = 0; waited < PATIENCE_SECONDS && !claim.granted().isDone(); waited++) {
       claim.granted().copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
@@ -107,6 +107,7 @@ final class Bodies {
       return claim;
     }
     claim.close();
+    discard(body);
     throw Refusal.unavailable("This node is busy with other large requests. Try again.");
   }
 
@@ -115,5 +116,10 @@ final class Bodies {
       throw Refusal.invalid(
           "A request is at most %d MiB. Send it in parts.".formatted(largest >> 20));
     }
+  }
+
+  /** A client that is still sending would see a broken connection, and never the refusal. */
+  private static void discard(InputStream body) throws IOException {
+    body.transferTo(OutputStream.nullOutputStream());
   }
 }
