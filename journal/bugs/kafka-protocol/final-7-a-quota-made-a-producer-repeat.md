@@ -6,8 +6,8 @@
 
 **Cause.** The file had a time limit of 3 s and no idempotence. A delayed request timed out, and was sent again though it was stored.
 
-**Fix.** The file turns idempotence on. On a secure cluster, `quota set` also refuses an unknown user.
+**Fix.** The file turns idempotence on. With only that, repeats used the quota up: 4 MB at 100 kB/s took about three minutes. So `ChargedBatches` charges an idempotent batch once. On a secure cluster, `quota set` also refuses an unknown user.
 
-**Test.** `GeneratedSettingsTest`.
+**Test.** `GeneratedSettingsTest` and `ChargedBatchesTest`.
 
 **Cost.** librdkafka refuses `acks=1` beside that setting. Copies of the old file need the line added.

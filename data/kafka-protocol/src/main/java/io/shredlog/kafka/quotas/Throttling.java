@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.apache.kafka.common.message.FetchRequestData;
 import org.apache.kafka.common.message.FetchResponseData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.ObjectSerializationCache;
@@ -20,6 +21,7 @@ import org.apache.kafka.common.requests.AbstractRequest;
 public final class Throttling {
   private final Allowances produced;
   private final Allowances fetched;
+  private final ChargedBatches batches = new ChargedBatches();
 
   public Throttling(NodeContext node) {
     Function<String, Quota> quotas = principal -> Quota.of(node.metadata().image(), principal);
@@ -59,7 +61,10 @@ public final class Throttling {
     if (produced.rateOf(who) == 0) {
       return api.handler().apply(request);
     }
-    produced.charge(who, sizeOf(request.body().data(), request));
+    produced.charge(
+        who,
+        sizeOf(request.body().data(), request)
+            - batches.repeatedBytes(who, (ProduceRequestData) request.body().data()));
     return api.handler()
         .apply(request)
         .thenApply(
