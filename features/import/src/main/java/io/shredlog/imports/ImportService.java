@@ -148,7 +148,7 @@ public final class ImportService implements KafkaService.Imports {
 
   private boolean finished(Rows rows, Import row) {
     if (Import.of(rows, row.stream()) == null) {
-      long ageMillis = node.env().clock().epochMillis() - row.claimedAtMillis();
+      long ageMillis = node.time().bestGuess() - row.claimedAtMillis();
       return row.streamId() != null || ageMillis > CLAIM_LIFE.toMillis();
     }
     if (row.finalOffsets() == null) {

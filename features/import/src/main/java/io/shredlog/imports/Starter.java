@@ -89,11 +89,7 @@ final class Starter {
     }
     var claim =
         Import.claim(
-            start.name(),
-            node.env().clock().epochMillis(),
-            address,
-            topic,
-            source.starts(partitions));
+            start.name(), node.time().bestGuess(), address, topic, source.starts(partitions));
     metadata
         .update(
             tx -> {

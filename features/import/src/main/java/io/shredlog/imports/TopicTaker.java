@@ -167,7 +167,7 @@ final class TopicTaker {
         claims.add(
             Import.claim(
                 name,
-                node.env().clock().epochMillis(),
+                node.time().bestGuess(),
                 job.addressOf(name),
                 topics.apply(name),
                 starts.apply(name)));
