@@ -1,9 +1,13 @@
-# porters-4: `--acls` declares a consumer again that was removed under 0.4.0 (open)
+# porters-4: `--acls` declared a consumer again that was removed under 0.4.0
 
 **Found by** the tester of the fixes to imports and logins (a model).
 
-**How it shows.** After `consumer remove`, an upgrade and the same import, the consumer reads personal values again.
+**How it showed.** After `consumer remove`, an upgrade and the same import, the consumer read personal values again.
 
-**Cause.** 0.4.0's removal wrote no row of revocations, so `CarriedGrants` takes it that nothing was ever taken away. No fix has been tried.
+**Cause.** 0.4.0 recorded no removal. It left a grant with no declaration, and so did an interrupted `--acls`, which the next run had to finish.
 
-**Test.** `testing/bugs/access/porters-4.py`.
+**Fix.** The command declares a reader before it grants it anything on that stream. So it lists a grant with no declaration, and leaves it alone.
+
+**Test.** `ImportAcrossReleasesTest`. It also shows that 0.3.0 and 0.4.0 bear what this build writes before the switch, `import-sightings` and the new members of jobs and revocations, and that going back and up again undoes no removal.
+
+**Cost.** A reader's grants wait for its stream. One that you granted by hand, or that an interrupted run of 0.4.0 did, needs `consumer set`.

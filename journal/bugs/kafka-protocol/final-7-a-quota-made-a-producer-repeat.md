@@ -6,7 +6,7 @@
 
 **Cause.** The file had a time limit of 3 s and no idempotence. A delayed request timed out, and was sent again though it was stored.
 
-**Fix.** The file turns idempotence on. With only that, repeats used the quota up: 4 MB at 100 kB/s took about three minutes. So `ChargedBatches` charges an idempotent batch once. On a secure cluster, `quota set` also refuses an unknown user.
+**Fix.** The file turns idempotence on. With only that, repeats used the quota up: 4 MB at 100 kB/s took about three minutes. So an idempotent batch's repeats, which `ChargedBatches` knows, cost a sixteenth. Making them free would have let a client keep a node busy with them. On a secure cluster, `quota set` also refuses an unknown user.
 
 **Test.** `GeneratedSettingsTest` and `ChargedBatchesTest`.
 

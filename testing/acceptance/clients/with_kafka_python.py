@@ -1,9 +1,9 @@
-"""Usage: (produce CODEC | consume) TOPIC. Events are lines, and settings are in the environment."""
+"""Usage: (produce CODEC | consume | end) TOPIC. Events are lines, and settings are in the environment."""
 import os
 import signal
 import sys
 
-from kafka import KafkaConsumer, KafkaProducer
+from kafka import KafkaConsumer, KafkaProducer, TopicPartition
 
 settings = {"bootstrap_servers": os.environ["BOOTSTRAP"].split(","), "client_id": os.environ["NAME"]}
 if "PASSWORD" in os.environ:
@@ -34,7 +34,11 @@ def consume(topic):
     consumer.close()
 
 
-if sys.argv[1] == "produce":
-    produce(*sys.argv[2:])
-else:
-    consume(*sys.argv[2:])
+def end(topic):
+    consumer = KafkaConsumer(topic, **settings)
+    consumer.topics()
+    print("asking", flush=True)
+    print(*consumer.end_offsets([TopicPartition(topic, 0)]).values())
+
+
+{"produce": produce, "consume": consume, "end": end}[sys.argv[1]](*sys.argv[2:])

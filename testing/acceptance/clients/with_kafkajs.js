@@ -1,4 +1,4 @@
-// Usage: (produce CODEC | persist CODEC | consume | follow | assign | reconnect | hold | resume | seek | share) TOPIC. Events are lines, and settings are in the environment.
+// Usage: (produce CODEC | persist CODEC | consume | follow | assign | reconnect | hold | resume | seek | share | end) TOPIC. Events are lines, and settings are in the environment.
 const fs = require('node:fs')
 const { setTimeout: sleep } = require('node:timers/promises')
 const net = require('node:net')
@@ -88,11 +88,20 @@ async function seekBesideANewGroup(topic) {
   console.log('sought')
 }
 
+async function end(topic) {
+  const admin = kafka.admin()
+  await admin.connect()
+  console.log('asking')
+  console.log((await admin.fetchTopicOffsets(topic))[0].high)
+  await admin.disconnect()
+}
+
 const [action, ...rest] = process.argv.slice(2)
 const actions = {
   produce,
   persist: (codec, topic) => produce(codec, topic, { retries: Number.MAX_SAFE_INTEGER }),
   consume,
+  end,
   follow: topic => consume(topic, false),
   assign: topic => consume(topic, false, { partitionAssigners: [ownAssigner] }),
   reconnect: reconnectAsItJoins,

@@ -77,7 +77,10 @@ public interface Streams {
   /** Completes once the nodes know the stream, having waited a little for its leaders. */
   CompletableFuture<StreamInfo> create(NewStream stream);
 
-  /** The same, with the id that the stream had in a cluster that is being restored. */
+  /** The same, with an edit that is made just after the stream, in its commit. */
+ CompletableFuture<StreamInfo> createWith(NewStream stream, Consumer<MetadataEdit> alongside);
+
+/** The same, with the id that the stream had in a cluster that is being restored. */
   CompletableFuture<StreamInfo> create(NewStream stream, String id);
 
   /** Refuses a change that can't be made, going by this node's image. */

@@ -30,7 +30,9 @@ record CarriedGrants(Rows rows, Collection<String> topics) {
         continue;
       }
       TakenRights taken = Revocations.takenFrom(rows, grant.user());
-      if (taken.overlap(grant) || (!taken.complete() && mayHaveBeenMade(grant))) {
+      // The command declares before it grants, and releases before 0.5.0 recorded no removal.
+      boolean doubtful = !taken.complete() || isHeld(grant);
+      if (taken.overlap(grant) || (doubtful && mayHaveBeenMade(grant))) {
         notCarried.add(
             "%s: It %s taken away here. See `shredlog grant` and `shredlog consumer set`."
                 .formatted(describe(grant), taken.overlap(grant) ? "was" : "may have been"));

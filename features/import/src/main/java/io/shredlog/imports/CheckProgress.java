@@ -115,7 +115,16 @@ public record CheckProgress(
     tx.put(TABLE, key(), Releases.allows(tx.unchecked(), Release.V0_4) ? this : with(null));
   }
 
-  CheckProgress advanced(
+  /** Starts afresh for a log that now ends there, whose holes are in doubt again. */
+  void forget(MetadataEdit tx, Import row, long logEnd) {
+    tx.delete(TABLE, key());
+    long holesEnd = Math.min(holesOf(row).end, logEnd);
+    if (holesEnd > 0) {
+      of(tx, row, partition).knowing(row, new Holes(holesEnd, 0)).store(tx);
+    }
+  }
+
+CheckProgress advanced(
       long offset, Map<String, Long> more, long unmatched, @Nullable Mark newest) {
     Map<String, Long> sum = new TreeMap<>(events);
     more.forEach((type, count) -> sum.merge(type, count, Long::sum));

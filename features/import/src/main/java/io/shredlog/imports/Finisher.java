@@ -1,5 +1,7 @@
 package io.shredlog.imports;
 
+import java.util.Map;
+import java.util.function.BiConsumer;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Objections;
@@ -67,24 +69,25 @@ final class Finisher {
     Image image = node.metadata().image();
     try (var source = new Credentials(node).connect(link)) {
       String sourceId = source.catalog().clusterId();
-      List<Sighting> earlier = ofDeletedStreams(image, sourceId, rows);
+      List<Sighting> earlier = Sighting.ofDeletedStreams(image, sourceId, link.servers());
       var topics =
           source.describe(
               Stream.concat(rows.stream().map(Import::topic), earlier.stream().map(Sighting::topic))
                   .collect(Collectors.toSet()));
       Set<String> onDisks = source.catalog().topicsOnDisks();
-      Consumer<Sighting> clear =
-          seen -> {
+      Map<Import, String> needed = new Leftovers(source, topics).reasonsToKeep(image, rows);
+ BiConsumer<Sighting, String> clear = (seen, advice) -> {
             if (exists(topics, seen.topic()) || onDisks.contains(seen.topic())) {
-              throw Refusal.conflict("The source still has its topic. Delete it there.");
+              throw Refusal.conflict("The source still has its topic. " + advice);
             }
             gone.add(seen.copyId());
           };
       for (Import row : rows) {
-        objections.check(row.stream(), () -> clear.accept(requireSighting(image, row, sourceId)));
+        String advice = needed.getOrDefault(row, "Delete it there.");
+ objections.check(row.stream(), () -> clear.accept(requireSighting(image, row, sourceId), advice));
       }
       // The command doesn't name these, so one that stays is no reason to refuse it.
-      earlier.forEach(seen -> new Objections().check(seen.topic(), () -> clear.accept(seen)));
+      earlier.forEach(seen -> new Objections().check(seen.topic(), () -> clear.accept(seen, "")));
     }
   }
 
@@ -98,21 +101,7 @@ final class Finisher {
                         .formatted(row.source().servers())));
   }
 
-  /** The topics that were imported from the same source as these, into streams that have gone. */
-  private static List<Sighting> ofDeletedStreams(Rows image, String sourceId, List<Import> rows) {
-    Set<String> live =
-        Import.started(image).stream().map(Import::copyId).collect(Collectors.toSet());
-    return image.all(Sighting.TABLE).stream()
-        .filter(seen -> seen.clusterId().equals(sourceId) && !live.contains(seen.copyId()))
-        .filter(
-            seen ->
-                rows.stream()
-                    .anyMatch(
-                        row ->
-                            seen.servers().equals(row.source().servers())
-                                || seen.topicId().equals(row.topicId())))
-        .toList();
-  }
+  
 
   /** A topic that the source hides is refused, and not taken for deleted. */
   private static boolean exists(Function<String, TopicDescription> topics, String topic) {

@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stream that follows a topic of another Kafka cluster.
  *
- * <p>The row is written before its stream is made, so no node knows the stream without knowing that
+ * <p>The row is committed with its stream, so no node knows the stream without knowing that
  * it takes no appends. It goes, credentials and all, with the stream, or once the stream is
  * promoted and its source is written off.
  *
- * @param streamId null until the stream has been made
+ * @param streamId null if a release before 0.5.0 wrote the row ahead of its stream
  * @param topicId empty if it was restored from a backup that lacked it, until it is resumed
  * @param startOffsets where each of the source's partitions began when the import did
  * @param stopped why copying has stopped
@@ -100,7 +100,7 @@ public record Import(
         : null;
   }
 
-  /** The row that comes before its stream. */
+  /** The row of a stream that is about to be made. */
   static Import claim(
       String stream,
       long nowMillis,

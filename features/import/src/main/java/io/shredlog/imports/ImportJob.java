@@ -81,7 +81,9 @@ public record ImportJob(
       return turn == Turn.TAKEN && (topicId == null || topicId.equals(id.toString()));
     }
 
-    Topic with(String newPolicy) {
+    Topic begunAs(Import row) { return new Topic(name, turn, policy, row.topicId(), row.streamId()); }
+
+Topic with(String newPolicy) {
       return new Topic(name, turn, newPolicy, topicId, streamId);
     }
 
@@ -167,10 +169,11 @@ public record ImportJob(
 
   /** Whether a topic of the source is to get a stream, and has none yet. */
   boolean awaits(Rows rows, String name, Uuid id) {
-    Topic known = topic(rows, name);
-    return (known.turn != Turn.TAKEN
-            || (!known.wasTaken(id) && rows.get(StreamInfo.TABLE, name) == null))
-        && wishes().forTopic(name).isPresent();
+    return wants(rows, name, id) && (topic(rows, name).turn != Turn.TAKEN || rows.get(StreamInfo.TABLE, name) == null); }
+
+  /** The same, whatever stream has its name. */
+  boolean wants(Rows rows, String name, Uuid id) {
+    return !topic(rows, name).wasTaken(id) && wishes().forTopic(name).isPresent();
   }
 
   /** Whether a topic of the source has its stream, though the import may be over. */
@@ -207,10 +210,7 @@ public record ImportJob(
   /** Release 0.4.0 kept no ids, and knew a job's imports by their address. */
   private boolean owns(Rows rows, Import row) {
     Topic known = topic(rows, row.stream());
-    return known.turn == Turn.TAKEN
-        && (known.topicId == null
-            ? row.source().servers().equals(servers)
-            : (known.streamId != null && known.streamId.equals(row.streamId())));
+    return known.topicId == null ? (known.turn == Turn.TAKEN && row.source().servers().equals(servers)) : (known.streamId != null && known.streamId.equals(row.streamId()));
   }
 
   /**

@@ -89,6 +89,7 @@ public final class ImportRoutes {
    * @param notCarried the topic's settings that the stream doesn't share, if the source was asked
    * @param groupsAtSource the groups that have members on the topic there, or a position there and
    *     no sign of having moved
+   * @param reasonToKeepTopic after promotion, why the topic should not be deleted yet
    */
   public record Status(
       String name,
@@ -102,7 +103,7 @@ public final class ImportRoutes {
       long offsetsUnchecked,
       String copyId,
       List<String> notCarried,
-      List<String> groupsAtSource) {
+      List<String> groupsAtSource, @Nullable String reasonToKeepTopic) {
     /** A node of 0.3.0 names no groups. */
     public Status {
       groupsAtSource = Objects.requireNonNullElse(groupsAtSource, List.of());

@@ -37,7 +37,8 @@ final class JobStarter {
   private final Credentials credentials;
   private final SortedMap<String, TopicDescription> topics;
   private final String sourceId;
-  private final SourceJobs jobs;
+  private final Clones clones;
+ private final SourceJobs jobs;
   private final Order given;
   private final Orders orders;
 
@@ -60,10 +61,9 @@ final class JobStarter {
     if (namesakes.stream().anyMatch(job -> job.isOver(image))) {
       throw changed();
     }
-    jobs =
-        SourceJobs.find(
-            image,
-            namesakes,
+    var present = source.catalog().topics();
+    clones = Clones.of(credentials, source, Import.started(image).stream().filter(row -> row.topicId().equals(String.valueOf(present.get(row.topic())))).toList());
+    jobs = SourceJobs.find(image, namesakes.stream().filter(job -> job.imports(image).noneMatch(clones::include)).toList(),
             source,
             job ->
                 job.servers().equals(start.from())
@@ -130,7 +130,8 @@ final class JobStarter {
     Import begun = Import.of(image, name);
     if (begun != null) {
       admission.requireResumable(begun, topic, given, policies().get(name));
-      resumed.add(name);
+      clones.requireNone(begun);
+ resumed.add(name);
       return Optional.empty();
     }
     List<Topic> known = jobs.all().map(job -> job.topic(image, name)).toList();
@@ -191,8 +192,9 @@ final class JobStarter {
               jobs.others().forEach(other -> takeOver(tx, other, job));
               due.forEach(topic -> job.put(tx, topic));
               addresses.forEach((row, address) -> move(tx, job, row, address));
+ if (before != null && moved.stream().anyMatch(row -> row.link().equals(before.link()))) { Sighting.moveAll(tx, sourceId, before.servers(), job.servers()); }
             })
-        .thenCompose(_ -> node.metadata().awaitSpread())
+        .thenCompose(_ -> node.metadata().awaitSpread()).thenCompose(_ -> node.metadata().awaitSavedByKeepers())
         .join();
   }
 

@@ -9,15 +9,19 @@ import java.security.SecureRandom;
 import java.util.function.Consumer;
 
 /**
- * Finds whether a log here has a row that its source's has lost, and that no later record of its
- * key replaces in either. Compaction removes a row only for such a record, so that was a tombstone
- * which came and went unseen. It is given both logs in order. One thread uses it.
+ * Finds whether a log here has a row that its source has deleted unseen, and that no later record of
+ * its key replaces, here or past our end. Compaction removes a row only for a later record, so one that
+ * the source has lost had a tombstone. Each replica cleans by itself, so the one that is read may also
+ * still have a tombstone that we lack. It is given both logs in order. One thread uses it.
  */
 final class OrphanRows {
   private static final long FIRST_BYTES = 256 << 10;
   private static final int GROWTH = 4;
   private static final long ORPHAN = 1;
   private static final long REPLACED = 0;
+
+/** An offset is too long for one entry, so it takes the two after its key's. */
+ private static final long HALF = 1L << 31;
 
   private final byte[] secret;
   private final SipHash hash = new SipHash();
@@ -30,6 +34,7 @@ final class OrphanRows {
   private int end;
   private long orphans;
   private boolean overflowed;
+ private boolean metMissedTombstone;
 
   /** The offset that our next event has, unless there is a gap. */
   private long expected;
@@ -58,6 +63,11 @@ final class OrphanRows {
     while (slice < slices) {
       var rows = new OrphanRows(secret, bytes, holesEnd, slice, slices);
       reading.accept(rows);
+      if (rows.metMissedTombstone && !rows.any() && !rows.overflowed) {
+        // The rows that it deletes had gone by.
+        rows.expected = 0;
+        reading.accept(rows);
+      }
       if (!rows.overflowed) {
         if (rows.any()) {
           return true;
@@ -100,18 +110,43 @@ final class OrphanRows {
       boolean shared = false;
       while (next < end && theirs.offset(next) <= offset) {
         shared = theirs.offset(next) == offset;
-        note(theirs, next++, false);
+        takeTheirs(!shared);
       }
-      note(ours, event, !shared && offset < holesEnd && isRow(ours, event));
+      note(ours, event, offset < holesEnd && isRow(ours, event) && (!shared || isDeletedLater(ours, event)));
     }
     reach(endOffset);
   }
 
   /** Takes what is left of the source's run. */
   void finishRun() {
-    while (next < end) {
-      note(theirs, next++, false);
+    while (next < end) { takeTheirs(theirs.offset(next) < expected); } }
+
+  /** One that we have missed replaces nothing here. */
+  private void takeTheirs(boolean missed) {
+    int event = next++;
+    if (!missed) {
+      note(theirs, event, false);
+    } else if (theirs.valueLength(event) < 0 && hashKey(theirs, event)) {
+      metMissedTombstone = true;
+      long offset = Math.max(theirs.offset(event), missedTombstone());
+      overflowed |= !keys.put(hash.hi + 1, hash.lo, offset / HALF) || !keys.put(hash.hi + 2, hash.lo, offset % HALF);
     }
+  }
+
+  private boolean isDeletedLater(EventBatch events, int event) {
+    return metMissedTombstone && hashKey(events, event) && missedTombstone() > events.offset(event);
+  }
+
+  /** The offset of the hashed key's last one, which is negative if it has none. */
+  private long missedTombstone() {
+    return keys.get(hash.hi + 1, hash.lo) * HALF + keys.get(hash.hi + 2, hash.lo);
+  }
+
+  /** Says whether there is a key, and it is of this slice. */
+private boolean hashKey(EventBatch events, int event) {
+    if (events.keyLength(event) < 0) { return false; }
+    hash.hash(secret, events.bytes(), events.keyStart(event), events.keyLength(event));
+ return Math.unsignedMultiplyHigh(hash.hi, slices) == slice;
   }
 
   private void reach(long offset) {
@@ -127,12 +162,7 @@ final class OrphanRows {
   }
 
   private void note(EventBatch events, int event, boolean isOrphan) {
-    if (events.keyLength(event) < 0 || (orphans == 0 && !isOrphan) || overflowed) {
-      return;
-    }
-    hash.hash(secret, events.bytes(), events.keyStart(event), events.keyLength(event));
-    if (Math.unsignedMultiplyHigh(hash.hi, slices) == slice
-        && isOrphan != (keys.get(hash.hi, hash.lo) == ORPHAN)) {
+    if ((orphans > 0 || isOrphan) && !overflowed && hashKey(events, event) && isOrphan != (keys.get(hash.hi, hash.lo) == ORPHAN)) {
       overflowed = !keys.put(hash.hi, hash.lo, isOrphan ? ORPHAN : REPLACED);
       orphans += isOrphan ? 1 : -1;
     }

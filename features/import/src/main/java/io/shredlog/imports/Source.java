@@ -133,7 +133,9 @@ final class Source implements AutoCloseable {
     return new SourceCatalog(this, admin);
   }
 
-  SourceGroups groups() {
+  SourcePulse pulse(Map<String, Integer> partitionsByTopic) { return SourcePulse.of(this, admin, partitionsByTopic); }
+
+SourceGroups groups() {
     return new SourceGroups(this, admin);
   }
 

@@ -1,5 +1,6 @@
 package io.shredlog.imports;
 
+import java.util.List;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
@@ -52,7 +53,8 @@ final class Starter {
             start.from(), start.topic(), begun == null ? null : begun.source().credentials());
     try (var client = new Source(start.from(), settings)) {
       SourceTopic source = client.topic(start.topic());
-      Import.Address address = credentials.seal(unsealed, settings);
+      if (begun != null) { Clones.of(credentials, client, List.of(begun)).requireNone(begun); }
+ Import.Address address = credentials.seal(unsealed, settings);
       Import row = begun == null ? create(start, address, source) : begun;
       try {
         row.requireOf(source.describe());
@@ -72,7 +74,7 @@ final class Starter {
     }
   }
 
-  /** Claims the name, then makes the stream. Running the command again finishes a half-made one. */
+  
   private Import create(Start start, Import.Address address, SourceTopic source) {
     TopicDescription topic = source.describe();
     int partitions = topic.partitions().size();
@@ -90,19 +92,9 @@ final class Starter {
     var claim =
         Import.claim(
             start.name(), node.time().bestGuess(), address, topic, source.starts(partitions));
-    metadata
-        .update(
-            tx -> {
-              if (tx.get(StreamInfo.TABLE, start.name()) != null) {
-                throw Refusal.conflict(
-                    "Stream '" + start.name() + "' exists. Choose another name.");
-              }
-              tx.put(Import.TABLE, start.name(), claim);
-            })
-        .join();
-    node.streams().create(stream).join();
-    return claim;
-  }
+    String sourceId = source.source().catalog().clusterId();
+    node.streams().createWith(stream, tx -> follow(tx, claim, address, claim.topicId(), sourceId)).join();
+    return claim; }
 
   private static void resume(
       MetadataEdit tx, Start start, Import.Address address, String topicId, String sourceId) {

@@ -52,7 +52,9 @@ record Statuses(NodeContext node) {
     List<Import> asked = rows.stream().filter(isAskedAbout).toList();
     var ends = source.offsets(Import.topicsOf(asked), OffsetSpec.latest());
     var settings = source.settingsOf(Import.topicsOf(asked).keySet());
-    // Those are on their way, so a source that is out of reach costs one wait.
+    List<Import> promoted = rows.stream().filter(row -> row.finalOffsets() != null).toList();
+ var leftovers = new Leftovers(source, source.describe(Import.topicsOf(promoted).keySet()));
+// Those are on their way, so a source that is out of reach costs one wait.
     var groups = groupsAt(source);
     Map<String, AtSource> found = new HashMap<>();
     new Setbacks(
@@ -71,6 +73,11 @@ record Statuses(NodeContext node) {
                       ends.apply(row.topic()),
                       settings.apply(row.topic()).notCarriedTo(stream)));
             });
+    var needed = leftovers.reasonsToKeep(node.metadata().image(), promoted);
+    for (Import row : promoted) {
+      List<String> notCarried = found.getOrDefault(row.stream(), AtSource.UNASKED).notCarried;
+      found.put(row.stream(), new AtSource(needed.get(row), null, notCarried));
+    }
     return describe(rows, row -> found.getOrDefault(row.stream(), AtSource.UNASKED), groups);
   }
 
@@ -162,7 +169,6 @@ record Statuses(NodeContext node) {
         events,
         skipped,
         row.copyId(),
-        atSource.notCarried,
-        groupsAtSource);
+        atSource.notCarried, groupsAtSource, row.finalOffsets() == null ? null : atSource.problem);
   }
 }

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Stops an import that has missed a tombstone, and so kept a deleted row. It compares a partition's
  * table with the source's once the {@link SourceChecker} has met {@link Holes} in it, and promotion
- * waits for that. An import that keeps ahead of the source's cleaner meets no more.
+ * and consumers wait for that. An import that keeps ahead of the source's cleaner meets no more.
  */
 final class TableChecker implements ImportTask {
   private static final Logger LOG = LoggerFactory.getLogger(TableChecker.class);
@@ -76,8 +76,9 @@ final class TableChecker implements ImportTask {
       setbacks.attempt(
           doubt.row,
           () -> {
-            if (progressOf(doubt).through() >= awaitedEnds.computeIfAbsent(doubt, this::endOf)) {
-              settle(doubt);
+            CheckProgress checked = progressOf(doubt);
+ long holesEnd = checked.holesOf(doubt.row).end();
+ if (checked.through() >= Math.max(holesEnd, awaitedEnds.computeIfAbsent(doubt, this::endOf))) { settle(doubt, holesEnd);
             }
           });
     }
@@ -94,10 +95,10 @@ final class TableChecker implements ImportTask {
         .get(doubt.index());
   }
 
-  private void settle(Doubt doubt) {
+  private void settle(Doubt doubt, long holesEnd) {
     Import row = doubt.row;
     long beganNanos = System.nanoTime();
-    long holesEnd = progressOf(doubt).holesOf(row).end();
+    
     if (hasOrphans(doubt, holesEnd, false)) {
       throw new ImportStopped(
           "The source removed a tombstone of partition %d before it was copied. A deleted row could come back. Import into a new stream, with the topic's delete.retention.ms above the time that the copy takes."

@@ -37,7 +37,7 @@ final class TopicTaker {
   private static final Duration TICK = Duration.ofMillis(200);
   private static final int TICKS_BETWEEN_LISTINGS = 10;
 
-  /** Each round is well within the life of its claims, and elects few enough leaders at once. */
+  /** Each round elects few enough leaders at once. */
   private static final int AT_ONCE = 16;
 
   private final NodeContext node;
@@ -134,7 +134,7 @@ final class TopicTaker {
     }
   }
 
-  /** Claims the names, makes the streams, and then sets their imports going. */
+  /** A topic counts as taken only once the keepers have its source, which a takeover must list. */
   private void take(ImportJob job, Source source, List<String> names) {
     Image image = metadata.image();
     var topics = source.describe(names);
@@ -175,27 +175,23 @@ final class TopicTaker {
         raise(name, refusal);
       }
     }
-    change(job, tx -> claims.forEach(claim -> claim(tx, job, claim)));
-    Futures.all(
-            claims.stream()
-                .map(claim -> create(Objects.requireNonNull(streams.get(claim.stream()))))
-                .toList())
-        .join();
     String sourceId = source.catalog().clusterId();
+    Futures.all(claims.stream().map(claim -> create(Objects.requireNonNull(streams.get(claim.stream())), tx -> begin(tx, job, claim, sourceId))).toList()).join();
+    source.await(metadata.awaitSavedByKeepers());
     change(job, tx -> admitted.keySet().forEach(name -> follow(tx, job, name, sourceId)));
   }
 
-  private static void claim(MetadataEdit tx, ImportJob job, Import claim) {
-    if (tx.get(StreamInfo.TABLE, claim.stream()) != null
-        || !job.awaits(tx, claim.topic(), Uuid.fromString(claim.topicId()))) {
-      throw Refusal.unavailable("A stream has just been made.");
+  private static void begin(MetadataEdit tx, ImportJob job, Import claim, String sourceId) {
+    requireUnchanged(tx, job);
+    if (!job.wants(tx, claim.topic(), Uuid.fromString(claim.topicId()))) {
+      throw Refusal.unavailable("The topic has just been taken.");
     }
-    tx.put(Import.TABLE, claim.stream(), claim);
+    Starter.follow(tx, claim, claim.source(), claim.topicId(), sourceId);
+    job.put(tx, job.topic(tx, claim.topic()).begunAs(Import.require(tx, claim.stream())));
   }
 
-  private CompletableFuture<Void> create(NewStream stream) {
-    return node.streams()
-        .create(stream)
+  private CompletableFuture<Void> create(NewStream stream, Consumer<MetadataEdit> alongside) {
+    return node.streams().createWith(stream, alongside)
         .thenAccept(_ -> {})
         .exceptionallyCompose(
             error -> {
@@ -224,15 +220,16 @@ final class TopicTaker {
     metadata
         .update(
             tx -> {
-              if (!job.equals(tx.get(ImportJob.TABLE, job.clusterId()))) {
-                throw Refusal.unavailable("The job has just changed.");
-              }
+              requireUnchanged(tx, job);
               changes.accept(tx);
             })
         .join();
   }
 
-  /** What passes by itself has other alarms, if it lasts. */
+  private static void requireUnchanged(MetadataEdit tx, ImportJob job) {
+ if (!job.equals(tx.get(ImportJob.TABLE, job.clusterId()))) { throw Refusal.unavailable("The job has just changed."); } }
+
+/** What passes by itself has other alarms, if it lasts. */
   private void raise(String topic, Refusal cause) {
     if (!cause.retriable()) {
       raise(topic, "Topic '%s' gets no stream. %s".formatted(topic, cause.getMessage()));

@@ -29,9 +29,15 @@ class OrphanRowsTest {
     final List<Change> theirs = new ArrayList<>();
     final List<Change> ours = new ArrayList<>();
 
+/** Another replica of the source, whose cleaner is behind. */
+ final List<Change> lazier = new ArrayList<>();
+
     Logs(Random random) {
       for (int offset = 0; offset < END; offset++) {
         theirs.add(new Change(offset, random.nextInt(60), random.nextInt(8) == 0));
+        Change last = theirs.getLast();
+        lazier.removeIf(change -> last.offset < END / 2 && change.key == last.key);
+        lazier.add(last);
         if (random.nextInt(30) == 0) {
           var table = fold(theirs);
           theirs.removeIf(change -> !table.containsValue(change));
@@ -43,9 +49,11 @@ class OrphanRowsTest {
       }
     }
 
-    void readInto(OrphanRows rows) {
+    void readInto(OrphanRows rows) { readInto(rows, theirs); }
+
+ void readInto(OrphanRows rows, List<Change> replica) {
       for (int from = 0; from < END; from += RUN) {
-        EventBatch run = runOf(theirs, from);
+        EventBatch run = runOf(replica, from);
         rows.sourceHas(new SourceReader.Run("t", 0, from, from + RUN, run, 0, run.count(), null));
         rows.weHave(runOf(ours, from), from + RUN);
       }
@@ -64,7 +72,8 @@ class OrphanRowsTest {
       assertThat(OrphanRows.exist(memoryBytes, END, logs::readInto))
           .as("seed " + seed)
           .isEqualTo(differ);
-      differing += differ ? 1 : 0;
+      assertThat(OrphanRows.exist(memoryBytes, END, rows -> logs.readInto(rows, logs.lazier))).as("seed %d, after a change of the source's leader", seed).isEqualTo(differ);
+ differing += differ ? 1 : 0;
     }
     assertThat(differing).isBetween(50, 450);
   }

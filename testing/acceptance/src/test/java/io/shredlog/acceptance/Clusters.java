@@ -1,5 +1,6 @@
 package io.shredlog.acceptance;
 
+import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
@@ -37,4 +38,16 @@ public final class Clusters {
     }
     cluster.restart();
   }
+
+  /** This build's command, which asks only the log node of that number. */
+  public static Shredlog through(LocalCluster cluster, int node) throws IOException {
+    String profile = Files.readString(cluster.profile().file());
+    String chosen = cluster.profile().adminUrls().get(node - 1);
+    for (String url : cluster.profile().adminUrls()) {
+      profile = profile.replace(url, chosen);
+    }
+    Path file = Folders.write(cluster.scratch().resolve("node-" + node + ".yaml"), profile);
+    return new Shredlog(Clusters.LAUNCHER, file);
+  }
+
 }

@@ -152,12 +152,13 @@ public final class ImportCommands {
                       new SourceRoutes.Look(from, start.sourceConfig(), match, null, null))
               : new SourceRoutes.Grants(List.of(), List.of());
       Imports imports = client().callPatiently(ImportJobRoutes.START, start);
-      grant(grants);
+      var unmade = new ArrayList<>(grants.grants());
+      carry(unmade, imports);
+      grants.notCarried().forEach(line -> say("Not granted: " + line));
       Objects.requireNonNullElse(imports.notes(), List.<String>of()).forEach(this::say);
       say("The cluster has the job, and goes on if you interrupt this.");
       imports = awaitStreams(match, imports);
-      declareReaders(grants, imports);
-      return imports;
+      carry(unmade, imports); return imports;
     }
 
     private Imports awaitStreams(List<String> match, Imports begun) {
@@ -188,20 +189,29 @@ public final class ImportCommands {
       return imports;
     }
 
-    /** A sealed stream serves only declared consumers. One that is declared stays as it is. */
-    private void declareReaders(SourceRoutes.Grants grants, Imports imports) {
+    /**
+     * Makes and removes all but the grants of readers whose streams are yet to be made. Those are
+     * declared first, so that a grant with no declaration is never an interrupted command's.
+     */
+    private void carry(List<UserRoutes.Change> grants, Imports imports) {
       var streams = Set.copyOf(imports.imports().stream().map(Status::name).toList());
-      var readers = new LinkedHashSet<Named>();
-      for (UserRoutes.Change change : grants.grants()) {
-        String stream = change.stream();
-        List<Grant> given = change.grants();
-        if (stream != null
-            && streams.contains(stream)
-            && given != null
-            && given.contains(Grant.OPEN)) {
-          readers.add(new Named(change.user(), stream));
-        }
+      List<UserRoutes.Change> ready = grants.stream().filter(grant -> readerOf(grant).allMatch(reader -> streams.contains(reader.stream()))).toList();
+      declare(new LinkedHashSet<>(ready.stream().flatMap(Start::readerOf).toList()));
+      for (UserRoutes.Change change : ready) {
+        progress("Granting " + change.user() + " its rights.");
+        client().callPatiently(UserRoutes.GRANT, change);
       }
+      grants.removeAll(Set.copyOf(ready));
+    }
+
+    private static Stream<Named> readerOf(UserRoutes.Change grant) {
+      return Stream.ofNullable(grant.stream())
+          .filter(_ -> grant.grants() != null && grant.grants().contains(Grant.OPEN))
+          .map(stream -> new Named(grant.user(), stream));
+    }
+
+    /** A sealed stream serves only declared consumers. One that is declared stays as it is. */
+    private void declare(Set<Named> readers) {
       if (readers.isEmpty()) {
         return;
       }
@@ -218,13 +228,7 @@ public final class ImportCommands {
           .forEach(some -> client().callPatiently(ConsumerRoutes.APPLY, some));
     }
 
-    private void grant(SourceRoutes.Grants grants) {
-      for (UserRoutes.Change change : grants.grants()) {
-        progress("Granting " + change.user() + " its rights.");
-        client().callPatiently(UserRoutes.GRANT, change);
-      }
-      grants.notCarried().forEach(line -> say("Not granted: " + line));
-    }
+    
 
     private void requireNoAlarmAbout(List<String> topics) {
       for (Alarm alarm : client().callPatiently(StatusRoutes.ALARMS, Nothing.NOTHING)) {

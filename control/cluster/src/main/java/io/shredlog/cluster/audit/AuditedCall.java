@@ -1,5 +1,6 @@
 package io.shredlog.cluster.audit;
 
+import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.Grant;
@@ -88,7 +89,15 @@ public final class AuditedCall {
           "without",
           "zone");
 
-  /** The documents that are recorded by their hashes. */
+  /** Of those, the addresses. Whatever comes before an {@code @} in one is a login. */
+  private static final Set<String> ADDRESSES = Set.of("advertise", "from", "host", "issuer");
+
+  private static final Pattern ADDRESS_LOGIN = Pattern.compile("(?s)^.*@");
+
+  /** In any other, it takes a URL to tell a login from a name. */
+  private static final Pattern URL_LOGIN = Pattern.compile("(?<=://)[^\\s/:@\"]*+:[^\\s/\"]*@");
+
+/** The documents that are recorded by their hashes. */
   private static final Set<String> HASHED = Set.of("ca", "crl", "policies", "policy", "schema");
 
   /** The rest of a longer value follows in events of its own. */
@@ -142,7 +151,8 @@ public final class AuditedCall {
     return ApiMappers.JSON.writeValueAsString(byName);
   }
 
-  private void show(String name, String text) {
+  private void show(String name, String given) {
+ String text = (ADDRESSES.contains(name) ? ADDRESS_LOGIN : URL_LOGIN).matcher(given).replaceAll("***@");
     int end = endOfPart(text, 0);
     details.put(name, text.substring(0, end));
     while (end < text.length()) {

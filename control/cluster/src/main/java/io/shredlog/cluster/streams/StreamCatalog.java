@@ -113,15 +113,18 @@ public final class StreamCatalog implements Streams {
 
   @Override
   public CompletableFuture<StreamInfo> create(NewStream wanted) {
-    return create(wanted, env.entropy().hex(16), tx -> requireNoDrill(tx, wanted));
-  }
+    return createWith(wanted, _ -> {}); }
+
+  @Override
+  public CompletableFuture<StreamInfo> createWith(NewStream wanted, Consumer<MetadataEdit> alongside) {
+    return create(wanted, env.entropy().hex(16), tx -> requireNoDrill(tx, wanted), alongside); }
 
   @Override
   public CompletableFuture<StreamInfo> create(NewStream wanted, String id) {
-    return create(wanted, id, _ -> {});
+    return create(wanted, id, _ -> {}, _ -> {});
   }
 
-  private CompletableFuture<StreamInfo> create(NewStream wanted, String id, Consumer<Rows> guard) {
+  private CompletableFuture<StreamInfo> create(NewStream wanted, String id, Consumer<Rows> guard, Consumer<MetadataEdit> alongside) {
     return health
         .overview()
         .thenCompose(
@@ -129,7 +132,10 @@ public final class StreamCatalog implements Streams {
                 metadata.transact(
                     tx -> {
                       guard.accept(tx);
-                      return add(tx, wanted, id, overview.nodes());
+                      boolean isNew = tx.get(StreamInfo.TABLE, wanted.name()) == null;
+ StreamInfo stream = add(tx, wanted, id, overview.nodes());
+ if (isNew) { alongside.accept(tx); }
+ return stream;
                     }))
         .thenCompose(this::awaitUsable);
   }

@@ -1,5 +1,6 @@
 package io.shredlog.kafka.events;
 
+import io.shredlog.env.Loop;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shredlog.cluster.Grant;
@@ -77,12 +78,16 @@ public final class FetchApi {
     CompletableFuture<Long> endOf(
         String clientId, PartitionId partition, boolean pastOpen, boolean awaitsCopy);
 
-    /** Whether the stream is an import that has not been promoted. */
+    /** Consumers must wait at this offset, since a deletion may be missing after it. */
+ long servedBelow(PartitionId partition);
+
+/** Whether the stream is an import that has not been promoted. */
     boolean feed(String stream);
   }
 
   private final Partitions partitions;
   private final Sources sources;
+ private final Loop loop;
   private final Metadata metadata;
   private final Guard guard;
   private final ReplyMemory replies;
@@ -91,7 +96,8 @@ public final class FetchApi {
   private final Map<PartitionId, Long> toldEnds = new ConcurrentHashMap<>();
 
   public FetchApi(
-      Partitions partitions, Metadata metadata, Guard guard, ReplyMemory replies, Sources sources) {
+      Partitions partitions, Metadata metadata, Guard guard, ReplyMemory replies, Sources sources, Loop loop) {
+ this.loop = loop;
     this.sources = sources;
     this.partitions = partitions;
     this.metadata = metadata;
@@ -152,8 +158,7 @@ public final class FetchApi {
             maxBytes,
             Duration.ofMillis(Math.clamp(data.maxWaitMs(), 0, MAX_WAIT_MILLIS)),
             request.sender().gone());
-    return partitions
-        .fetch(fetch)
+    return new Withholding(partitions, sources, loop).fetch(fetch)
         .thenApply(
             answer ->
                 new Reply.Perishable(

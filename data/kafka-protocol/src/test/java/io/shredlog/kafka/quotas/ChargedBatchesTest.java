@@ -9,7 +9,7 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.junit.jupiter.api.Test;
 
-/** Only a batch that can't be stored twice is charged just once. */
+/** Only a batch that can't be stored twice counts as a repeat. */
 class ChargedBatchesTest {
   private final ChargedBatches batches = new ChargedBatches();
 
@@ -25,7 +25,7 @@ class ChargedBatchesTest {
   }
 
   @Test
-  void anIdempotentRepeatIsFreeAndNothingElseIs() {
+  void anIdempotentRepeatIsKnownAndNothingElseIs() {
     assertThat(
             List.of(
                 send("ada", 5, 0, 100),

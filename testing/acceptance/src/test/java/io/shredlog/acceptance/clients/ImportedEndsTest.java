@@ -1,5 +1,6 @@
 package io.shredlog.acceptance.clients;
 
+import io.shredlog.benchmark.operator.Shredlog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -79,6 +80,29 @@ class ImportedEndsTest extends ImportingByPattern {
           .isInstanceOf(TimeoutException.class);
       shredlog.run("stream", "accept-positions", "b.lost", "--all", "--yes");
       assertThat(reader.endOffsets(partition)).containsValue(50L);
+    }
+  }
+
+
+  @Test
+  void noOtherFamilyOfClientsIsToldTheCopysEnd() throws Exception {
+    fill("c.log");
+    importing("c.*").orThrow();
+    awaitChecked("c.log", 50);
+    ApacheKafka.deny(source, ResourceType.TOPIC, "c.log", AclOperation.READ);
+    write(kafka.account("w"), "c.log", 0, 5);
+    write(kafka.account("w"), "c.log", 0, 5);
+    var settings = Account.on(cluster, "r").environment();
+
+    try (var js = new Program(cluster.scratch(), StockClient.KAFKAJS.script("end", "c.log"), settings, List.of());
+        var python = new Program(cluster.scratch(), StockClient.KAFKA_PYTHON.script("end", "c.log"), settings, List.of())) {
+      js.awaitLines(1);
+      python.awaitLines(1);
+      assertThat(Shredlog.execute("kcat", "-Q", "-b", cluster.bootstrap(), "-t", "c.log:0:-1").text()).contains("offset 60");
+      source.deleteAcls(List.of(AclBindingFilter.ANY)).all().get();
+
+      assertThat(js.succeed().lines()).containsExactly("asking", "60");
+      assertThat(python.succeed().lines()).containsExactly("asking", "60");
     }
   }
 }

@@ -48,21 +48,6 @@ class ImportedTableTest extends SharedCluster {
     kafka.close();
   }
 
-  private static void create(String topic, long tombstoneMillis) throws Exception {
-    var settings =
-        Map.of(
-            "cleanup.policy",
-            "compact",
-            "segment.ms",
-            "100",
-            "min.cleanable.dirty.ratio",
-            "0",
-            "delete.retention.ms",
-            "" + tombstoneMillis);
-    try (var admin = source.admin()) {
-      ApacheKafka.create(admin, new NewTopic(topic, 1, (short) 1).configs(settings));
-    }
-  }
 
   private static void importTopic(String topic, String options) {
     Tables.run(
@@ -70,17 +55,6 @@ class ImportedTableTest extends SharedCluster {
         "stream import %s --from %s --topic %1$s".formatted(topic, source.bootstrap()) + options);
   }
 
-  /** Kafka closes a segment only for a new record. */
-  private static void awaitCleaning(String topic, Predicate<ConsumerRecord<String, String>> gone) {
-    try (var producer = source.producer()) {
-      Program.await(
-          () -> {
-            producer.send(new ProducerRecord<>(topic, "tick", "tock"));
-            return Tables.records(source, topic).stream().noneMatch(gone);
-          },
-          () -> "Kafka's cleaner");
-    }
-  }
 
   private static Map<String, String> here(String topic) {
     return Tables.fold(Account.on(cluster, "folder"), topic);
@@ -96,12 +70,12 @@ class ImportedTableTest extends SharedCluster {
 
   @Test
   void itsTableEqualsTheSourcesButForTheErased() throws Exception {
-    create("customers", 600_000);
+    Tables.createEagerlyCleaned(source, "customers", 600_000);
     Tables.churn(source, "customers", 0);
-    awaitCleaning("customers", row -> row.offset() < 200);
+    Tables.awaitCleaning(source, "customers", row -> row.offset() < 200);
     importTopic("customers", "");
     Tables.churn(source, "customers", 1);
-    awaitCleaning("customers", row -> row.offset() < 300);
+    Tables.awaitCleaning(source, "customers", row -> row.offset() < 300);
     awaitCopy("customers");
     Tables.run(cluster, "stream promote customers --yes");
     Tables.run(cluster, "stream compact customers");
@@ -154,7 +128,7 @@ class ImportedTableTest extends SharedCluster {
 
   @Test
   void keepAllIsRefusedForAnImportThatWillBeCompacted() throws Exception {
-    create("regretted", 600_000);
+    Tables.createEagerlyCleaned(source, "regretted", 600_000);
     importTopic("regretted", "");
     assertThatThrownBy(() -> importTopic("regretted", " --keep-all"))
         .hasMessageContaining("was not made this way");
@@ -190,9 +164,9 @@ class ImportedTableTest extends SharedCluster {
       ApacheKafka.deny(admin, ResourceType.TOPIC, "hidden", AclOperation.DESCRIBE_CONFIGS);
     }
     for (String topic : topics) {
-      create(topic, 600_000);
+      Tables.createEagerlyCleaned(source, topic, 600_000);
       Tables.churn(source, topic, -1);
-      awaitCleaning(topic, row -> row.offset() < 200);
+      Tables.awaitCleaning(source, topic, row -> row.offset() < 200);
       switch (topic) {
         case "hidden" ->
             Tables.run(cluster, "stream import hidden --topic hidden --from " + secured);
@@ -210,7 +184,7 @@ class ImportedTableTest extends SharedCluster {
       for (String topic : topics) {
         set(topic, "delete.retention.ms", "100");
         producer.send(new ProducerRecord<>(topic, "8", null)).get();
-        awaitCleaning(topic, row -> row.key().equals("8"));
+        Tables.awaitCleaning(source, topic, row -> row.key().equals("8"));
         set(topic, "delete.retention.ms", "600000");
       }
       set("uncompacted", "cleanup.policy", "delete");
@@ -234,7 +208,7 @@ class ImportedTableTest extends SharedCluster {
 
   @Test
   void anImportThatMissedOnlyWhatNoLongerMattersIsPromoted() throws Exception {
-    create("lucky", 100);
+    Tables.createEagerlyCleaned(source, "lucky", 100);
     Tables.churn(source, "lucky", -1);
     importTopic("lucky", "");
     awaitCopy("lucky");
@@ -245,7 +219,7 @@ class ImportedTableTest extends SharedCluster {
       producer.send(new ProducerRecord<>("lucky", "brief", "row"));
       producer.send(new ProducerRecord<>("lucky", "brief", null));
       producer.send(new ProducerRecord<>("lucky", "8", "again")).get();
-      awaitCleaning("lucky", row -> row.value() == null);
+      Tables.awaitCleaning(source, "lucky", row -> row.value() == null);
     } finally {
       cluster.restart();
     }
@@ -259,11 +233,11 @@ class ImportedTableTest extends SharedCluster {
   /** Such a reading would fall in the stop of writes, since the log ends with a marker. */
   @Test
   void transactionsGapsCostNoReadingOfTheTable() throws Exception {
-    create("ledger", 600_000);
+    Tables.createEagerlyCleaned(source, "ledger", 600_000);
     set("ledger", "min.compaction.lag.ms", "3600000");
-    create("cleaned", 600_000);
+    Tables.createEagerlyCleaned(source, "cleaned", 600_000);
     Tables.churn(source, "cleaned", -1);
-    awaitCleaning("cleaned", row -> row.offset() < 200);
+    Tables.awaitCleaning(source, "cleaned", row -> row.offset() < 200);
     try (var producer = source.producer("transactional.id=ledger")) {
       producer.initTransactions();
       for (int n = 0; n < 6; n++) {
@@ -296,8 +270,8 @@ class ImportedTableTest extends SharedCluster {
 
   @Test
   void anImportThatMissedOneBeforeAnUpgradeStops() throws Exception {
-    create("outrun", 2000);
-    create("gapless", 2000);
+    Tables.createEagerlyCleaned(source, "outrun", 2000);
+    Tables.createEagerlyCleaned(source, "gapless", 2000);
     try (var old = LocalCluster.start(EarlierRelease.require("0.3.0").launcher(), List.of());
         var producer = source.producer()) {
       for (String topic : List.of("outrun", "gapless")) {
@@ -308,7 +282,7 @@ class ImportedTableTest extends SharedCluster {
       }
       Server.killTogether(old.nodes());
       producer.send(new ProducerRecord<>("outrun", "8", null));
-      awaitCleaning("outrun", row -> row.key().equals("8"));
+      Tables.awaitCleaning(source, "outrun", row -> row.key().equals("8"));
       old.restart();
       awaitKey(old, "outrun", "tick");
 
@@ -323,7 +297,7 @@ class ImportedTableTest extends SharedCluster {
 
   @Test
   void oneWhoseOldGapsCannotBeJudgedGoesOnAndIsPromotedOnTheOperatorsWord() throws Exception {
-    create("totals", 600_000);
+    Tables.createEagerlyCleaned(source, "totals", 600_000);
     set("totals", "min.compaction.lag.ms", "3600000");
     set("totals", "cleanup.policy", "compact,delete");
     try (var old = LocalCluster.start(EarlierRelease.require("0.3.0").launcher(), List.of());

@@ -1,5 +1,7 @@
 package io.shredlog.acceptance.clients;
 
+import java.util.stream.Stream;
+import org.junit.jupiter.api.TestInfo;
 import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.operator.Http;
 import io.shredlog.benchmark.operator.LocalCluster;
@@ -34,10 +36,9 @@ abstract class Importing {
   static Admin source;
   static Path policy;
 
-  @BeforeAll
-  static void start() throws Exception {
-    startWith(Clusters.start());
-  }
+  /** JUnit runs it even for a class that has its own. */
+  @BeforeAll static void start(TestInfo test) throws Exception {
+  if (Stream.of(test.getTestClass().orElseThrow().getDeclaredMethods()).noneMatch(own -> own.getName().equals("start"))) { startWith(Clusters.start()); } }
 
   static void startWith(LocalCluster started) throws Exception {
     cluster = started;

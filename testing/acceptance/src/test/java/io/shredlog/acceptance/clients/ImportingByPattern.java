@@ -1,5 +1,7 @@
 package io.shredlog.acceptance.clients;
 
+import java.util.Map;
+import java.util.stream.Collectors;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.shredlog.benchmark.operator.Shredlog;
@@ -51,7 +53,11 @@ abstract class ImportingByPattern extends Importing {
     return shredlog.run("stream", "list").out();
   }
 
-  static void awaitChecked(String stream, long events) {
+  static Map<String, String> contentsByStream() {
+    return shredlog.json("stream", "list").valueStream().collect(Collectors.toMap(one -> one.get("name").asString(), one -> one.get("contents").asString()));
+  }
+
+static void awaitChecked(String stream, long events) {
     Program.await(
         () ->
             shredlog.attempt("stream", "import-status", stream).exitCode() == 0

@@ -1,5 +1,6 @@
 package io.shredlog.acceptance.clients;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
@@ -83,5 +84,40 @@ class RepeatedImportTest extends ImportingByPattern {
     awaitFinish("e.*");
 
     assertThat(shredlog.run("copy", "list").out()).doesNotContain("topic 'e.twice'");
+  }
+
+
+  @Test
+  void aTopicThatWaitsKeepsItsPolicyThroughARunThatGivesNone() throws Exception {
+    fill("w.first");
+    importing("w.*", "--policies", policiesFor("w.first", "w.late")).orThrow();
+    awaitChecked("w.first", 50);
+    promoting("w.*").orThrow();
+    fill("w.late");
+
+    importing("w.*").orThrow();
+
+    assertThat(contentsByStream()).containsEntry("w.late", "sealed");
+  }
+
+  @Test
+  void aRateBindsAnImportThatWasBegunWithALoginOfItsOwn() throws Exception {
+    create("r.first", 1);
+    create("r.own", 1);
+    importing("r.first").orThrow();
+    withSource(List.of("stream", "import", "r.own")).orThrow();
+    withSource(List.of("stream", "import", "unlimited", "--topic", "r.own")).orThrow();
+    importing("r.*", "--max-rate", 1).orThrow();
+
+    // Each node may make one reading before it is in debt.
+    for (int events = 50; events <= 250; events += 50) {
+      write(kafka.account("w"), "r.own", 0, 50);
+      awaitChecked("unlimited", events);
+    }
+    long toCopy = status("r.own").path("offsets_to_copy").asLong();
+    importing("r.*", "--max-rate", 0).orThrow();
+
+    assertThat(toCopy).isGreaterThanOrEqualTo(100);
+    awaitChecked("r.own", 250);
   }
 }

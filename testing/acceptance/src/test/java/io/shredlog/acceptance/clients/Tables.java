@@ -1,5 +1,7 @@
 package io.shredlog.acceptance.clients;
 
+import java.util.function.Predicate;
+import org.apache.kafka.clients.admin.NewTopic;
 import io.shredlog.benchmark.check.DiskScan;
 import io.shredlog.benchmark.operator.LocalCluster;
 import java.io.IOException;
@@ -96,4 +98,33 @@ final class Tables {
         () -> table.get().equals(wanted),
         () -> table.get() + " is not " + wanted + ". " + writer.errors());
   }
+
+  static void createEagerlyCleaned(Account source, String topic, long tombstoneMillis) throws Exception {
+    var settings =
+        Map.of(
+            "cleanup.policy",
+            "compact",
+            "segment.ms",
+            "100",
+            "min.cleanable.dirty.ratio",
+            "0",
+            "delete.retention.ms",
+            "" + tombstoneMillis);
+    try (var admin = source.admin()) {
+      ApacheKafka.create(admin, new NewTopic(topic, 1, (short) 1).configs(settings));
+    }
+  }
+
+  /** Kafka closes a segment only for a new record. */
+  static void awaitCleaning(Account source, String topic, Predicate<ConsumerRecord<String, String>> gone) {
+    try (var producer = source.producer()) {
+      Program.await(
+          () -> {
+            producer.send(new ProducerRecord<>(topic, "tick", "tock"));
+            return Tables.records(source, topic).stream().noneMatch(gone);
+          },
+          () -> "Kafka's cleaner");
+    }
+  }
+
 }

@@ -71,9 +71,9 @@ class MixedCommandsTest {
       ProcessHandle first = new Server(cluster.folder().resolve("node-1")).running();
       first.destroy();
       first.onExit().join();
-      through(cluster, 1).run("local", "start", cluster.folder());
+      Clusters.through(cluster, 1).run("local", "start", cluster.folder());
 
-      List<Shredlog> nodes = List.of(through(cluster, 1), through(cluster, 2));
+      List<Shredlog> nodes = List.of(Clusters.through(cluster, 1), Clusters.through(cluster, 2));
       assertSoftly(
           softly -> {
             for (int node = 1; node <= nodes.size(); node++) {
@@ -170,13 +170,4 @@ class MixedCommandsTest {
     }
   }
 
-  private static Shredlog through(LocalCluster cluster, int node) throws IOException {
-    String profile = Files.readString(cluster.profile().file());
-    String chosen = cluster.profile().adminUrls().get(node - 1);
-    for (String url : cluster.profile().adminUrls()) {
-      profile = profile.replace(url, chosen);
-    }
-    Path file = Folders.write(cluster.scratch().resolve("node-" + node + ".yaml"), profile);
-    return new Shredlog(Clusters.LAUNCHER, file);
-  }
 }
