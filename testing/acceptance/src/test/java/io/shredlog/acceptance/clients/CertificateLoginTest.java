@@ -1,5 +1,7 @@
 package io.shredlog.acceptance.clients;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import io.shredlog.benchmark.operator.Server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -336,7 +338,24 @@ class CertificateLoginTest extends LoginCluster {
     }
   }
 
-  private static void assertNoAnswer(Path identity) {
+  @Test
+  void aNodeThatMayNotHaveHeardOfAnAuthoritysSuccessorRefusesNobodyForGood() {
+    Path unknown = issue("other", "/CN=ada", YEAR);
+    assertShutOut(producer(unknown));
+
+    Server.killTogether(cluster.nodes().subList(1, 3));
+    try {
+      Program.await(() -> {
+        try (var producer = producer(unknown, "max.block.ms=4000")) {
+          return catchThrowable(() -> producer.partitionsFor("notes")) instanceof TimeoutException;
+        }
+      }, () -> "the end of final refusals");
+    } finally {
+      cluster.restart();
+    }
+  }
+
+private static void assertNoAnswer(Path identity) {
     try (var producer = producer(identity, "max.block.ms=2000")) {
       assertThatThrownBy(() -> producer.partitionsFor("notes"))
           .isInstanceOf(TimeoutException.class);

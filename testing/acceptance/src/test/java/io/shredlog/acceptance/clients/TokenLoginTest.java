@@ -358,7 +358,18 @@ class TokenLoginTest extends LoginCluster {
     }
   }
 
-  private static String trust(String url, String... more) {
+  @Test
+  void anIssuerThatStaysAwayRaisesAnAlarm() throws Exception {
+    String url;
+    try (var issuer = new OwnIssuer()) {
+      url = issuer.url();
+      trust(url);
+    }
+
+    Program.await(() -> cluster.shredlog().attempt("alarms").text().contains("fetch the keys of " + url), () -> "work-failing");
+  }
+
+private static String trust(String url, String... more) {
     var command = Stream.of("auth", "add", "oidc", "--issuer", url, "--audience", "kafka");
     return cluster
         .shredlog()
