@@ -78,9 +78,9 @@ public interface Streams {
   CompletableFuture<StreamInfo> create(NewStream stream);
 
   /** The same, with an edit that is made just after the stream, in its commit. */
- CompletableFuture<StreamInfo> createWith(NewStream stream, Consumer<MetadataEdit> alongside);
+  CompletableFuture<StreamInfo> createWith(NewStream stream, Consumer<MetadataEdit> alongside);
 
-/** The same, with the id that the stream had in a cluster that is being restored. */
+  /** The same, with the id that the stream had in a cluster that is being restored. */
   CompletableFuture<StreamInfo> create(NewStream stream, String id);
 
   /** Refuses a change that can't be made, going by this node's image. */

@@ -124,7 +124,14 @@ public final class KafkaService implements AutoCloseable {
         replies -> {
           List<Api<?>> apis = new ArrayList<>(shared);
           apis.addAll(
-              new FetchApi(partitions, node.metadata(), guard, replies, imports.sources(), node.env().threads().sharedLoop()).apis());
+              new FetchApi(
+                      partitions,
+                      node.metadata(),
+                      guard,
+                      replies,
+                      imports.sources(),
+                      node.env().threads().sharedLoop())
+                  .apis());
           apis.addAll(new ProduceApi(partitions.appender(), node, guard).apis());
           apis.addAll(new OffsetsApi(node, gate, offsets, readers).apis());
           apis.addAll(new TransactionApi(node, guard, partitions, coordinator::shardOf).apis());

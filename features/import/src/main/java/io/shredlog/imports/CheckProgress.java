@@ -124,7 +124,7 @@ public record CheckProgress(
     }
   }
 
-CheckProgress advanced(
+  CheckProgress advanced(
       long offset, Map<String, Long> more, long unmatched, @Nullable Mark newest) {
     Map<String, Long> sum = new TreeMap<>(events);
     more.forEach((type, count) -> sum.merge(type, count, Long::sum));

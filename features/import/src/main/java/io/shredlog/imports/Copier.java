@@ -56,7 +56,7 @@ final class Copier implements ImportTask {
   private final Source source;
   private final Shares shares;
   private final CopyPace pace;
- private final HoleMarker holes;
+  private final HoleMarker holes;
   private final Metadata metadata;
   private final Appender appender;
   private final BatchWriter writer = new BatchWriter(Compression.NONE);
@@ -72,7 +72,7 @@ final class Copier implements ImportTask {
 
   Copier(Source source, Shares shares, Metadata metadata, CopyPace pace) {
     this.pace = pace;
- this.holes = new HoleMarker(source, shares, metadata, new HoleFinder(source));
+    this.holes = new HoleMarker(source, shares, metadata, new HoleFinder(source));
     this.metadata = metadata;
     this.source = source;
     this.shares = shares;
@@ -114,7 +114,7 @@ final class Copier implements ImportTask {
   private void copyFrom(SourceReader from, Setbacks setbacks) throws InterruptedException {
     List<Run> runs = from.poll(setbacks);
     pace.count(from.gatheredBytes());
- holes.mark(runs, from, setbacks);
+    holes.mark(runs, from, setbacks);
     for (Run run : runs) {
       Import row = shares.of(run.topic()).row();
       setbacks.attempt(row, () -> copy(row, run, setbacks));
@@ -325,7 +325,7 @@ final class Copier implements ImportTask {
     flightBytes = 0;
     emptyLogs.clear();
     shares.forget();
- holes.finder().close();
+    holes.finder().close();
     SourceReader old = reader;
     reader = null;
     if (old != null) {

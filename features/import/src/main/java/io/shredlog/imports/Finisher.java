@@ -1,7 +1,5 @@
 package io.shredlog.imports;
 
-import java.util.Map;
-import java.util.function.BiConsumer;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Objections;
@@ -9,9 +7,10 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.env.Refusal;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -76,7 +75,8 @@ final class Finisher {
                   .collect(Collectors.toSet()));
       Set<String> onDisks = source.catalog().topicsOnDisks();
       Map<Import, String> needed = new Leftovers(source, topics).reasonsToKeep(image, rows);
- BiConsumer<Sighting, String> clear = (seen, advice) -> {
+      BiConsumer<Sighting, String> clear =
+          (seen, advice) -> {
             if (exists(topics, seen.topic()) || onDisks.contains(seen.topic())) {
               throw Refusal.conflict("The source still has its topic. " + advice);
             }
@@ -84,7 +84,8 @@ final class Finisher {
           };
       for (Import row : rows) {
         String advice = needed.getOrDefault(row, "Delete it there.");
- objections.check(row.stream(), () -> clear.accept(requireSighting(image, row, sourceId), advice));
+        objections.check(
+            row.stream(), () -> clear.accept(requireSighting(image, row, sourceId), advice));
       }
       // The command doesn't name these, so one that stays is no reason to refuse it.
       earlier.forEach(seen -> new Objections().check(seen.topic(), () -> clear.accept(seen, "")));
@@ -100,8 +101,6 @@ final class Finisher {
                     "Nothing shows that %s is the cluster that it came from. Run `shredlog stream import --match` with that one's address or, if the topic is deleted, see `shredlog copy write-off`."
                         .formatted(row.source().servers())));
   }
-
-  
 
   /** A topic that the source hides is refused, and not taken for deleted. */
   private static boolean exists(Function<String, TopicDescription> topics, String topic) {

@@ -1,14 +1,15 @@
 package io.shredlog.imports;
 
-import java.util.List;
-import java.util.Set;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Releases;
 import io.shredlog.env.Release;
-import io.shredlog.imports.SourceReader.Run;
 import io.shredlog.imports.CheckProgress.Holes;
+import io.shredlog.imports.SourceReader.Run;
+import java.util.List;
+import java.util.Set;
+
 /**
  * Puts a partition in doubt on every node before its copier loads past a hole, so that no consumer
  * gets past a tombstone that was missed. One thread uses it.
@@ -28,21 +29,33 @@ record HoleMarker(Source source, Shares shares, Metadata metadata, HoleFinder fi
     if (!Releases.allows(image, Release.V0_4)) {
       return;
     }
-    List<Run> unmarked = runs.stream().filter(run -> run.gaps() > 0 && !isMarked(image, run)).toList();
-    Set<Run> holed = finder.among(unmarked, from::leaderOf, (run, failure) -> setbacks.add(rowOf(run), failure));
+    List<Run> unmarked =
+        runs.stream().filter(run -> run.gaps() > 0 && !isMarked(image, run)).toList();
+    Set<Run> holed =
+        finder.among(unmarked, from::leaderOf, (run, failure) -> setbacks.add(rowOf(run), failure));
     if (holed.isEmpty()) {
       return;
     }
     // More are likely up to the source's end, and one mark covers them all.
     var ends = from.endsOf(holed.stream().map(Run::place).distinct().toList());
-    List<Mark> marks = holed.stream()
-        .map(run -> new Mark(rowOf(run), run.partition(), new Holes(Math.max(run.to(), ends.getOrDefault(run.place(), 0L)), 0)))
-        .toList();
-    source.await(metadata.update(tx -> marks.forEach(mark -> mark.store(tx))).thenCompose(_ -> metadata.awaitEnforced()));
+    List<Mark> marks =
+        holed.stream()
+            .map(
+                run ->
+                    new Mark(
+                        rowOf(run),
+                        run.partition(),
+                        new Holes(Math.max(run.to(), ends.getOrDefault(run.place(), 0L)), 0)))
+            .toList();
+    source.await(
+        metadata
+            .update(tx -> marks.forEach(mark -> mark.store(tx)))
+            .thenCompose(_ -> metadata.awaitEnforced()));
   }
 
   private boolean isMarked(Image image, Run run) {
-    return run.to() <= CheckProgress.of(image, rowOf(run), run.partition()).holesOf(rowOf(run)).end();
+    return run.to()
+        <= CheckProgress.of(image, rowOf(run), run.partition()).holesOf(rowOf(run)).end();
   }
 
   private Import rowOf(Run run) {

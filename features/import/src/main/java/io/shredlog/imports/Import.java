@@ -20,9 +20,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A stream that follows a topic of another Kafka cluster.
  *
- * <p>The row is committed with its stream, so no node knows the stream without knowing that
- * it takes no appends. It goes, credentials and all, with the stream, or once the stream is
- * promoted and its source is written off.
+ * <p>The row is committed with its stream, so no node knows the stream without knowing that it
+ * takes no appends. It goes, credentials and all, with the stream, or once the stream is promoted
+ * and its source is written off.
  *
  * @param streamId null if a release before 0.5.0 wrote the row ahead of its stream
  * @param topicId empty if it was restored from a backup that lacked it, until it is resumed

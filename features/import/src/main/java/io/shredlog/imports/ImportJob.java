@@ -81,9 +81,11 @@ public record ImportJob(
       return turn == Turn.TAKEN && (topicId == null || topicId.equals(id.toString()));
     }
 
-    Topic begunAs(Import row) { return new Topic(name, turn, policy, row.topicId(), row.streamId()); }
+    Topic begunAs(Import row) {
+      return new Topic(name, turn, policy, row.topicId(), row.streamId());
+    }
 
-Topic with(String newPolicy) {
+    Topic with(String newPolicy) {
       return new Topic(name, turn, newPolicy, topicId, streamId);
     }
 
@@ -169,7 +171,9 @@ Topic with(String newPolicy) {
 
   /** Whether a topic of the source is to get a stream, and has none yet. */
   boolean awaits(Rows rows, String name, Uuid id) {
-    return wants(rows, name, id) && (topic(rows, name).turn != Turn.TAKEN || rows.get(StreamInfo.TABLE, name) == null); }
+    return wants(rows, name, id)
+        && (topic(rows, name).turn != Turn.TAKEN || rows.get(StreamInfo.TABLE, name) == null);
+  }
 
   /** The same, whatever stream has its name. */
   boolean wants(Rows rows, String name, Uuid id) {
@@ -210,7 +214,9 @@ Topic with(String newPolicy) {
   /** Release 0.4.0 kept no ids, and knew a job's imports by their address. */
   private boolean owns(Rows rows, Import row) {
     Topic known = topic(rows, row.stream());
-    return known.topicId == null ? (known.turn == Turn.TAKEN && row.source().servers().equals(servers)) : (known.streamId != null && known.streamId.equals(row.streamId()));
+    return known.topicId == null
+        ? (known.turn == Turn.TAKEN && row.source().servers().equals(servers))
+        : (known.streamId != null && known.streamId.equals(row.streamId()));
   }
 
   /**

@@ -103,7 +103,8 @@ public final class ImportRoutes {
       long offsetsUnchecked,
       String copyId,
       List<String> notCarried,
-      List<String> groupsAtSource, @Nullable String reasonToKeepTopic) {
+      List<String> groupsAtSource,
+      @Nullable String reasonToKeepTopic) {
     /** A node of 0.3.0 names no groups. */
     public Status {
       groupsAtSource = Objects.requireNonNullElse(groupsAtSource, List.of());

@@ -38,7 +38,7 @@ final class JobStarter {
   private final SortedMap<String, TopicDescription> topics;
   private final String sourceId;
   private final Clones clones;
- private final SourceJobs jobs;
+  private final SourceJobs jobs;
   private final Order given;
   private final Orders orders;
 
@@ -62,8 +62,19 @@ final class JobStarter {
       throw changed();
     }
     var present = source.catalog().topics();
-    clones = Clones.of(credentials, source, Import.started(image).stream().filter(row -> row.topicId().equals(String.valueOf(present.get(row.topic())))).toList());
-    jobs = SourceJobs.find(image, namesakes.stream().filter(job -> job.imports(image).noneMatch(clones::include)).toList(),
+    clones =
+        Clones.of(
+            credentials,
+            source,
+            Import.started(image).stream()
+                .filter(row -> row.topicId().equals(String.valueOf(present.get(row.topic()))))
+                .toList());
+    jobs =
+        SourceJobs.find(
+            image,
+            namesakes.stream()
+                .filter(job -> job.imports(image).noneMatch(clones::include))
+                .toList(),
             source,
             job ->
                 job.servers().equals(start.from())
@@ -131,7 +142,7 @@ final class JobStarter {
     if (begun != null) {
       admission.requireResumable(begun, topic, given, policies().get(name));
       clones.requireNone(begun);
- resumed.add(name);
+      resumed.add(name);
       return Optional.empty();
     }
     List<Topic> known = jobs.all().map(job -> job.topic(image, name)).toList();
@@ -192,9 +203,13 @@ final class JobStarter {
               jobs.others().forEach(other -> takeOver(tx, other, job));
               due.forEach(topic -> job.put(tx, topic));
               addresses.forEach((row, address) -> move(tx, job, row, address));
- if (before != null && moved.stream().anyMatch(row -> row.link().equals(before.link()))) { Sighting.moveAll(tx, sourceId, before.servers(), job.servers()); }
+              if (before != null
+                  && moved.stream().anyMatch(row -> row.link().equals(before.link()))) {
+                Sighting.moveAll(tx, sourceId, before.servers(), job.servers());
+              }
             })
-        .thenCompose(_ -> node.metadata().awaitSpread()).thenCompose(_ -> node.metadata().awaitSavedByKeepers())
+        .thenCompose(_ -> node.metadata().awaitSpread())
+        .thenCompose(_ -> node.metadata().awaitSavedByKeepers())
         .join();
   }
 

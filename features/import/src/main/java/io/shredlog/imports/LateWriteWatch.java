@@ -3,13 +3,7 @@ package io.shredlog.imports;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.stream.IntStream;
-import org.apache.kafka.clients.admin.OffsetSpec;
-import org.apache.kafka.clients.admin.TopicDescription;
 
 /** After promotion, raises an alarm if anyone is still writing to the source. */
 record LateWriteWatch(Source source, LedPartitions led, Alarms alarms) implements ImportTask {

@@ -1,21 +1,24 @@
 package io.shredlog.imports;
 
-import java.util.Map;
+import io.shredlog.cluster.Rows;
+import io.shredlog.env.Refusal;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.IntStream;
-import io.shredlog.cluster.Rows;
-import io.shredlog.env.Refusal;
-import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.admin.OffsetSpec;
+import org.apache.kafka.clients.admin.TopicDescription;
+
 /** What deleting promoted imports' topics would lose. Its calls block. */
 record Leftovers(Source source, Function<String, TopicDescription> topics) {
   /** By how many offsets each topic has grown since its promotion. */
   Map<Import, Long> growth(List<Import> promoted, Setbacks setbacks) {
     Map<String, Integer> partitions = new HashMap<>();
-    setbacks.attemptEach(promoted, row -> partitions.put(row.topic(), topics.apply(row.topic()).partitions().size()));
+    setbacks.attemptEach(
+        promoted,
+        row -> partitions.put(row.topic(), topics.apply(row.topic()).partitions().size()));
     var ends = source.offsets(partitions, OffsetSpec.latest());
     Map<Import, Long> growth = new HashMap<>();
     setbacks.attemptEach(promoted, row -> growth.put(row, growthOf(row, ends.apply(row.topic()))));
@@ -26,7 +29,8 @@ record Leftovers(Source source, Function<String, TopicDescription> topics) {
     // A producer makes a deleted topic again, and then none of its events are here.
     List<Long> copied = isRemade(row) ? List.of() : Objects.requireNonNull(row.finalOffsets());
     return IntStream.range(0, ends.size())
-            .mapToLong(n -> Math.max(0, ends.get(n) - (n < copied.size() ? copied.get(n) : 0))).sum();
+        .mapToLong(n -> Math.max(0, ends.get(n) - (n < copied.size() ? copied.get(n) : 0)))
+        .sum();
   }
 
   private boolean isRemade(Import row) {
@@ -36,25 +40,37 @@ record Leftovers(Source source, Function<String, TopicDescription> topics) {
   /** For each whose topic should not be deleted yet, why. */
   Map<Import, String> reasonsToKeep(Rows rows, List<Import> promoted) {
     Map<List<String>, String> followers = new HashMap<>();
-    Import.started(rows).stream().filter(row -> row.finalOffsets() == null)
+    Import.started(rows).stream()
+        .filter(row -> row.finalOffsets() == null)
         .forEach(row -> followers.put(List.of(row.topic(), row.topicId()), row.stream()));
     Map<Import, String> reasons = new HashMap<>();
-    var unanswered = new Setbacks((row, cause) -> {
-      Refusal refusal = source.explain(row.topic(), cause);
-      if (refusal.kind() != Refusal.Kind.NOT_FOUND) {
-        reasons.put(row, refusal.getMessage());
-      }
-    });
-    growth(promoted, unanswered).forEach((row, offsets) -> {
-      String follower = followers.get(List.of(row.topic(), row.topicId()));
-      if (isRemade(row)) {
-        reasons.put(row, "The topic was deleted and made again, and nothing of the new one is here. Import that into a new stream before you delete it.");
-      } else if (follower != null) {
-        reasons.put(row, "Stream '%s' still follows the topic. Promote or delete that before you delete the topic.".formatted(follower));
-      } else if (offsets > 0) {
-        reasons.put(row, "The topic has events that are not here. Send them here before you delete it.");
-      }
-    });
+    var unanswered =
+        new Setbacks(
+            (row, cause) -> {
+              Refusal refusal = source.explain(row.topic(), cause);
+              if (refusal.kind() != Refusal.Kind.NOT_FOUND) {
+                reasons.put(row, refusal.getMessage());
+              }
+            });
+    growth(promoted, unanswered)
+        .forEach(
+            (row, offsets) -> {
+              String follower = followers.get(List.of(row.topic(), row.topicId()));
+              if (isRemade(row)) {
+                reasons.put(
+                    row,
+                    "The topic was deleted and made again, and nothing of the new one is here. Import that into a new stream before you delete it.");
+              } else if (follower != null) {
+                reasons.put(
+                    row,
+                    "Stream '%s' still follows the topic. Promote or delete that before you delete the topic."
+                        .formatted(follower));
+              } else if (offsets > 0) {
+                reasons.put(
+                    row,
+                    "The topic has events that are not here. Send them here before you delete it.");
+              }
+            });
     return reasons;
   }
 }

@@ -9,10 +9,11 @@ import java.security.SecureRandom;
 import java.util.function.Consumer;
 
 /**
- * Finds whether a log here has a row that its source has deleted unseen, and that no later record of
- * its key replaces, here or past our end. Compaction removes a row only for a later record, so one that
- * the source has lost had a tombstone. Each replica cleans by itself, so the one that is read may also
- * still have a tombstone that we lack. It is given both logs in order. One thread uses it.
+ * Finds whether a log here has a row that its source has deleted unseen, and that no later record
+ * of its key replaces, here or past our end. Compaction removes a row only for a later record, so
+ * one that the source has lost had a tombstone. Each replica cleans by itself, so the one that is
+ * read may also still have a tombstone that we lack. It is given both logs in order. One thread
+ * uses it.
  */
 final class OrphanRows {
   private static final long FIRST_BYTES = 256 << 10;
@@ -20,8 +21,8 @@ final class OrphanRows {
   private static final long ORPHAN = 1;
   private static final long REPLACED = 0;
 
-/** An offset is too long for one entry, so it takes the two after its key's. */
- private static final long HALF = 1L << 31;
+  /** An offset is too long for one entry, so it takes the two after its key's. */
+  private static final long HALF = 1L << 31;
 
   private final byte[] secret;
   private final SipHash hash = new SipHash();
@@ -34,7 +35,7 @@ final class OrphanRows {
   private int end;
   private long orphans;
   private boolean overflowed;
- private boolean metMissedTombstone;
+  private boolean metMissedTombstone;
 
   /** The offset that our next event has, unless there is a gap. */
   private long expected;
@@ -112,14 +113,20 @@ final class OrphanRows {
         shared = theirs.offset(next) == offset;
         takeTheirs(!shared);
       }
-      note(ours, event, offset < holesEnd && isRow(ours, event) && (!shared || isDeletedLater(ours, event)));
+      note(
+          ours,
+          event,
+          offset < holesEnd && isRow(ours, event) && (!shared || isDeletedLater(ours, event)));
     }
     reach(endOffset);
   }
 
   /** Takes what is left of the source's run. */
   void finishRun() {
-    while (next < end) { takeTheirs(theirs.offset(next) < expected); } }
+    while (next < end) {
+      takeTheirs(theirs.offset(next) < expected);
+    }
+  }
 
   /** One that we have missed replaces nothing here. */
   private void takeTheirs(boolean missed) {
@@ -129,7 +136,9 @@ final class OrphanRows {
     } else if (theirs.valueLength(event) < 0 && hashKey(theirs, event)) {
       metMissedTombstone = true;
       long offset = Math.max(theirs.offset(event), missedTombstone());
-      overflowed |= !keys.put(hash.hi + 1, hash.lo, offset / HALF) || !keys.put(hash.hi + 2, hash.lo, offset % HALF);
+      overflowed |=
+          !keys.put(hash.hi + 1, hash.lo, offset / HALF)
+              || !keys.put(hash.hi + 2, hash.lo, offset % HALF);
     }
   }
 
@@ -143,10 +152,12 @@ final class OrphanRows {
   }
 
   /** Says whether there is a key, and it is of this slice. */
-private boolean hashKey(EventBatch events, int event) {
-    if (events.keyLength(event) < 0) { return false; }
+  private boolean hashKey(EventBatch events, int event) {
+    if (events.keyLength(event) < 0) {
+      return false;
+    }
     hash.hash(secret, events.bytes(), events.keyStart(event), events.keyLength(event));
- return Math.unsignedMultiplyHigh(hash.hi, slices) == slice;
+    return Math.unsignedMultiplyHigh(hash.hi, slices) == slice;
   }
 
   private void reach(long offset) {
@@ -162,7 +173,10 @@ private boolean hashKey(EventBatch events, int event) {
   }
 
   private void note(EventBatch events, int event, boolean isOrphan) {
-    if ((orphans > 0 || isOrphan) && !overflowed && hashKey(events, event) && isOrphan != (keys.get(hash.hi, hash.lo) == ORPHAN)) {
+    if ((orphans > 0 || isOrphan)
+        && !overflowed
+        && hashKey(events, event)
+        && isOrphan != (keys.get(hash.hi, hash.lo) == ORPHAN)) {
       overflowed = !keys.put(hash.hi, hash.lo, isOrphan ? ORPHAN : REPLACED);
       orphans += isOrphan ? 1 : -1;
     }

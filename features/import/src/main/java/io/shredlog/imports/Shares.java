@@ -44,7 +44,8 @@ final class Shares {
             if (checked.through()
                 > Math.max(partition.state().appendedEnd(), row.startOffsets().get(index))) {
               source.await(partition.replica().confirmLeadership());
-              source.await(metadata.update(tx -> checked.forget(tx, row, partition.state().appendedEnd())));
+              source.await(
+                  metadata.update(tx -> checked.forget(tx, row, partition.state().appendedEnd())));
             }
           });
     }

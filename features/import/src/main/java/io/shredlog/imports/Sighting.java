@@ -1,13 +1,13 @@
 package io.shredlog.imports;
 
-import java.util.List;
-import java.util.Set;
-import java.util.stream.Collectors;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Where an import's topic was seen. Only that cluster, at that address, can say that it is gone:
@@ -34,17 +34,29 @@ public record Sighting(
 
   /** The topics that were imported from a source into streams that have gone. */
   static List<Sighting> ofDeletedStreams(Rows rows, String clusterId, String servers) {
-    Set<String> live = Import.started(rows).stream().map(Import::copyId).collect(Collectors.toSet());
-    return rows.all(TABLE).stream().filter(seen -> seen.clusterId.equals(clusterId) && seen.servers.equals(servers) && !live.contains(seen.copyId)).toList();
+    Set<String> live =
+        Import.started(rows).stream().map(Import::copyId).collect(Collectors.toSet());
+    return rows.all(TABLE).stream()
+        .filter(
+            seen ->
+                seen.clusterId.equals(clusterId)
+                    && seen.servers.equals(servers)
+                    && !live.contains(seen.copyId))
+        .toList();
   }
 
-/** For a source that has a new address. Those of its deleted streams go with it. */
+  /** For a source that has a new address. Those of its deleted streams go with it. */
   static void moveAll(MetadataEdit tx, String clusterId, String from, String to) {
     ofDeletedStreams(tx.unchecked(), clusterId, from)
-        .forEach(seen -> tx.put(TABLE, seen.copyId, new Sighting(seen.copyId, clusterId, to, seen.topic, seen.topicId)));
+        .forEach(
+            seen ->
+                tx.put(
+                    TABLE,
+                    seen.copyId,
+                    new Sighting(seen.copyId, clusterId, to, seen.topic, seen.topicId)));
   }
 
-/** Forgets those whose copies hold nothing up any more. */
+  /** Forgets those whose copies hold nothing up any more. */
   static void forgetNeedless(MetadataEdit tx) {
     tx.unchecked().all(TABLE).stream()
         .filter(seen -> !PlaintextCopy.isOutstanding(tx.unchecked(), seen.copyId))

@@ -133,9 +133,11 @@ final class Source implements AutoCloseable {
     return new SourceCatalog(this, admin);
   }
 
-  SourcePulse pulse(Map<String, Integer> partitionsByTopic) { return SourcePulse.of(this, admin, partitionsByTopic); }
+  SourcePulse pulse(Map<String, Integer> partitionsByTopic) {
+    return SourcePulse.of(this, admin, partitionsByTopic);
+  }
 
-SourceGroups groups() {
+  SourceGroups groups() {
     return new SourceGroups(this, admin);
   }
 

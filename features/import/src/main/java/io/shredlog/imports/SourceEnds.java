@@ -1,13 +1,13 @@
 package io.shredlog.imports;
 
-import io.shredlog.cluster.Releases;
-import io.shredlog.env.Release;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.kafka.events.FetchApi;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.Partitions;
@@ -63,15 +63,20 @@ final class SourceEnds implements FetchApi.Sources {
   public long servedBelow(PartitionId partition) {
     Image image = metadata.image();
     Import row = Import.of(image, partition.stream());
-    if (row == null || row.finalOffsets() != null || partition.index() >= row.startOffsets().size()) {
+    if (row == null
+        || row.finalOffsets() != null
+        || partition.index() >= row.startOffsets().size()) {
       return Long.MAX_VALUE;
     }
     var holes = CheckProgress.of(image, row, partition.index()).holesOf(row);
     // No table is compared before the switch to 0.4.0.
-    return holes.areInDoubt() && Releases.allows(image, Release.V0_4) ? holes.harmlessTo() : Long.MAX_VALUE;
+    return holes.areInDoubt() && Releases.allows(image, Release.V0_4)
+        ? holes.harmlessTo()
+        : Long.MAX_VALUE;
   }
 
-@Override public CompletableFuture<Long> endOf(
+  @Override
+  public CompletableFuture<Long> endOf(
       String clientId, PartitionId partition, boolean pastOpen, boolean awaitsCopy) {
     Import row = Import.of(metadata.image(), partition.stream());
     // A copy that has stopped for good will never get further. If this cluster is its own source,

@@ -190,9 +190,12 @@ final class SourceReader implements AutoCloseable {
 
   /** Where a partition's committed events end now. The source compacts nothing past that. */
   long endOf(TopicPartition partition) {
-    return Objects.requireNonNull(endsOf(List.of(partition)).get(partition)); }
+    return Objects.requireNonNull(endsOf(List.of(partition)).get(partition));
+  }
 
- Map<TopicPartition, Long> endsOf(List<TopicPartition> partitions) { return consumer.endOffsets(partitions); }
+  Map<TopicPartition, Long> endsOf(List<TopicPartition> partitions) {
+    return consumer.endOffsets(partitions);
+  }
 
   /** The size of what the last poll gave. */
   int gatheredBytes() {

@@ -1,6 +1,5 @@
 package io.shredlog.imports;
 
-import java.util.List;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
@@ -15,6 +14,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.imports.ImportRoutes.Start;
 import io.shredlog.partitions.SourceStarts;
 import io.shredlog.sealing.Policy;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -53,8 +53,10 @@ final class Starter {
             start.from(), start.topic(), begun == null ? null : begun.source().credentials());
     try (var client = new Source(start.from(), settings)) {
       SourceTopic source = client.topic(start.topic());
-      if (begun != null) { Clones.of(credentials, client, List.of(begun)).requireNone(begun); }
- Import.Address address = credentials.seal(unsealed, settings);
+      if (begun != null) {
+        Clones.of(credentials, client, List.of(begun)).requireNone(begun);
+      }
+      Import.Address address = credentials.seal(unsealed, settings);
       Import row = begun == null ? create(start, address, source) : begun;
       try {
         row.requireOf(source.describe());
@@ -74,7 +76,6 @@ final class Starter {
     }
   }
 
-  
   private Import create(Start start, Import.Address address, SourceTopic source) {
     TopicDescription topic = source.describe();
     int partitions = topic.partitions().size();
@@ -93,8 +94,11 @@ final class Starter {
         Import.claim(
             start.name(), node.time().bestGuess(), address, topic, source.starts(partitions));
     String sourceId = source.source().catalog().clusterId();
-    node.streams().createWith(stream, tx -> follow(tx, claim, address, claim.topicId(), sourceId)).join();
-    return claim; }
+    node.streams()
+        .createWith(stream, tx -> follow(tx, claim, address, claim.topicId(), sourceId))
+        .join();
+    return claim;
+  }
 
   private static void resume(
       MetadataEdit tx, Start start, Import.Address address, String topicId, String sourceId) {

@@ -53,8 +53,8 @@ record Statuses(NodeContext node) {
     var ends = source.offsets(Import.topicsOf(asked), OffsetSpec.latest());
     var settings = source.settingsOf(Import.topicsOf(asked).keySet());
     List<Import> promoted = rows.stream().filter(row -> row.finalOffsets() != null).toList();
- var leftovers = new Leftovers(source, source.describe(Import.topicsOf(promoted).keySet()));
-// Those are on their way, so a source that is out of reach costs one wait.
+    var leftovers = new Leftovers(source, source.describe(Import.topicsOf(promoted).keySet()));
+    // Those are on their way, so a source that is out of reach costs one wait.
     var groups = groupsAt(source);
     Map<String, AtSource> found = new HashMap<>();
     new Setbacks(
@@ -169,6 +169,8 @@ record Statuses(NodeContext node) {
         events,
         skipped,
         row.copyId(),
-        atSource.notCarried, groupsAtSource, row.finalOffsets() == null ? null : atSource.problem);
+        atSource.notCarried,
+        groupsAtSource,
+        row.finalOffsets() == null ? null : atSource.problem);
   }
 }

@@ -77,8 +77,10 @@ final class TableChecker implements ImportTask {
           doubt.row,
           () -> {
             CheckProgress checked = progressOf(doubt);
- long holesEnd = checked.holesOf(doubt.row).end();
- if (checked.through() >= Math.max(holesEnd, awaitedEnds.computeIfAbsent(doubt, this::endOf))) { settle(doubt, holesEnd);
+            long holesEnd = checked.holesOf(doubt.row).end();
+            if (checked.through()
+                >= Math.max(holesEnd, awaitedEnds.computeIfAbsent(doubt, this::endOf))) {
+              settle(doubt, holesEnd);
             }
           });
     }
@@ -98,7 +100,7 @@ final class TableChecker implements ImportTask {
   private void settle(Doubt doubt, long holesEnd) {
     Import row = doubt.row;
     long beganNanos = System.nanoTime();
-    
+
     if (hasOrphans(doubt, holesEnd, false)) {
       throw new ImportStopped(
           "The source removed a tombstone of partition %d before it was copied. A deleted row could come back. Import into a new stream, with the topic's delete.retention.ms above the time that the copy takes."

@@ -5,7 +5,6 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -176,7 +175,15 @@ final class TopicTaker {
       }
     }
     String sourceId = source.catalog().clusterId();
-    Futures.all(claims.stream().map(claim -> create(Objects.requireNonNull(streams.get(claim.stream())), tx -> begin(tx, job, claim, sourceId))).toList()).join();
+    Futures.all(
+            claims.stream()
+                .map(
+                    claim ->
+                        create(
+                            Objects.requireNonNull(streams.get(claim.stream())),
+                            tx -> begin(tx, job, claim, sourceId)))
+                .toList())
+        .join();
     source.await(metadata.awaitSavedByKeepers());
     change(job, tx -> admitted.keySet().forEach(name -> follow(tx, job, name, sourceId)));
   }
@@ -191,7 +198,8 @@ final class TopicTaker {
   }
 
   private CompletableFuture<Void> create(NewStream stream, Consumer<MetadataEdit> alongside) {
-    return node.streams().createWith(stream, alongside)
+    return node.streams()
+        .createWith(stream, alongside)
         .thenAccept(_ -> {})
         .exceptionallyCompose(
             error -> {
@@ -227,9 +235,12 @@ final class TopicTaker {
   }
 
   private static void requireUnchanged(MetadataEdit tx, ImportJob job) {
- if (!job.equals(tx.get(ImportJob.TABLE, job.clusterId()))) { throw Refusal.unavailable("The job has just changed."); } }
+    if (!job.equals(tx.get(ImportJob.TABLE, job.clusterId()))) {
+      throw Refusal.unavailable("The job has just changed.");
+    }
+  }
 
-/** What passes by itself has other alarms, if it lasts. */
+  /** What passes by itself has other alarms, if it lasts. */
   private void raise(String topic, Refusal cause) {
     if (!cause.retriable()) {
       raise(topic, "Topic '%s' gets no stream. %s".formatted(topic, cause.getMessage()));

@@ -29,8 +29,8 @@ class OrphanRowsTest {
     final List<Change> theirs = new ArrayList<>();
     final List<Change> ours = new ArrayList<>();
 
-/** Another replica of the source, whose cleaner is behind. */
- final List<Change> lazier = new ArrayList<>();
+    /** Another replica of the source, whose cleaner is behind. */
+    final List<Change> lazier = new ArrayList<>();
 
     Logs(Random random) {
       for (int offset = 0; offset < END; offset++) {
@@ -49,9 +49,11 @@ class OrphanRowsTest {
       }
     }
 
-    void readInto(OrphanRows rows) { readInto(rows, theirs); }
+    void readInto(OrphanRows rows) {
+      readInto(rows, theirs);
+    }
 
- void readInto(OrphanRows rows, List<Change> replica) {
+    void readInto(OrphanRows rows, List<Change> replica) {
       for (int from = 0; from < END; from += RUN) {
         EventBatch run = runOf(replica, from);
         rows.sourceHas(new SourceReader.Run("t", 0, from, from + RUN, run, 0, run.count(), null));
@@ -72,8 +74,10 @@ class OrphanRowsTest {
       assertThat(OrphanRows.exist(memoryBytes, END, logs::readInto))
           .as("seed " + seed)
           .isEqualTo(differ);
-      assertThat(OrphanRows.exist(memoryBytes, END, rows -> logs.readInto(rows, logs.lazier))).as("seed %d, after a change of the source's leader", seed).isEqualTo(differ);
- differing += differ ? 1 : 0;
+      assertThat(OrphanRows.exist(memoryBytes, END, rows -> logs.readInto(rows, logs.lazier)))
+          .as("seed %d, after a change of the source's leader", seed)
+          .isEqualTo(differ);
+      differing += differ ? 1 : 0;
     }
     assertThat(differing).isBetween(50, 450);
   }

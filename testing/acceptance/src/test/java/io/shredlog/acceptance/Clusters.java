@@ -1,9 +1,9 @@
 package io.shredlog.acceptance;
 
-import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
+import io.shredlog.benchmark.operator.Shredlog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,5 +49,4 @@ public final class Clusters {
     Path file = Folders.write(cluster.scratch().resolve("node-" + node + ".yaml"), profile);
     return new Shredlog(Clusters.LAUNCHER, file);
   }
-
 }

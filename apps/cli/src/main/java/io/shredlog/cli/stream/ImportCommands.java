@@ -158,7 +158,8 @@ public final class ImportCommands {
       Objects.requireNonNullElse(imports.notes(), List.<String>of()).forEach(this::say);
       say("The cluster has the job, and goes on if you interrupt this.");
       imports = awaitStreams(match, imports);
-      carry(unmade, imports); return imports;
+      carry(unmade, imports);
+      return imports;
     }
 
     private Imports awaitStreams(List<String> match, Imports begun) {
@@ -195,7 +196,11 @@ public final class ImportCommands {
      */
     private void carry(List<UserRoutes.Change> grants, Imports imports) {
       var streams = Set.copyOf(imports.imports().stream().map(Status::name).toList());
-      List<UserRoutes.Change> ready = grants.stream().filter(grant -> readerOf(grant).allMatch(reader -> streams.contains(reader.stream()))).toList();
+      List<UserRoutes.Change> ready =
+          grants.stream()
+              .filter(
+                  grant -> readerOf(grant).allMatch(reader -> streams.contains(reader.stream())))
+              .toList();
       declare(new LinkedHashSet<>(ready.stream().flatMap(Start::readerOf).toList()));
       for (UserRoutes.Change change : ready) {
         progress("Granting " + change.user() + " its rights.");
@@ -227,8 +232,6 @@ public final class ImportCommands {
           .map(ConsumerRoutes.Declarations::new)
           .forEach(some -> client().callPatiently(ConsumerRoutes.APPLY, some));
     }
-
-    
 
     private void requireNoAlarmAbout(List<String> topics) {
       for (Alarm alarm : client().callPatiently(StatusRoutes.ALARMS, Nothing.NOTHING)) {

@@ -30,7 +30,8 @@ final class ImportText {
     var notes = new Objections();
     for (Status status : all.imports()) {
       Stream.of(
-              Stream.ofNullable(status.problem()).toList(), Stream.ofNullable(status.reasonToKeepTopic()).toList(),
+              Stream.ofNullable(status.problem()).toList(),
+              Stream.ofNullable(status.reasonToKeepTopic()).toList(),
               status.notCarried(),
               groupsAtSource(status))
           .flatMap(List::stream)
@@ -51,7 +52,9 @@ final class ImportText {
   private static String deletions(List<Status> imports) {
     Map<String, List<String>> bySource = new TreeMap<>();
     imports.stream()
-        .filter(status -> status.state() == ImportRoutes.State.PROMOTED && status.reasonToKeepTopic() == null)
+        .filter(
+            status ->
+                status.state() == ImportRoutes.State.PROMOTED && status.reasonToKeepTopic() == null)
         .forEach(
             status ->
                 bySource
@@ -124,7 +127,11 @@ final class ImportText {
             List.of("ENTITY TYPE", "EQUAL TO THE SOURCE"),
             status.eventsChecked().entrySet(),
             type -> List.of(type.getKey(), type.getValue()));
-    return Stream.of(List.of(summary, types), status.notCarried(), groupsAtSource(status), Stream.ofNullable(status.reasonToKeepTopic()).toList())
+    return Stream.of(
+                List.of(summary, types),
+                status.notCarried(),
+                groupsAtSource(status),
+                Stream.ofNullable(status.reasonToKeepTopic()).toList())
             .flatMap(List::stream)
             .collect(Collectors.joining("\n"))
         + (status.problem() == null ? "" : "\n" + status.problem());

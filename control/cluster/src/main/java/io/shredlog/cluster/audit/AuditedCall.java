@@ -1,6 +1,5 @@
 package io.shredlog.cluster.audit;
 
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.Grant;
@@ -26,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -97,7 +97,7 @@ public final class AuditedCall {
   /** In any other, it takes a URL to tell a login from a name. */
   private static final Pattern URL_LOGIN = Pattern.compile("(?<=://)[^\\s/:@\"]*+:[^\\s/\"]*@");
 
-/** The documents that are recorded by their hashes. */
+  /** The documents that are recorded by their hashes. */
   private static final Set<String> HASHED = Set.of("ca", "crl", "policies", "policy", "schema");
 
   /** The rest of a longer value follows in events of its own. */
@@ -152,7 +152,8 @@ public final class AuditedCall {
   }
 
   private void show(String name, String given) {
- String text = (ADDRESSES.contains(name) ? ADDRESS_LOGIN : URL_LOGIN).matcher(given).replaceAll("***@");
+    String text =
+        (ADDRESSES.contains(name) ? ADDRESS_LOGIN : URL_LOGIN).matcher(given).replaceAll("***@");
     int end = endOfPart(text, 0);
     details.put(name, text.substring(0, end));
     while (end < text.length()) {

@@ -113,18 +113,22 @@ public final class StreamCatalog implements Streams {
 
   @Override
   public CompletableFuture<StreamInfo> create(NewStream wanted) {
-    return createWith(wanted, _ -> {}); }
+    return createWith(wanted, _ -> {});
+  }
 
   @Override
-  public CompletableFuture<StreamInfo> createWith(NewStream wanted, Consumer<MetadataEdit> alongside) {
-    return create(wanted, env.entropy().hex(16), tx -> requireNoDrill(tx, wanted), alongside); }
+  public CompletableFuture<StreamInfo> createWith(
+      NewStream wanted, Consumer<MetadataEdit> alongside) {
+    return create(wanted, env.entropy().hex(16), tx -> requireNoDrill(tx, wanted), alongside);
+  }
 
   @Override
   public CompletableFuture<StreamInfo> create(NewStream wanted, String id) {
     return create(wanted, id, _ -> {}, _ -> {});
   }
 
-  private CompletableFuture<StreamInfo> create(NewStream wanted, String id, Consumer<Rows> guard, Consumer<MetadataEdit> alongside) {
+  private CompletableFuture<StreamInfo> create(
+      NewStream wanted, String id, Consumer<Rows> guard, Consumer<MetadataEdit> alongside) {
     return health
         .overview()
         .thenCompose(
@@ -133,9 +137,11 @@ public final class StreamCatalog implements Streams {
                     tx -> {
                       guard.accept(tx);
                       boolean isNew = tx.get(StreamInfo.TABLE, wanted.name()) == null;
- StreamInfo stream = add(tx, wanted, id, overview.nodes());
- if (isNew) { alongside.accept(tx); }
- return stream;
+                      StreamInfo stream = add(tx, wanted, id, overview.nodes());
+                      if (isNew) {
+                        alongside.accept(tx);
+                      }
+                      return stream;
                     }))
         .thenCompose(this::awaitUsable);
   }

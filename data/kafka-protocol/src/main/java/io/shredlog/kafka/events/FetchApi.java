@@ -1,6 +1,5 @@
 package io.shredlog.kafka.events;
 
-import io.shredlog.env.Loop;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shredlog.cluster.Grant;
@@ -8,6 +7,7 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Loop;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
 import io.shredlog.kafka.wire.Api;
@@ -79,15 +79,15 @@ public final class FetchApi {
         String clientId, PartitionId partition, boolean pastOpen, boolean awaitsCopy);
 
     /** Consumers must wait at this offset, since a deletion may be missing after it. */
- long servedBelow(PartitionId partition);
+    long servedBelow(PartitionId partition);
 
-/** Whether the stream is an import that has not been promoted. */
+    /** Whether the stream is an import that has not been promoted. */
     boolean feed(String stream);
   }
 
   private final Partitions partitions;
   private final Sources sources;
- private final Loop loop;
+  private final Loop loop;
   private final Metadata metadata;
   private final Guard guard;
   private final ReplyMemory replies;
@@ -96,8 +96,13 @@ public final class FetchApi {
   private final Map<PartitionId, Long> toldEnds = new ConcurrentHashMap<>();
 
   public FetchApi(
-      Partitions partitions, Metadata metadata, Guard guard, ReplyMemory replies, Sources sources, Loop loop) {
- this.loop = loop;
+      Partitions partitions,
+      Metadata metadata,
+      Guard guard,
+      ReplyMemory replies,
+      Sources sources,
+      Loop loop) {
+    this.loop = loop;
     this.sources = sources;
     this.partitions = partitions;
     this.metadata = metadata;
@@ -158,7 +163,8 @@ public final class FetchApi {
             maxBytes,
             Duration.ofMillis(Math.clamp(data.maxWaitMs(), 0, MAX_WAIT_MILLIS)),
             request.sender().gone());
-    return new Withholding(partitions, sources, loop).fetch(fetch)
+    return new Withholding(partitions, sources, loop)
+        .fetch(fetch)
         .thenApply(
             answer ->
                 new Reply.Perishable(

@@ -1,52 +1,16 @@
 package io.shredlog.kafka.events;
 
-import io.shredlog.env.Loop;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import io.shredlog.cluster.Grant;
-import io.shredlog.cluster.Image;
-import io.shredlog.cluster.Metadata;
-import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
-import io.shredlog.kafka.Guard;
-import io.shredlog.kafka.Topics;
-import io.shredlog.kafka.wire.Api;
-import io.shredlog.kafka.wire.Batches;
-import io.shredlog.kafka.wire.Reply;
-import io.shredlog.kafka.wire.ReplyMemory;
-import io.shredlog.kafka.wire.Request;
+import io.shredlog.env.Loop;
 import io.shredlog.partitions.Fetch;
-import io.shredlog.partitions.FetchCodec;
 import io.shredlog.partitions.Outcome;
-import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.Partitions;
-import io.shredlog.partitions.Partitions.FoundOffset;
-import io.shredlog.records.AppendTime;
 import io.shredlog.records.BatchHeader;
-import io.shredlog.records.FilteredBatches;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
-import org.apache.kafka.common.IsolationLevel;
-import org.apache.kafka.common.message.FetchRequestData;
-import org.apache.kafka.common.message.FetchResponseData;
-import org.apache.kafka.common.message.FetchResponseData.FetchableTopicResponse;
-import org.apache.kafka.common.message.FetchResponseData.PartitionData;
-import org.apache.kafka.common.message.ListOffsetsRequestData.ListOffsetsPartition;
-import org.apache.kafka.common.message.ListOffsetsResponseData;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsPartitionResponse;
-import org.apache.kafka.common.message.ListOffsetsResponseData.ListOffsetsTopicResponse;
-import org.apache.kafka.common.protocol.ApiKeys;
-import org.apache.kafka.common.protocol.ApiMessage;
-import org.apache.kafka.common.protocol.Errors;
-import org.apache.kafka.common.requests.FetchRequest;
-import org.apache.kafka.common.requests.ListOffsetsRequest;
+
 /**
  * Keeps from consumers what an import can't vouch for yet. They are shown a log that goes on, and
  * get no events of it, so every client waits there.
@@ -59,16 +23,32 @@ record Withholding(Partitions partitions, FetchApi.Sources sources, Loop loop) {
     if (fetch.wants().stream().noneMatch(want -> sources.feed(want.partition().stream()))) {
       return partitions.fetch(fetch);
     }
-    List<Fetch.Want> served = fetch.wants().stream().filter(want -> want.offset() < sources.servedBelow(want.partition())).toList();
-    boolean isHeld = served.stream().allMatch(want -> sources.servedBelow(want.partition()) < Long.MAX_VALUE);
-    var rest = new Fetch(fetch.reader(), served, fetch.minBytes(), fetch.maxBytes(), fetch.maxWait(), fetch.gone());
+    List<Fetch.Want> served =
+        fetch.wants().stream()
+            .filter(want -> want.offset() < sources.servedBelow(want.partition()))
+            .toList();
+    boolean isHeld =
+        served.stream().allMatch(want -> sources.servedBelow(want.partition()) < Long.MAX_VALUE);
+    var rest =
+        new Fetch(
+            fetch.reader(),
+            served,
+            fetch.minBytes(),
+            fetch.maxBytes(),
+            fetch.maxWait(),
+            fetch.gone());
     return (isHeld ? loop.sleep(PAUSE) : Futures.done())
         .thenCompose(_ -> partitions.fetch(rest))
         .thenApply(answer -> new Limited(sources, fetch.wants(), served, answer));
   }
 
   /** It looks at the limits again, since a hole may have been loaded while the fetch waited. */
-  private record Limited(FetchApi.Sources sources, List<Fetch.Want> wants, List<Fetch.Want> served, Fetch.Answer answer) implements Fetch.Answer {
+  private record Limited(
+      FetchApi.Sources sources,
+      List<Fetch.Want> wants,
+      List<Fetch.Want> served,
+      Fetch.Answer answer)
+      implements Fetch.Answer {
     @Override
     public List<Fetch.Part> release() {
       List<Fetch.Part> fetched = answer.release();
@@ -76,7 +56,16 @@ record Withholding(Partitions partitions, FetchApi.Sources sources, Loop loop) {
       int next = 0;
       for (Fetch.Want want : wants) {
         boolean isServed = next < served.size() && served.get(next).equals(want);
-        parts.add(isServed ? limited(fetched.get(next++)) : new Fetch.Part(want.partition(), Outcome.OK, -1, want.offset() + 1, want.offset() + 1, List.of()));
+        parts.add(
+            isServed
+                ? limited(fetched.get(next++))
+                : new Fetch.Part(
+                    want.partition(),
+                    Outcome.OK,
+                    -1,
+                    want.offset() + 1,
+                    want.offset() + 1,
+                    List.of()));
       }
       return parts;
     }
@@ -86,8 +75,17 @@ record Withholding(Partitions partitions, FetchApi.Sources sources, Loop loop) {
       if (limit == Long.MAX_VALUE) {
         return part;
       }
-      var batches = part.batches().stream().takeWhile(batch -> BatchHeader.lastOffset(batch) < limit).toList();
-      return new Fetch.Part(part.partition(), part.outcome(), part.logStartOffset(), part.highWatermark(), part.highWatermark(), batches);
+      var batches =
+          part.batches().stream()
+              .takeWhile(batch -> BatchHeader.lastOffset(batch) < limit)
+              .toList();
+      return new Fetch.Part(
+          part.partition(),
+          part.outcome(),
+          part.logStartOffset(),
+          part.highWatermark(),
+          part.highWatermark(),
+          batches);
     }
 
     @Override

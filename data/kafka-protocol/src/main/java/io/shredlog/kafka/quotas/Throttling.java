@@ -20,9 +20,9 @@ import org.apache.kafka.common.requests.AbstractRequest;
 /** Holds a node's producers and consumers to their quotas. They are delayed, and never refused. */
 public final class Throttling {
   /** Repeats store nothing. If they were free, a client could still keep a node busy with them. */
- private static final int REPEATS_AT_ONE_PRICE = 16;
+  private static final int REPEATS_AT_ONE_PRICE = 16;
 
- private final Allowances produced;
+  private final Allowances produced;
   private final Allowances fetched;
   private final ChargedBatches batches = new ChargedBatches();
 
@@ -65,7 +65,8 @@ public final class Throttling {
       return api.handler().apply(request);
     }
     long repeated = batches.repeatedBytes(who, (ProduceRequestData) request.body().data());
- produced.charge(who, sizeOf(request.body().data(), request) - repeated + repeated / REPEATS_AT_ONE_PRICE);
+    produced.charge(
+        who, sizeOf(request.body().data(), request) - repeated + repeated / REPEATS_AT_ONE_PRICE);
     return api.handler()
         .apply(request)
         .thenApply(

@@ -1,10 +1,10 @@
 package io.shredlog.acceptance.clients;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import io.shredlog.benchmark.operator.Server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.shredlog.benchmark.operator.Server;
 import java.nio.file.Path;
 import java.util.List;
 import org.apache.kafka.clients.admin.Admin;
@@ -345,17 +345,20 @@ class CertificateLoginTest extends LoginCluster {
 
     Server.killTogether(cluster.nodes().subList(1, 3));
     try {
-      Program.await(() -> {
-        try (var producer = producer(unknown, "max.block.ms=4000")) {
-          return catchThrowable(() -> producer.partitionsFor("notes")) instanceof TimeoutException;
-        }
-      }, () -> "the end of final refusals");
+      Program.await(
+          () -> {
+            try (var producer = producer(unknown, "max.block.ms=4000")) {
+              return catchThrowable(() -> producer.partitionsFor("notes"))
+                  instanceof TimeoutException;
+            }
+          },
+          () -> "the end of final refusals");
     } finally {
       cluster.restart();
     }
   }
 
-private static void assertNoAnswer(Path identity) {
+  private static void assertNoAnswer(Path identity) {
     try (var producer = producer(identity, "max.block.ms=2000")) {
       assertThatThrownBy(() -> producer.partitionsFor("notes"))
           .isInstanceOf(TimeoutException.class);

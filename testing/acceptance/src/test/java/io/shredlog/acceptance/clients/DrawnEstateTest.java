@@ -1,74 +1,33 @@
 package io.shredlog.acceptance.clients;
 
-import org.apache.kafka.common.acl.AclBindingFilter;
-import io.shredlog.benchmark.operator.Server;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.junit.jupiter.api.BeforeAll;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.common.acl.AclBinding;
-import org.apache.kafka.clients.producer.Producer;
-import io.shredlog.benchmark.operator.LocalCluster;
-import java.util.List;
-import java.nio.file.Path;
-import java.time.Duration;
-import org.apache.kafka.clients.admin.Admin;
-import io.shredlog.acceptance.upgrade.EarlierRelease;
-import org.apache.kafka.clients.admin.NewTopic;
-import tools.jackson.databind.JsonNode;
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
-import org.apache.kafka.common.acl.AccessControlEntry;
-import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Comparator;
+
 import java.util.ArrayList;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
-import org.apache.kafka.clients.consumer.KafkaShareConsumer;
-import java.util.stream.IntStream;
-import io.shredlog.benchmark.operator.Http;
-import java.util.function.Supplier;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import java.util.Set;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Collections;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.common.acl.AclPermissionType;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.junit.jupiter.api.AfterAll;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import io.shredlog.acceptance.Clusters;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import io.shredlog.benchmark.operator.Shredlog;
 import java.util.HashSet;
-import java.util.Random;
-import java.util.function.Predicate;
-import org.apache.kafka.common.resource.PatternType;
-import java.nio.file.Files;
+import java.util.List;
 import java.util.Map;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.resource.ResourcePattern;
-import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.resource.ResourceType;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import io.shredlog.benchmark.operator.Folders;
-import org.apache.kafka.common.TopicPartition;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /**
  * Draws commands and changes at two sources that share a cluster id, and then finishes the runbook
- * as it is printed. Nothing may be lost, nothing held back may be plaintext, and no source may speak
- * for the other.
+ * as it is printed. Nothing may be lost, nothing held back may be plaintext, and no source may
+ * speak for the other.
  */
 class DrawnEstateTest extends ImportingByPattern {
   private static ApacheKafka twin;
 
   /** How many events each topic has. */
   private final Map<String, Integer> events = new TreeMap<>();
+
   private final Set<String> neverPlaintext = new HashSet<>();
   private final Set<String> withoutStream = new HashSet<>();
 
@@ -113,8 +72,17 @@ class DrawnEstateTest extends ImportingByPattern {
     }
 
     void importAgain(boolean secured, String pattern, Object... more) {
-      List<Object> from = secured ? List.of(at.securedAddress(), "--source-config", at.securedSettings("right")) : List.of(at.account("").bootstrap());
-      shredlog.run(Stream.of(List.of("stream", "import", "--match", prefix + pattern, "--from"), from, List.of(more)).flatMap(List::stream).toArray());
+      List<Object> from =
+          secured
+              ? List.of(at.securedAddress(), "--source-config", at.securedSettings("right"))
+              : List.of(at.account("").bootstrap());
+      shredlog.run(
+          Stream.of(
+                  List.of("stream", "import", "--match", prefix + pattern, "--from"),
+                  from,
+                  List.of(more))
+              .flatMap(List::stream)
+              .toArray());
     }
 
     void step(Random random) throws Exception {
@@ -133,7 +101,11 @@ class DrawnEstateTest extends ImportingByPattern {
         case 4 -> {
           if (!sealsStaff) {
             awaitChecked(add("staff"), 3);
-            importAgain(random.nextBoolean(), "staff*", "--policies", policiesFor(prefix + "staff" + topics.size()));
+            importAgain(
+                random.nextBoolean(),
+                "staff*",
+                "--policies",
+                policiesFor(prefix + "staff" + topics.size()));
             sealsStaff = true;
           }
           neverPlaintext.add(add("staff"));
@@ -149,7 +121,11 @@ class DrawnEstateTest extends ImportingByPattern {
 
     /** Runs its line of the printed deletion, and gives the topics that this took. */
     List<String> deleteAsPrinted(String printed) throws Exception {
-      var line = Pattern.compile("--bootstrap-server (?:%s|%s) --delete --topic '(.*)'".formatted(at.securedAddress(), at.account("").bootstrap())).matcher(printed);
+      var line =
+          Pattern.compile(
+                  "--bootstrap-server (?:%s|%s) --delete --topic '(.*)'"
+                      .formatted(at.securedAddress(), at.account("").bootstrap()))
+              .matcher(printed);
       assertThat(line.find()).as(printed).isTrue();
       List<String> named = topics.stream().filter(topic -> topic.matches(line.group(1))).toList();
       try (var admin = at.account("admin").admin()) {
@@ -178,8 +154,11 @@ class DrawnEstateTest extends ImportingByPattern {
       if (streams.containsKey(topic)) {
         awaitCaughtUp(topic);
       } else {
-        assertThat(withoutStream.contains(topic) || neverPlaintext.contains(topic)).as(topic).isTrue();
-        assertThat(shredlog.attempt(promotion.toArray()).text()).contains("No stream is promoted", topic);
+        assertThat(withoutStream.contains(topic) || neverPlaintext.contains(topic))
+            .as(topic)
+            .isTrue();
+        assertThat(shredlog.attempt(promotion.toArray()).text())
+            .contains("No stream is promoted", topic);
         promotion.addAll(List.of("--match", "!" + topic));
       }
     }

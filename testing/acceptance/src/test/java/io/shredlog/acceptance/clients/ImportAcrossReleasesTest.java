@@ -1,78 +1,54 @@
 package io.shredlog.acceptance.clients;
 
-import org.apache.kafka.common.acl.AclBindingFilter;
-import io.shredlog.benchmark.operator.Server;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.junit.jupiter.api.BeforeAll;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.common.acl.AclBinding;
-import org.apache.kafka.clients.producer.Producer;
-import io.shredlog.benchmark.operator.LocalCluster;
-import java.util.List;
-import java.nio.file.Path;
-import java.time.Duration;
-import org.apache.kafka.clients.admin.Admin;
-import io.shredlog.acceptance.upgrade.EarlierRelease;
-import org.apache.kafka.clients.admin.NewTopic;
-import tools.jackson.databind.JsonNode;
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
-import org.apache.kafka.common.acl.AccessControlEntry;
-import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Comparator;
-import java.util.ArrayList;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
-import org.apache.kafka.clients.consumer.KafkaShareConsumer;
-import java.util.stream.IntStream;
-import io.shredlog.benchmark.operator.Http;
-import java.util.function.Supplier;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import java.util.Set;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Collections;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.common.acl.AclPermissionType;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.junit.jupiter.api.AfterAll;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.admin.ConfigEntry;
+
 import io.shredlog.acceptance.Clusters;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import io.shredlog.benchmark.operator.Shredlog;
-import java.util.HashSet;
-import java.util.Random;
-import java.util.function.Predicate;
-import org.apache.kafka.common.resource.PatternType;
-import java.nio.file.Files;
-import java.util.Map;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.resource.ResourcePattern;
-import org.apache.kafka.common.acl.AclOperation;
-import org.apache.kafka.common.resource.ResourceType;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
+import io.shredlog.acceptance.upgrade.EarlierRelease;
 import io.shredlog.benchmark.operator.Folders;
-import org.apache.kafka.common.TopicPartition;
+import io.shredlog.benchmark.operator.LocalCluster;
+import io.shredlog.benchmark.operator.Server;
+import io.shredlog.benchmark.operator.Shredlog;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.admin.NewTopic;
+import org.apache.kafka.common.acl.AccessControlEntry;
+import org.apache.kafka.common.acl.AclBinding;
+import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.acl.AclPermissionType;
+import org.apache.kafka.common.resource.PatternType;
+import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.resource.ResourceType;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Earlier releases bear the rows and members that this one writes before the switch. */
 class ImportAcrossReleasesTest {
   @ParameterizedTest
   @ValueSource(strings = {"0.3.0", "0.4.0"})
   void importsAndRemovalsHoldThroughAnUpgradeThatGoesBackOnce(String version) throws Exception {
-    try (var cluster = LocalCluster.start(EarlierRelease.require(version).launcher(), List.of(), "--secure");
+    try (var cluster =
+            LocalCluster.start(EarlierRelease.require(version).launcher(), List.of(), "--secure");
         var kafka = new ApacheKafka(cluster.scratch(), 1);
         var source = kafka.account("admin").admin()) {
       Shredlog old = cluster.shredlog();
       var current = Clusters.through(cluster, 1);
       String from = " --from " + kafka.account("").bootstrap();
       var all = new ResourcePattern(ResourceType.TOPIC, "*", PatternType.LITERAL);
-      source.createAcls(Stream.of("User:ANONYMOUS", "User:ads", "User:mail")
-          .map(user -> new AclBinding(all, new AccessControlEntry(user, "*", AclOperation.ALL, AclPermissionType.ALLOW))).toList()).all().get();
+      source
+          .createAcls(
+              Stream.of("User:ANONYMOUS", "User:ads", "User:mail")
+                  .map(
+                      user ->
+                          new AclBinding(
+                              all,
+                              new AccessControlEntry(
+                                  user, "*", AclOperation.ALL, AclPermissionType.ALLOW)))
+                  .toList())
+          .all()
+          .get();
       ApacheKafka.create(source, new NewTopic("orders", 1, (short) 1));
       run(old, "user add ads", "user add mail");
 
@@ -81,15 +57,21 @@ class ImportAcrossReleasesTest {
       first.kill();
       Folders.copy(first.folder(), copy);
       current.run("local", "start", cluster.folder());
-      String importing = "stream import " + (version.equals("0.3.0") ? "orders" : "--match *") + from;
+      String importing =
+          "stream import " + (version.equals("0.3.0") ? "orders" : "--match *") + from;
       // An old node may make the stream, so the second run is what surely writes this build's rows.
-      run(current, importing, importing,
-          "grant mail read,open --stream orders", "consumer set mail --stream orders --reads open", "consumer remove mail --stream orders");
+      run(
+          current,
+          importing,
+          importing,
+          "grant mail read,open --stream orders",
+          "consumer set mail --stream orders --reads open",
+          "consumer remove mail --stream orders");
 
       first.kill();
- Folders.delete(first.folder());
- Files.move(copy, first.folder());
- old.run("local", "start", cluster.folder());
+      Folders.delete(first.folder());
+      Files.move(copy, first.folder());
+      old.run("local", "start", cluster.folder());
       Importing.write(kafka.account("w"), "orders", 0, 5);
       awaitChecked(old, "orders");
       ApacheKafka.create(source, new NewTopic("later", 1, (short) 1));
@@ -98,33 +80,48 @@ class ImportAcrossReleasesTest {
         run(old, "stream import later --topic later" + from);
       }
       awaitChecked(old, "later");
-      run(old, "revoke mail read --stream orders",
-          "grant ads read,open --stream orders", "consumer set ads --stream orders --reads open", "consumer remove ads --stream orders");
+      run(
+          old,
+          "revoke mail read --stream orders",
+          "grant ads read,open --stream orders",
+          "consumer set ads --stream orders --reads open",
+          "consumer remove ads --stream orders");
 
       Server.killTogether(cluster.servers());
- current.run("local", "start", cluster.folder());
+      current.run("local", "start", cluster.folder());
       assertThat(run(current, "stream import --acls --match *" + from))
-          .contains("ads read,open on stream orders: It may have been taken", "mail read,open on stream orders: It may have been taken");
+          .contains(
+              "ads read,open on stream orders: It may have been taken",
+              "mail read,open on stream orders: It may have been taken");
       assertThat(current.json("consumer", "list", "--stream", "orders")).isEmpty();
       assertThat(run(current, "stream promote --match * --yes")).contains("'(later|orders)'");
       ImportingByPattern.deleteAt(source, "orders");
-      Supplier<Shredlog.Result> finish = () -> current.attempt("stream", "import-finish", "--match", "orders");
+      Supplier<Shredlog.Result> finish =
+          () -> current.attempt("stream", "import-finish", "--match", "orders");
       Program.await(() -> finish.get().exitCode() == 0, () -> finish.get().text());
-      assertThat(run(current, "copy list")).contains("topic 'later'").doesNotContain("topic 'orders'");
+      assertThat(run(current, "copy list"))
+          .contains("topic 'later'")
+          .doesNotContain("topic 'orders'");
     }
   }
 
   /** Gives what the last printed. */
   private static String run(Shredlog shredlog, String... commands) {
-    return Stream.of(commands).map(line -> shredlog.run((Object[]) line.split(" ")).text()).toList().getLast();
+    return Stream.of(commands)
+        .map(line -> shredlog.run((Object[]) line.split(" ")).text())
+        .toList()
+        .getLast();
   }
-
-  
 
   private static void awaitChecked(Shredlog shredlog, String stream) {
     Program.await(
-        () -> shredlog.attempt("stream", "import-status", stream).exitCode() == 0
-            && shredlog.json("stream", "import-status", stream).path("offsets_behind").asLong(-1) == 0,
+        () ->
+            shredlog.attempt("stream", "import-status", stream).exitCode() == 0
+                && shredlog
+                        .json("stream", "import-status", stream)
+                        .path("offsets_behind")
+                        .asLong(-1)
+                    == 0,
         () -> shredlog.attempt("stream", "import-status", stream).text());
   }
 }

@@ -1,9 +1,9 @@
 package io.shredlog.acceptance.clients;
 
-import io.shredlog.benchmark.operator.Shredlog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.benchmark.operator.Shredlog;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +83,6 @@ class ImportedEndsTest extends ImportingByPattern {
     }
   }
 
-
   @Test
   void noOtherFamilyOfClientsIsToldTheCopysEnd() throws Exception {
     fill("c.log");
@@ -94,11 +93,23 @@ class ImportedEndsTest extends ImportingByPattern {
     write(kafka.account("w"), "c.log", 0, 5);
     var settings = Account.on(cluster, "r").environment();
 
-    try (var js = new Program(cluster.scratch(), StockClient.KAFKAJS.script("end", "c.log"), settings, List.of());
-        var python = new Program(cluster.scratch(), StockClient.KAFKA_PYTHON.script("end", "c.log"), settings, List.of())) {
+    try (var js =
+            new Program(
+                cluster.scratch(),
+                StockClient.KAFKAJS.script("end", "c.log"),
+                settings,
+                List.of());
+        var python =
+            new Program(
+                cluster.scratch(),
+                StockClient.KAFKA_PYTHON.script("end", "c.log"),
+                settings,
+                List.of())) {
       js.awaitLines(1);
       python.awaitLines(1);
-      assertThat(Shredlog.execute("kcat", "-Q", "-b", cluster.bootstrap(), "-t", "c.log:0:-1").text()).contains("offset 60");
+      assertThat(
+              Shredlog.execute("kcat", "-Q", "-b", cluster.bootstrap(), "-t", "c.log:0:-1").text())
+          .contains("offset 60");
       source.deleteAcls(List.of(AclBindingFilter.ANY)).all().get();
 
       assertThat(js.succeed().lines()).containsExactly("asking", "60");

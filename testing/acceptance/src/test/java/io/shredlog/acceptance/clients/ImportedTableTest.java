@@ -12,14 +12,11 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.AlterConfigOp;
 import org.apache.kafka.clients.admin.ConfigEntry;
-import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
@@ -48,13 +45,11 @@ class ImportedTableTest extends SharedCluster {
     kafka.close();
   }
 
-
   private static void importTopic(String topic, String options) {
     Tables.run(
         cluster,
         "stream import %s --from %s --topic %1$s".formatted(topic, source.bootstrap()) + options);
   }
-
 
   private static Map<String, String> here(String topic) {
     return Tables.fold(Account.on(cluster, "folder"), topic);

@@ -1,7 +1,5 @@
 package io.shredlog.acceptance.clients;
 
-import java.util.stream.Stream;
-import org.junit.jupiter.api.TestInfo;
 import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.operator.Http;
 import io.shredlog.benchmark.operator.LocalCluster;
@@ -15,6 +13,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -24,6 +23,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.TestInfo;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -37,8 +37,13 @@ abstract class Importing {
   static Path policy;
 
   /** JUnit runs it even for a class that has its own. */
-  @BeforeAll static void start(TestInfo test) throws Exception {
-  if (Stream.of(test.getTestClass().orElseThrow().getDeclaredMethods()).noneMatch(own -> own.getName().equals("start"))) { startWith(Clusters.start()); } }
+  @BeforeAll
+  static void start(TestInfo test) throws Exception {
+    if (Stream.of(test.getTestClass().orElseThrow().getDeclaredMethods())
+        .noneMatch(own -> own.getName().equals("start"))) {
+      startWith(Clusters.start());
+    }
+  }
 
   static void startWith(LocalCluster started) throws Exception {
     cluster = started;

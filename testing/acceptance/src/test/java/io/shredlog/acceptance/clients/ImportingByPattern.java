@@ -1,7 +1,5 @@
 package io.shredlog.acceptance.clients;
 
-import java.util.Map;
-import java.util.stream.Collectors;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.shredlog.benchmark.operator.Shredlog;
@@ -9,6 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
 
@@ -54,10 +54,15 @@ abstract class ImportingByPattern extends Importing {
   }
 
   static Map<String, String> contentsByStream() {
-    return shredlog.json("stream", "list").valueStream().collect(Collectors.toMap(one -> one.get("name").asString(), one -> one.get("contents").asString()));
+    return shredlog
+        .json("stream", "list")
+        .valueStream()
+        .collect(
+            Collectors.toMap(
+                one -> one.get("name").asString(), one -> one.get("contents").asString()));
   }
 
-static void awaitChecked(String stream, long events) {
+  static void awaitChecked(String stream, long events) {
     Program.await(
         () ->
             shredlog.attempt("stream", "import-status", stream).exitCode() == 0

@@ -1,8 +1,8 @@
 package io.shredlog.acceptance.clients;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Running {@code stream import} again undoes nothing. Each test has a prefix of its own. */
@@ -85,7 +85,6 @@ class RepeatedImportTest extends ImportingByPattern {
 
     assertThat(shredlog.run("copy", "list").out()).doesNotContain("topic 'e.twice'");
   }
-
 
   @Test
   void aTopicThatWaitsKeepsItsPolicyThroughARunThatGivesNone() throws Exception {

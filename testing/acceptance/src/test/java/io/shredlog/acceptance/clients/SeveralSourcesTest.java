@@ -64,12 +64,12 @@ class SeveralSourcesTest extends ImportingByPattern {
     assertThat(streams()).doesNotContain("b.pay.held");
   }
 
-
   @Test
   void aCloneOfItsDisksIsNotANewAddressWhileTheSourceRuns() throws Exception {
     fill("c.shop", "c.pay");
     importing("c.shop*").orThrow();
-    try (var clone = new ApacheKafka(source.describeCluster().clusterId().get(), cluster.scratch(), 1)) {
+    try (var clone =
+        new ApacheKafka(source.describeCluster().clusterId().get(), cluster.scratch(), 1)) {
       clone.restore(kafka.image());
       write(clone.account("w"), "c.pay", 0, 1);
       String from = clone.account("").bootstrap();
@@ -78,9 +78,10 @@ class SeveralSourcesTest extends ImportingByPattern {
 
       assertThat(status("c.shop").path("from").asString()).isEqualTo(kafka.securedAddress());
       awaitChecked("c.pay", 51);
-      assertThat(List.of(
-              shredlog.attempt("stream", "import", "--match", "c.shop*", "--from", from),
-              shredlog.attempt("stream", "import", "c.shop", "--from", from)))
+      assertThat(
+              List.of(
+                  shredlog.attempt("stream", "import", "--match", "c.shop*", "--from", from),
+                  shredlog.attempt("stream", "import", "c.shop", "--from", from)))
           .allSatisfy(refused -> assertThat(refused.text()).contains("still runs at"));
       shredlog.run("stream", "import", "cloned", "--topic", "c.shop", "--from", from);
       awaitChecked("cloned", 50);

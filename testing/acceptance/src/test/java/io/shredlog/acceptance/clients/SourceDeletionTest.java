@@ -1,64 +1,14 @@
 package io.shredlog.acceptance.clients;
 
-import org.apache.kafka.common.acl.AclBindingFilter;
-import io.shredlog.benchmark.operator.Server;
-import org.apache.kafka.common.errors.TimeoutException;
-import org.junit.jupiter.api.BeforeAll;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.kafka.clients.admin.NewPartitions;
-import org.apache.kafka.common.acl.AclBinding;
-import org.apache.kafka.clients.producer.Producer;
-import io.shredlog.benchmark.operator.LocalCluster;
+
 import java.util.List;
-import java.nio.file.Path;
-import java.time.Duration;
-import org.apache.kafka.clients.admin.Admin;
-import io.shredlog.acceptance.upgrade.EarlierRelease;
-import org.apache.kafka.clients.admin.NewTopic;
-import tools.jackson.databind.JsonNode;
-import java.util.stream.Stream;
-import java.util.regex.Pattern;
-import org.apache.kafka.common.acl.AccessControlEntry;
-import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Comparator;
-import java.util.ArrayList;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
-import org.apache.kafka.clients.consumer.KafkaShareConsumer;
-import java.util.stream.IntStream;
-import io.shredlog.benchmark.operator.Http;
-import java.util.function.Supplier;
-import org.apache.kafka.common.serialization.StringDeserializer;
-import java.util.Set;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Collections;
-import org.apache.kafka.common.errors.TransactionalIdAuthorizationException;
-import java.io.IOException;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.apache.kafka.common.acl.AclPermissionType;
-import org.apache.kafka.clients.admin.AlterConfigOp;
-import org.junit.jupiter.api.AfterAll;
-import org.apache.kafka.clients.consumer.OffsetAndMetadata;
-import org.apache.kafka.clients.admin.ConfigEntry;
-import io.shredlog.acceptance.Clusters;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
-import io.shredlog.benchmark.operator.Shredlog;
-import java.util.HashSet;
-import java.util.Random;
-import java.util.function.Predicate;
-import org.apache.kafka.common.resource.PatternType;
-import java.nio.file.Files;
-import java.util.Map;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.Test;
-import org.apache.kafka.clients.admin.RecordsToDelete;
-import org.apache.kafka.common.resource.ResourcePattern;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.resource.ResourceType;
-import org.apache.kafka.common.config.ConfigResource;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
-import io.shredlog.benchmark.operator.Folders;
-import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+
 /** The last step of a move. Each test has a prefix of its own. */
 class SourceDeletionTest extends ImportingByPattern {
   @Test
@@ -74,7 +24,9 @@ class SourceDeletionTest extends ImportingByPattern {
 
     assertThat(shredlog.run("stream", "import-status", "--match", "a-*").text())
         .contains("--topic '(a-done)'", "a-remade: The topic was deleted and made again");
-    assertThat(finishing("a-remade").text()).contains("made again").doesNotContain("Delete it there");
+    assertThat(finishing("a-remade").text())
+        .contains("made again")
+        .doesNotContain("Delete it there");
 
     shredlog.run("stream", "promote", "second", "--yes");
     assertThat(promoting("a-*").text()).contains("--topic '(a-done|a-followed)'");

@@ -1,7 +1,5 @@
 package io.shredlog.acceptance.clients;
 
-import java.util.function.Predicate;
-import org.apache.kafka.clients.admin.NewTopic;
 import io.shredlog.benchmark.check.DiskScan;
 import io.shredlog.benchmark.operator.LocalCluster;
 import java.io.IOException;
@@ -12,7 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -99,7 +99,8 @@ final class Tables {
         () -> table.get() + " is not " + wanted + ". " + writer.errors());
   }
 
-  static void createEagerlyCleaned(Account source, String topic, long tombstoneMillis) throws Exception {
+  static void createEagerlyCleaned(Account source, String topic, long tombstoneMillis)
+      throws Exception {
     var settings =
         Map.of(
             "cleanup.policy",
@@ -116,7 +117,8 @@ final class Tables {
   }
 
   /** Kafka closes a segment only for a new record. */
-  static void awaitCleaning(Account source, String topic, Predicate<ConsumerRecord<String, String>> gone) {
+  static void awaitCleaning(
+      Account source, String topic, Predicate<ConsumerRecord<String, String>> gone) {
     try (var producer = source.producer()) {
       Program.await(
           () -> {
@@ -126,5 +128,4 @@ final class Tables {
           () -> "Kafka's cleaner");
     }
   }
-
 }

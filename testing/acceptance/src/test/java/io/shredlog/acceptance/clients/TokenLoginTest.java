@@ -366,10 +366,12 @@ class TokenLoginTest extends LoginCluster {
       trust(url);
     }
 
-    Program.await(() -> cluster.shredlog().attempt("alarms").text().contains("fetch the keys of " + url), () -> "work-failing");
+    Program.await(
+        () -> cluster.shredlog().attempt("alarms").text().contains("fetch the keys of " + url),
+        () -> "work-failing");
   }
 
-private static String trust(String url, String... more) {
+  private static String trust(String url, String... more) {
     var command = Stream.of("auth", "add", "oidc", "--issuer", url, "--audience", "kafka");
     return cluster
         .shredlog()

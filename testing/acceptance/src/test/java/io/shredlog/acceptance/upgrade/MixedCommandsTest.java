@@ -11,7 +11,6 @@ import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -169,5 +168,4 @@ class MixedCommandsTest {
       assertThat(again.exitCode()).isZero();
     }
   }
-
 }
