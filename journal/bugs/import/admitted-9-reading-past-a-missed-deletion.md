@@ -12,7 +12,7 @@
 | Copy nothing past a hole until it is judged | A first copy meets thousands, and each verdict reads the whole table. |
 | Record the hole before loading past it | Chosen. An import with no holes never waits. |
 
-**Fix.** `HoleMarker` puts the partition in doubt on every node first. `Withholding` then serves only what an earlier comparison of the tables vouched for, and shows clients a log that goes on.
+**Fix.** `HoleMarker` puts the partition in doubt on every node first. `Withholding` then serves only what an earlier comparison of the tables vouched for, and shows clients a log that goes on. They keep the row, as the source did at their offset, and nothing can give them its deletion. So the stop names them.
 
 **Test.** `MissedDeletionTest`, with Java, librdkafka, kafka-python and kafkajs.
 

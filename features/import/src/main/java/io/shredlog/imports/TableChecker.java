@@ -1,6 +1,8 @@
 package io.shredlog.imports;
 
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Objections;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Budget;
@@ -103,8 +105,8 @@ final class TableChecker implements ImportTask {
 
     if (hasOrphans(doubt, holesEnd, false)) {
       throw new ImportStopped(
-          "The source removed a tombstone of partition %d before it was copied. A deleted row could come back. Import into a new stream, with the topic's delete.retention.ms above the time that the copy takes."
-              .formatted(doubt.index()));
+          "The source removed a tombstone of partition %d before it was copied. A deleted row could come back. Import into a new stream, with the topic's delete.retention.ms above the time that the copy takes.%s"
+              .formatted(doubt.index(), adviceOnConsumers(row)));
     }
     SourceTopic topic = source.topic(row.topic());
     boolean unjudged =
@@ -124,6 +126,16 @@ final class TableChecker implements ImportTask {
         "Compared the table of {} with its source's in {} ms.",
         doubt.partition.id(),
         Duration.ofNanos(System.nanoTime() - beganNanos).toMillis());
+  }
+
+  /** They have got no further than the hole, and the source has no tombstone for them either. */
+  private String adviceOnConsumers(Import row) {
+    var image = node.metadata().image();
+    List<String> names =
+        ConsumerInfo.of(image, StreamInfo.require(image, row.stream())).stream()
+            .map(ConsumerInfo::name)
+            .toList();
+    return names.isEmpty() ? "" : " Then rebuild the tables of " + Objections.some(names) + ".";
   }
 
   private boolean hasOrphans(Doubt doubt, long holesEnd, boolean trimmedToo) {

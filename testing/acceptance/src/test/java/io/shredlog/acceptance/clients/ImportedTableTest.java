@@ -87,7 +87,7 @@ class ImportedTableTest extends SharedCluster {
 
   @Test
   void aTableWithinItsLimitOfSizeKeepsItsRowsThoughTheyAreSealed() throws Exception {
-    create("bounded", 600_000);
+    Tables.createEagerlyCleaned(source, "bounded", 600_000);
     set("bounded", "cleanup.policy", "compact,delete");
     set("bounded", "retention.bytes", "100000");
     fill(source, "bounded");

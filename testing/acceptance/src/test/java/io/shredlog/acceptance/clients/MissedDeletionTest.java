@@ -53,6 +53,7 @@ class MissedDeletionTest extends SharedCluster {
       Program.await(() -> status.get().contains("A deleted row could come back"), status);
 
       readers.forEach(reader -> assertThat(reader.lines()).doesNotContain("later"));
+      assertThat(status.get()).contains("rebuild the tables of", "kafkajs");
       Tables.run(cluster, "stream promote rows --source-lost --yes");
       readers.forEach(
           reader -> Program.await(() -> reader.lines().contains("later"), reader::errors));
