@@ -101,12 +101,13 @@ public final class Readerships {
             .filter(row -> row.groups().contains(group))
             .map(Readership::key)
             .toList();
-    if (!keys.isEmpty()) {
+    if (!keys.isEmpty() || !UnclaimedGroup.abandoned(node.metadata().image(), group).isEmpty()) {
       RequestScope.apart(() -> node.metadata().update(tx -> drop(tx, keys, group)));
     }
   }
 
   private static void drop(MetadataEdit tx, List<String> keys, String group) {
+    UnclaimedGroup.forgetGroup(tx, group);
     for (String key : keys) {
       Readership row = tx.get(Readership.TABLE, key);
       if (row != null) {

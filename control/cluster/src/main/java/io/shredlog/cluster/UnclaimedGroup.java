@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import io.shredlog.env.Release;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -12,6 +13,10 @@ public record UnclaimedGroup(String streamId, String group) {
   /** By {@link #key}. A row may outlast the group's being claimed, or deleted, for a while. */
   public static final Table<UnclaimedGroup> TABLE =
       new Table<>("unclaimed-groups", UnclaimedGroup.class);
+
+  /** Those of consumers that were removed, until they are deleted. They are nobody else's. */
+  private static final Table<UnclaimedGroup> ABANDONED =
+      new Table<>("abandoned-groups", UnclaimedGroup.class);
 
   /** The names of a stream's, while it has a reader in no group, whose they may be. */
   public static List<String> on(Rows rows, String streamId) {
@@ -31,13 +36,35 @@ public record UnclaimedGroup(String streamId, String group) {
         readers.stream().flatMap(reader -> reader.groups().stream()).collect(Collectors.toSet());
     return groups.stream()
         .filter(group -> !claimed.contains(group) && group.length() <= Readership.LONGEST_GROUP)
+        .filter(group -> rows.get(ABANDONED, ConsumerInfo.keyOf(streamId, group)) == null)
         .toList();
+  }
+
+  /** For a consumer that is about to be removed. */
+  public static void abandon(MetadataEdit tx, ConsumerInfo consumer) {
+    Readership reader = tx.get(Readership.TABLE, consumer.key());
+    if (reader != null && Releases.allows(tx, Release.V0_5)) {
+      reader.groups().stream()
+          .map(group -> new UnclaimedGroup(reader.streamId(), group))
+          .forEach(row -> tx.put(ABANDONED, row.key(), row));
+    }
+  }
+
+  static List<UnclaimedGroup> abandoned(Rows rows, String group) {
+    return rows.all(ABANDONED).stream().filter(row -> row.group.equals(group)).toList();
+  }
+
+  /** For a group that has been deleted. */
+  static void forgetGroup(MetadataEdit tx, String group) {
+    abandoned(tx, group).forEach(row -> tx.delete(ABANDONED, row.key()));
   }
 
   /** For a stream that is being deleted. */
   public static void forget(MetadataEdit tx, String streamId) {
-    tx.withPrefix(TABLE, ConsumerInfo.keyOf(streamId, ""))
-        .forEach(row -> tx.delete(TABLE, row.key()));
+    for (Table<UnclaimedGroup> table : List.of(TABLE, ABANDONED)) {
+      tx.withPrefix(table, ConsumerInfo.keyOf(streamId, ""))
+          .forEach(row -> tx.delete(table, row.key()));
+    }
   }
 
   public String key() {

@@ -11,6 +11,7 @@ import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.UnclaimedGroup;
 import io.shredlog.cluster.access.Revocations;
 import io.shredlog.cluster.access.Right;
 import io.shredlog.cluster.admin.AdminApi;
@@ -271,6 +272,7 @@ public final class ConsumerRoutes {
                   tx -> {
                     ConsumerInfo row = tx.get(ConsumerInfo.TABLE, key);
                     if (row != null) {
+                      UnclaimedGroup.abandon(tx, row);
                       Recipients.remove(tx, StreamInfo.require(tx, named.stream()), row);
                       if (row.declared()) {
                         Revocations.noteTaken(

@@ -63,13 +63,19 @@ public final class GroupReaders {
     }
   }
 
-  /** One that keeps its offsets elsewhere seeks to them, and doesn't ask. */
-  void answered(Request<?> request, OffsetFetchResponseTopics topic) {
-    StreamInfo stream = node.metadata().image().get(StreamInfo.TABLE, topic.name());
-    if (stream != null
-        && !GroupAudit.isJavaAdminClient(request)
-        && topic.partitions().stream()
-            .anyMatch(one -> one.errorCode() == Errors.NONE.code() && one.committedOffset() < 0)) {
+  /** A declared start is no commit. */
+  static boolean lacksCommit(OffsetFetchResponseTopics topic) {
+    return topic.partitions().stream()
+        .filter(one -> one.errorCode() == Errors.NONE.code())
+        .anyMatch(
+            one ->
+                one.committedOffset() < 0 || one.committedLeaderEpoch() == CommittedOffsets.FIRST);
+  }
+
+  /** One that keeps its offsets elsewhere seeks to them, and doesn't ask its group. */
+  void startsOver(Request<?> request, String name) {
+    StreamInfo stream = node.metadata().image().get(StreamInfo.TABLE, name);
+    if (stream != null && !GroupAudit.isJavaAdminClient(request)) {
       readerships.startsOver(request.consumer(), stream.id());
     }
   }

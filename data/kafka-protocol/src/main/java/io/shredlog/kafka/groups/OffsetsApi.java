@@ -243,7 +243,10 @@ public final class OffsetsApi {
       }
       if (!kept.partitions().isEmpty()) {
         StreamInfo stream = StreamInfo.require(image, name);
-        node.consumers().seen(request.consumer(), stream);
+        // A job's producer may have another client id than its consumer.
+        if (!(request.body() instanceof TxnOffsetCommitRequest)) {
+          node.consumers().seen(request.consumer(), stream);
+        }
         allowed.add(kept.setTopicId(Topics.idOf(stream)));
       }
     }
@@ -371,10 +374,17 @@ public final class OffsetsApi {
             .filter(_ -> guard.mayUseGroup(request, found.groupId()))
             .filter(topic -> guard.allows(request, Grant.READ, topic.name()))
             .<CompletableFuture<?>>map(
-                topic ->
-                    starts
-                        .fill(request, found.groupId(), topic)
-                        .thenRun(() -> readers.answered(request, topic)))
+                topic -> {
+                  boolean uncommitted = GroupReaders.lacksCommit(topic);
+                  return starts
+                      .fill(request, found.groupId(), topic)
+                      .thenRun(
+                          () -> {
+                            if (uncommitted) {
+                              readers.startsOver(request, topic.name());
+                            }
+                          });
+                })
             .toList(),
         found);
   }

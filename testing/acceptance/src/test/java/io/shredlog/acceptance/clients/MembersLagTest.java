@@ -78,13 +78,18 @@ class MembersLagTest extends SharedCluster {
   }
 
   @ParameterizedTest
-  @CsvSource({"subscribes, 20", "assigns, 20", "seeks, 0"})
+  @CsvSource({"subscribes, 20", "assigns, 20", "declared, 20", "seeks, 0"})
   void oneThatNeverCommitsIsBehindOnlyOnceItStopsAndWouldStartOver(String way, int behind) {
     cluster.shredlog().run("stream", "create", way, "--partitions", 1, "--no-personal-data");
     try (var producer = Account.on(cluster, "w").producer()) {
       for (int n = 0; n < 20; n++) {
         var _ = producer.send(new ProducerRecord<>(way, "event"));
       }
+    }
+    if (way.equals("declared")) {
+      cluster
+          .shredlog()
+          .run("consumer", "set", way, "--stream", way, "--reads", "open", "--start", "earliest");
     }
     var partition = new TopicPartition(way, 0);
     try (var reader =
@@ -135,6 +140,55 @@ class MembersLagTest extends SharedCluster {
               reader.poll(Polls.BRIEFLY).isEmpty()
                   && String.join("; ", lags(group)).equals(expected),
           () -> lags(group).toString());
+    }
+  }
+
+  @Test
+  void aTransactionsProducerIsNoConsumer() throws Exception {
+    cluster.shredlog().run("stream", "create", "job", "--partitions", 1, "--no-personal-data");
+    var partition = new TopicPartition("job", 0);
+    try (var writer = Account.on(cluster, "w").producer();
+        var producer = Account.on(cluster, "producer-job").producer("transactional.id=job");
+        var reader =
+            Account.on(cluster, "job").consumer("group.id=job", "enable.auto.commit=false")) {
+      for (int n = 0; n < 20; n++) {
+        writer.send(new ProducerRecord<>("job", "event")).get();
+      }
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(
+          Map.of(partition, new OffsetAndMetadata(5)), reader.groupMetadata());
+      producer.commitTransaction();
+      reader.assign(List.of(partition));
+      Program.await(
+          () -> reader.poll(Polls.BRIEFLY).isEmpty() && lags("job").equals(List.of("job 15")),
+          () -> lags("job").toString());
+    }
+  }
+
+  @Test
+  void theGroupOfARemovedConsumerIsNotTakenForAnothers() throws Exception {
+    cluster.shredlog().run("stream", "create", "left", "--partitions", 1, "--no-personal-data");
+    var partition = new TopicPartition("left", 0);
+    var start = Map.of(partition, new OffsetAndMetadata(0));
+    try (var producer = Account.on(cluster, "w").producer();
+        var admin = Account.on(cluster, "adminclient-1").admin();
+        var gone = Account.on(cluster, "gone").consumer("group.id=gone");
+        var reader =
+            Account.on(cluster, "stays").consumer("group.id=stays", "enable.auto.commit=false")) {
+      producer.send(new ProducerRecord<>("left", "event")).get();
+      gone.commitSync(start);
+      Program.await(() -> lags("left").equals(List.of("gone 1")), () -> lags("left").toString());
+      cluster.shredlog().run("consumer", "remove", "gone", "--stream", "left");
+      reader.assign(List.of(partition));
+      reader.seek(partition, 1);
+      // It has the same hash, and so is found by the same search of the same shard.
+      admin.alterConsumerGroupOffsets("gooF", start).all().get();
+
+      Program.await(
+          () -> reader.poll(Polls.BRIEFLY).isEmpty() && lags("left").contains("gooF 1"),
+          () -> lags("left").toString());
+      assertThat(lags("left")).doesNotContain("gone 1");
     }
   }
 
