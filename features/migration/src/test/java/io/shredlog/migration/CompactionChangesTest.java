@@ -1,5 +1,7 @@
 package io.shredlog.migration;
 
+import io.shredlog.migration.api.QuarantineRoutes;
+import io.shredlog.partitions.compaction.PassMemory;
 import static io.shredlog.migration.CompactionTest.stampedNow;
 import static io.shredlog.migration.Customers.CLEAR_KEYS;
 import static io.shredlog.migration.Customers.ON_DEMAND;
@@ -222,5 +224,49 @@ class CompactionChangesTest {
     fill(table.compact(), 1000);
 
     assertThat(table.compact().read()).map(Event::offset).startsWith(0L, 1L, 2L);
+  }
+
+  @Test
+  void aTombstoneThatIsAssignedAfterAPassHasCoveredItDeletesItsRow() {
+    String withoutTombstones = Customers.BY_KEY.replaceAll(" *no_value.*\n", "");
+    var table = new Customers(13, withoutTombstones + QUARANTINE, "cleanup.policy=delete");
+    table.write(row(1, 0), tombstone(1));
+    table.site.amend(Customers.BY_KEY + QUARANTINE);
+    table.alter(null, "cleanup.policy=compact", "max.compaction.lag.ms=1000");
+    assertThat(table.compact().read()).hasSize(2);
+
+    table.site.call(QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 1, List.of("1")));
+    table.write(row(2, 0));
+    table.sleep(20);
+
+    assertThat(table.read()).map(Event::offset).containsExactly(1L, 2L);
+  }
+
+  @Test
+  void aForcedPassThatExtendsAnotherAndIsInterruptedLeavesOneRecordOfEachKey() {
+    var table = new Customers(14, null, ON_DEMAND);
+    fill(table, 12_000);
+    table.beginPass();
+    table.awaitEntry();
+    fill(table, 100);
+    table.beginPass();
+    table.site.machine(table.site.leader(0)).kill();
+
+    assertThat(table.awaitPass().read()).isEqualTo(table.last());
+  }
+
+  @Test
+  void aPassThatGetsNoMemoryRaisesAnAlarmAndGoesOnLater() {
+    var table = new Customers(15, null, ON_DEMAND);
+    var memory = (PassMemory) assertThat(table.leader()).extracting("host.passMemory").actual();
+    long largest = memory.mapBytes(Integer.MAX_VALUE);
+    assertThat(memory.take(largest + largest / 10)).isTrue();
+    table.write(row(1, 0), row(1, 1));
+    table.beginPass();
+
+    table.site.awaitAlarm("compaction-overdue");
+
+    memory.giveBack(largest);
+    assertThat(table.awaitPass().read()).isEqualTo(table.last());
   }
 }
