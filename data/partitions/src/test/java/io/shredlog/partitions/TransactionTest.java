@@ -501,6 +501,23 @@ class TransactionTest {
     assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRecoveryNamesAnIdThatItsCoordinatorHasLostAltogether(boolean oneSurvives) {
+    log.world.runFor(ofSeconds(1));
+    log.cluster.machine(3).cutPower();
+    var fresh = SimProducer.started(log, "fresh", TIMEOUT);
+    fresh.write(0, order("debit"));
+    fresh.write(1, order("credit"));
+    assertThat(fresh.end(true)).isEqualTo(Verdict.OK);
+    log.world.runFor(ofSeconds(1));
+    List.of(1, 2).forEach(node -> log.world.await(log.replica(node).replica().snapshotNow()));
+
+    var surveys = loseAndRecover(oneSurvives ? List.of(1, 2) : LogWorld.NODES, TransactionShards.of("fresh"), GroupKind.partition(log.streamId(), 1));
+
+    assertThat(Stream.of(surveys).flatMap(one -> one.doubts().stream())).anyMatch(doubt -> doubt.contains("'fresh'"));
+  }
+
   @Test
   void aPartitionsRecoveryAbortsJustThoseThatAreOpenThere() {
     producer.init(ofMinutes(60), null);

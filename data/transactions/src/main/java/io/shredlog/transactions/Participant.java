@@ -1,5 +1,6 @@
 package io.shredlog.transactions;
 
+import java.util.stream.Stream;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import java.util.List;
@@ -26,6 +27,9 @@ public interface Participant {
 
     /** Those that this node leads. */
     List<Participant> led();
+
+ /** The {@link RecentIds} of every replica here, led or not. */
+ Stream<String> recentIds();
   }
 
   /** Opens a transaction, unless its producer has one open. Gives the one that is then open. */

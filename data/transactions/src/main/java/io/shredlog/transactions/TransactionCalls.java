@@ -33,5 +33,9 @@ public final class TransactionCalls {
   public static final Method<Opening, Fate> ASK =
       Method.of("transaction.ask", Method.Lane.LIVE, Opening.class, Fate.class);
 
+  /** Asks a node for its {@link RecentIds} of one shard. */
+  public static final Method<Integer, String[]> RECENT =
+      Method.of("transaction.recent", Method.Lane.BULK, Integer.class, String[].class);
+
   private TransactionCalls() {}
 }

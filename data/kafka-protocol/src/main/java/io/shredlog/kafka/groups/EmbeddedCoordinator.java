@@ -1,5 +1,6 @@
 package io.shredlog.kafka.groups;
 
+import java.util.stream.Stream;
 import com.yammer.metrics.core.MetricsRegistry;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting;
@@ -181,6 +182,11 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
   @Override
   public Optional<Participant> find(GroupId shard) {
     return Optional.ofNullable(participants.get(shard));
+  }
+
+  @Override
+  public Stream<String> recentIds() {
+    return room.shards().flatMap(shard -> shard.pending().recent.all().stream());
   }
 
   @Override

@@ -49,17 +49,18 @@ final class GroupRecords {
    *
    * @param recoveries in a snapshot, how often the shard had been recovered at each opening.
    *     Release 0.4.0 stores none.
+   * @param recentIds in a snapshot, the transactional ids that have last written here
    */
   record Steps(
-      List<Opening> opened, List<Pending> pending, List<Ending> ended, List<Long> recoveries) {
+      List<Opening> opened, List<Pending> pending, List<Ending> ended, List<Long> recoveries, List<String> recentIds) {
     static final Steps NONE = new Steps(List.of(), List.of(), List.of());
 
     Steps {
-      recoveries = Objects.requireNonNullElse(recoveries, List.of());
+      recoveries = Objects.requireNonNullElse(recoveries, List.of()); recentIds = Objects.requireNonNullElse(recentIds, List.of());
     }
 
     Steps(List<Opening> opened, List<Pending> pending, List<Ending> ended) {
-      this(opened, pending, ended, List.of());
+      this(opened, pending, ended, List.of(), List.of());
     }
   }
 

@@ -1,5 +1,6 @@
 package io.shredlog.kafka.groups;
 
+import java.util.stream.Stream;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.env.Budget;
 import io.shredlog.env.NodeMemory;
@@ -28,7 +29,11 @@ final class GroupRoom {
     shards.remove(shard);
   }
 
-  /** Whether no offset may be added, or grow. */
+  Stream<GroupShard> shards() {
+ return shards.stream();
+}
+
+ /** Whether no offset may be added, or grow. */
   boolean isFull() {
     return weight().bytes() >= offsets.ceilingBytes();
   }

@@ -1,5 +1,6 @@
 package io.shredlog.kafka.groups;
 
+import io.shredlog.transactions.RecentIds;
 import io.shredlog.kafka.groups.GroupRecords.Pending;
 import io.shredlog.kafka.groups.GroupRecords.Row;
 import io.shredlog.kafka.groups.GroupRecords.Steps;
@@ -24,7 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class PendingRows {
   private record Open(Opening opening, long recoveries) {}
 
-  private final Map<Long, Open> open = new ConcurrentHashMap<>();
+  final RecentIds recent = new RecentIds();
+
+ private final Map<Long, Open> open = new ConcurrentHashMap<>();
   private final Map<Long, Set<ByteBuffer>> keysByProducer = new ConcurrentHashMap<>();
 
   /** Each key's writes since its last committed one, in order, and one at most for a producer. */
@@ -58,15 +61,16 @@ final class PendingRows {
         open.values().stream().map(Open::opening).toList(),
         byKey.values().stream().flatMap(List::stream).toList(),
         List.of(),
-        open.values().stream().map(Open::recoveries).toList());
+        open.values().stream().map(Open::recoveries).toList(), recent.all());
   }
 
   /**
    * Takes the steps, after so many recoveries unless they say, and gives the rows that they commit.
    */
   List<Row> take(Steps steps, long recoveries) {
-    for (int n = 0; n < steps.opened().size(); n++) {
-      Opening opening = steps.opened().get(n);
+    steps.recentIds().forEach(recent::note);
+ for (int n = 0; n < steps.opened().size(); n++) {
+      Opening opening = steps.opened().get(n); recent.note(opening.id());
       open.putIfAbsent(
           opening.producer().id(),
           new Open(opening, steps.recoveries().isEmpty() ? recoveries : steps.recoveries().get(n)));

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.transactions.RecentIds;
 import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.raft.core.Terms;
@@ -27,7 +28,9 @@ final class OpenTransactions {
    */
   record Open(Opening opening, long openedAt, @Nullable Long firstOffset, long recoveries) {}
 
-  private final Map<Long, Open> byProducer = new ConcurrentHashMap<>();
+  final RecentIds recent = new RecentIds();
+
+ private final Map<Long, Open> byProducer = new ConcurrentHashMap<>();
 
   @Nullable Open of(long producerId) {
     return byProducer.isEmpty() ? null : byProducer.get(producerId);
@@ -59,7 +62,7 @@ final class OpenTransactions {
   /** Completes the state after any other command. */
   Applied after(StateChange change, long term, Applied applied) {
     PartitionState state = applied.state();
-    if (change instanceof StateChange.Open(Opening opening)) {
+    if (change instanceof StateChange.Open(Opening opening)) { recent.note(opening.id());
       byProducer.putIfAbsent(
           opening.producer().id(),
           new Open(opening, state.appendedEnd(), null, Terms.recoveries(term)));

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import java.util.stream.Stream;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Outcome;
@@ -68,6 +69,11 @@ public final class PartitionParticipant implements Participant {
     @Override
     public Optional<Participant> find(GroupId group) {
       return Optional.ofNullable(replicas.find(group)).map(LocalPartition::participant);
+    }
+
+    @Override
+    public Stream<String> recentIds() {
+      return replicas.all().stream().flatMap(one -> one.participant().machine.transactions().recent.all().stream());
     }
 
     @Override

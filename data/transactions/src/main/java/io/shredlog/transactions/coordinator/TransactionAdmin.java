@@ -1,5 +1,11 @@
 package io.shredlog.transactions.coordinator;
 
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Role;
+import io.shredlog.cluster.Releases;
+import java.util.TreeSet;
+import io.shredlog.transactions.TransactionCalls;
+import io.shredlog.env.Release;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shredlog.cluster.GroupKind;
@@ -55,6 +61,7 @@ final class TransactionAdmin {
   private static final Method<Abort, Boolean> ABORT =
       Method.of("transaction.abort", Method.Lane.LIVE, Abort.class, Boolean.class).asChange();
   private static final int PAGE = 5000;
+ private static final Duration RECENT_LIMIT = Duration.ofSeconds(2);
 
   /** Longer than an abort waits for a participant that has no leader. */
   private static final Duration ABORT_TRY = Duration.ofSeconds(4);
@@ -241,14 +248,14 @@ final class TransactionAdmin {
   private CompletableFuture<String[]> tornBy(Placement recovered) {
     if (recovered.kind() == GroupKind.TRANSACTION_SHARD) {
       return findIn(recovered.number(), new Filter(null, false, null), new ArrayList<>())
-          .thenApply(
-              ids ->
-                  Stream.concat(
-                          IdState.naming(
-                              "Its producers are fenced. The last transaction of each of these ids may be committed in only some of its partitions",
-                              ids),
-                          Stream.of(
-                              "The alarm `transaction-lost` will name any open transaction that it has forgotten."))
+.thenCombine(
+              recentIds(recovered.number()),
+              (ids, recent) ->
+                  Stream.of(
+                          IdState.naming("Its producers are fenced. The last transaction of each of these ids may be committed in only some of its partitions", ids),
+                          IdState.listing("It has no record of these ids, which may have expired or be new. Their transactions may be committed in only some of their partitions", without(recent, ids)),
+                          Stream.of("An id that only the lost or silent nodes knew can't be named. The alarm `transaction-lost` will name any open transaction that it has forgotten."))
+                      .flatMap(sentences -> sentences)
                       .toArray(String[]::new));
     }
     return Futures.all(
@@ -277,5 +284,22 @@ final class TransactionAdmin {
                                 "Some coordinators of transactions have lost their majority too, and can't name their ids. Run `shredlog partition recover-all`, or start their nodes. The alarm `transaction-torn` then names them.")
                             .filter(_ -> shards.contains(Optional.<List<IdState>>empty())))
                     .toArray(String[]::new));
+  }
+
+  /** A shard's ids that have written to the replicas on the nodes which answer. */
+  private CompletableFuture<List<String>> recentIds(int shard) {
+    Rows rows = node.metadata().image();
+    return Futures.all(
+            rows.all(NodeInfo.TABLE).stream()
+                .filter(other -> other.roles().contains(Role.LOG) && Releases.allows(rows, Release.V0_5))
+                .map(other -> node.env().rpc().call(other.id(), TransactionCalls.RECENT, shard, RECENT_LIMIT).exceptionally(_ -> new String[0]))
+                .toList())
+        .thenApply(all -> all.stream().flatMap(Stream::of).toList());
+  }
+
+  private static List<String> without(List<String> ids, List<IdState> known) {
+    var unknown = new TreeSet<>(ids);
+    known.forEach(state -> unknown.remove(state.id()));
+    return List.copyOf(unknown);
   }
 }
