@@ -513,9 +513,14 @@ class TransactionTest {
     log.world.runFor(ofSeconds(1));
     List.of(1, 2).forEach(node -> log.world.await(log.replica(node).replica().snapshotNow()));
 
-    var surveys = loseAndRecover(oneSurvives ? List.of(1, 2) : LogWorld.NODES, TransactionShards.of("fresh"), GroupKind.partition(log.streamId(), 1));
+    var surveys =
+        loseAndRecover(
+            oneSurvives ? List.of(1, 2) : LogWorld.NODES,
+            TransactionShards.of("fresh"),
+            GroupKind.partition(log.streamId(), 1));
 
-    assertThat(Stream.of(surveys).flatMap(one -> one.doubts().stream())).anyMatch(doubt -> doubt.contains("'fresh'"));
+    assertThat(Stream.of(surveys).flatMap(one -> one.doubts().stream()))
+        .anyMatch(doubt -> doubt.contains("'fresh'"));
   }
 
   @Test

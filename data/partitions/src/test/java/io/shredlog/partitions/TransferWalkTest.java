@@ -1,34 +1,34 @@
 package io.shredlog.partitions;
 
-import io.shredlog.env.Nothing;
-import java.util.ArrayList;
-import io.shredlog.transactions.coordinator.TransactionRoutes;
-import io.shredlog.cluster.GroupKind;
-import java.util.function.Function;
-import java.util.Random;
-import io.shredlog.transactions.TransactionShards;
-import java.util.stream.LongStream;
-import io.shredlog.cluster.Alarm;
-import java.time.Duration;
-import io.shredlog.env.Futures;
-import java.util.concurrent.CompletableFuture;
-import io.shredlog.transactions.ProducerEpoch;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Optional;
-import io.shredlog.transactions.coordinator.PausedCommits;
-import org.junit.jupiter.params.provider.MethodSource;
-import io.shredlog.cluster.recovery.PartitionRecovery;
-import java.util.Set;
-import java.util.HashSet;
-import io.shredlog.cluster.Placement;
-import io.shredlog.raft.GroupId;
-import java.util.List;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Nothing;
 import io.shredlog.partitions.SimProducer.Line;
+import io.shredlog.raft.GroupId;
+import io.shredlog.transactions.ProducerEpoch;
+import io.shredlog.transactions.TransactionShards;
+import io.shredlog.transactions.coordinator.PausedCommits;
+import io.shredlog.transactions.coordinator.TransactionRoutes;
 import io.shredlog.transactions.coordinator.Verdict;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * One id's transfers to random partitions, among backups' pauses, connections that stall whole,
@@ -63,7 +63,7 @@ class TransferWalkTest {
     final Set<String> excused = new HashSet<>();
 
     final Set<Integer> added = new HashSet<>();
- boolean commitAsked;
+    boolean commitAsked;
     boolean acknowledged;
   }
 
@@ -209,7 +209,8 @@ class TransferWalkTest {
       end(false);
       Line line = lastLine;
       ProducerEpoch as = producer.epoch;
-      var added = List.of(Placement.find(log.cluster.context(log.leader()).metadata().image(), group(1)));
+      var added =
+          List.of(Placement.find(log.cluster.context(log.leader()).metadata().image(), group(1)));
       held.add(
           () -> {
             direct.carry(line, _ -> line.node().transactions().add(ID, as, added, line.caller()));
@@ -244,7 +245,7 @@ class TransferWalkTest {
       int survivor = 1 + random.nextInt(3);
       List<Integer> others = LogWorld.NODES.stream().filter(node -> node != survivor).toList();
       write();
- log.world.runFor(ofSeconds(1));
+      log.world.runFor(ofSeconds(1));
       kill(List.of(survivor));
       boolean ofCoordinator = random.nextInt(3) == 0;
       GroupId lost = ofCoordinator ? TransactionShards.of(ID) : group(1);
@@ -257,8 +258,8 @@ class TransferWalkTest {
         steps(random.nextInt(16));
       }
       doomed = null;
- // What is still open must be aborted.
- open().excused.clear();
+      // What is still open must be aborted.
+      open().excused.clear();
       kill(others);
       others.forEach(node -> log.cluster.machine(node).disk().remove(lost.folder()));
       boolean withoutCoordinator = !ofCoordinator && random.nextBoolean();
@@ -273,8 +274,11 @@ class TransferWalkTest {
       var admin = log.cluster.context(survivor).admin();
       log.world.await(
           withoutCoordinator
-              ? admin.call("admin", PartitionRecovery.RECOVER, new PartitionRecovery.Target("orders", 1))
-              : admin.call("admin", PartitionRecovery.RECOVER_ALL, Nothing.NOTHING).thenApply(all -> all[0]));
+              ? admin.call(
+                  "admin", PartitionRecovery.RECOVER, new PartitionRecovery.Target("orders", 1))
+              : admin
+                  .call("admin", PartitionRecovery.RECOVER_ALL, Nothing.NOTHING)
+                  .thenApply(all -> all[0]));
       recovered = true;
       recoveredSinceStart = true;
       log.cluster.startAll();
@@ -292,7 +296,8 @@ class TransferWalkTest {
       log.world.runFor(ofSeconds(20));
       var read = new ArrayList<String>();
       for (int index = 0; index < 2; index++) {
-        Partition partition = log.partitions(1).find(new PartitionId("orders", index)).orElseThrow();
+        Partition partition =
+            log.partitions(1).find(new PartitionId("orders", index)).orElseThrow();
         assertThat(partition.state().firstOpenOffset()).as("a hanging transfer").isNull();
         read.addAll(TransactionTest.valuesIn(log, partition, partition.state().stableEnd()));
       }
@@ -302,13 +307,19 @@ class TransferWalkTest {
         if (!one.commitAsked) {
           assertThat(found).as("an aborted read").isEmpty();
         } else if (one.acknowledged || !found.isEmpty()) {
-          assertThat(one.values).as("a lost or torn transfer").allMatch(value -> found.contains(value) || one.excused.contains(value));
+          assertThat(one.values)
+              .as("a lost or torn transfer")
+              .allMatch(value -> found.contains(value) || one.excused.contains(value));
         }
       }
       if (!recovered) {
         assertThat(log.alarms()).extracting(Alarm::kind).doesNotContain("transaction-lost");
       }
-      var unfinished = log.cluster.context(1).admin().call("admin", TransactionRoutes.LIST, new TransactionRoutes.Which(false));
+      var unfinished =
+          log.cluster
+              .context(1)
+              .admin()
+              .call("admin", TransactionRoutes.LIST, new TransactionRoutes.Which(false));
       assertThat(log.world.await(unfinished)).as("what a late add has begun").isEmpty();
     }
   }

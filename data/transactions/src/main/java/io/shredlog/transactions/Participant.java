@@ -1,11 +1,11 @@
 package io.shredlog.transactions;
 
-import java.util.stream.Stream;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +28,8 @@ public interface Participant {
     /** Those that this node leads. */
     List<Participant> led();
 
- /** The {@link RecentIds} of every replica here, led or not. */
- Stream<String> recentIds();
+    /** The {@link RecentIds} of every replica here, led or not. */
+    Stream<String> recentIds();
   }
 
   /** Opens a transaction, unless its producer has one open. Gives the one that is then open. */

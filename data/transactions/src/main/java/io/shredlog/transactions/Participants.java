@@ -65,8 +65,12 @@ public final class Participants {
             (_, call) ->
                 find(call.participant())
                     .vouchesFor(call.producer(), Duration.ofMillis(call.ageMillis())));
-    node.env().rpc().serve(TransactionCalls.RECENT, (_, shard) -> node.env().threads().bulk().submit(() -> recentIdsOf(shard)));
- node.env().threads().sharedLoop().every(ASK_EVERY, this::sweep);
+    node.env()
+        .rpc()
+        .serve(
+            TransactionCalls.RECENT,
+            (_, shard) -> node.env().threads().bulk().submit(() -> recentIdsOf(shard)));
+    node.env().threads().sharedLoop().every(ASK_EVERY, this::sweep);
   }
 
   public void add(Participant.Directory directory) {
@@ -74,7 +78,11 @@ public final class Participants {
   }
 
   private String[] recentIdsOf(int shard) {
-    return directories.stream().flatMap(Participant.Directory::recentIds).filter(id -> TransactionShards.numberOf(id) == shard).distinct().toArray(String[]::new);
+    return directories.stream()
+        .flatMap(Participant.Directory::recentIds)
+        .filter(id -> TransactionShards.numberOf(id) == shard)
+        .distinct()
+        .toArray(String[]::new);
   }
 
   private Participant find(GroupId group) {

@@ -1,8 +1,9 @@
 package io.shredlog.transactions;
 
 import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import java.util.List;
+import java.util.SequencedSet;
+
 /**
  * The transactional ids that have last written to a participant. A recovery names them, since their
  * coordinator may have lost them altogether. Thread-safe.

@@ -1,7 +1,5 @@
 package io.shredlog.migration;
 
-import io.shredlog.migration.api.QuarantineRoutes;
-import io.shredlog.partitions.compaction.PassMemory;
 import static io.shredlog.migration.CompactionTest.stampedNow;
 import static io.shredlog.migration.Customers.CLEAR_KEYS;
 import static io.shredlog.migration.Customers.ON_DEMAND;
@@ -13,6 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.cluster.AlteredNodes;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.migration.api.QuarantineRoutes;
+import io.shredlog.partitions.compaction.PassMemory;
 import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.List;
@@ -235,7 +235,8 @@ class CompactionChangesTest {
     table.alter(null, "cleanup.policy=compact", "max.compaction.lag.ms=1000");
     assertThat(table.compact().read()).hasSize(2);
 
-    table.site.call(QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 1, List.of("1")));
+    table.site.call(
+        QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 1, List.of("1")));
     table.write(row(2, 0));
     table.sleep(20);
 

@@ -1,23 +1,24 @@
 package io.shredlog.migration;
 
-import java.util.TreeSet;
-import java.util.Map;
-import java.util.ArrayList;
-import io.shredlog.records.Event;
-import java.util.HashMap;
-import java.util.Random;
-import java.util.stream.LongStream;
-import java.time.Duration;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.MethodSource;
-import java.util.Set;
-import java.util.HashSet;
-import java.util.List;
 import static io.shredlog.migration.Customers.BY_KEY;
 import static io.shredlog.migration.Customers.CLEAR_KEYS;
 import static io.shredlog.migration.Customers.row;
 import static io.shredlog.migration.Customers.tombstone;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import io.shredlog.records.Event;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Passes among holds, changes of settings, interruptions and quarantined keys, in a random order.
@@ -66,7 +67,13 @@ class CompactionModelTest {
       random = new Random(seed);
       boolean sealsKeys = seed % 2 == 0;
       String policy = sealsKeys ? BY_KEY.replaceAll(" *no_value.*\n", "") + QUARANTINE : CLEAR_KEYS;
-      table = new Customers(seed, policy, "cleanup.policy=delete", "delete.retention.ms=" + TOMBSTONE_MILLIS, "max.compaction.lag.ms=" + LAG_MILLIS);
+      table =
+          new Customers(
+              seed,
+              policy,
+              "cleanup.policy=delete",
+              "delete.retention.ms=" + TOMBSTONE_MILLIS,
+              "max.compaction.lag.ms=" + LAG_MILLIS);
       site = table.site;
       write(PEOPLE, 30);
       if (sealsKeys) {
@@ -117,7 +124,8 @@ class CompactionModelTest {
       long before = files.rewrites();
       table.beginPass();
       long deadline = site.world.nanos() + Duration.ofSeconds(2).toNanos();
-      site.world.runUntil("an entry", () -> files.rewrites() > before || site.world.nanos() > deadline);
+      site.world.runUntil(
+          "an entry", () -> files.rewrites() > before || site.world.nanos() > deadline);
       switch (random.nextInt(3)) {
         case 0 -> {
           site.machine(site.leader(0)).kill();
@@ -160,14 +168,16 @@ class CompactionModelTest {
       }
     }
 
-    /** With no pass forced, only the rows are left after the greatest lag and a tombstone's time. */
+    /**
+     * With no pass forced, only the rows are left after the greatest lag and a tombstone's time.
+     */
     void settle() {
- if (random.nextBoolean()) {
- setLeastLag(0);
- write(0, 12);
- pass();
- setLeastLag(LAG_MILLIS);
- }
+      if (random.nextBoolean()) {
+        setLeastLag(0);
+        write(0, 12);
+        pass();
+        setLeastLag(LAG_MILLIS);
+      }
       release();
       watch((int) ((LAG_MILLIS + 2 * TOMBSTONE_MILLIS) / 1000) + 20);
       assertThat(present).as("what is left").isEqualTo(table.rows());
@@ -195,7 +205,9 @@ class CompactionModelTest {
     private void requireFreeToGo(Event event, boolean isOrFollowsValue) {
       String key = event.keyText();
       assertThat(held.contains(key) && isOrFollowsValue).as("%s was held", event).isFalse();
-      assertThat(now() - event.timestamp()).as("the age of %s", event).isGreaterThanOrEqualTo(leastLagMillis);
+      assertThat(now() - event.timestamp())
+          .as("the age of %s", event)
+          .isGreaterThanOrEqualTo(leastLagMillis);
       if (event.value() != null) {
         valueSeenAt.put(key, readAtMillis);
       } else if (table.last().contains(event)) {

@@ -1,6 +1,5 @@
 package io.shredlog.kafka.groups;
 
-import java.util.stream.Stream;
 import com.yammer.metrics.core.MetricsRegistry;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting;
@@ -29,6 +28,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.internals.Plugin;

@@ -52,11 +52,16 @@ final class GroupRecords {
    * @param recentIds in a snapshot, the transactional ids that have last written here
    */
   record Steps(
-      List<Opening> opened, List<Pending> pending, List<Ending> ended, List<Long> recoveries, List<String> recentIds) {
+      List<Opening> opened,
+      List<Pending> pending,
+      List<Ending> ended,
+      List<Long> recoveries,
+      List<String> recentIds) {
     static final Steps NONE = new Steps(List.of(), List.of(), List.of());
 
     Steps {
-      recoveries = Objects.requireNonNullElse(recoveries, List.of()); recentIds = Objects.requireNonNullElse(recentIds, List.of());
+      recoveries = Objects.requireNonNullElse(recoveries, List.of());
+      recentIds = Objects.requireNonNullElse(recentIds, List.of());
     }
 
     Steps(List<Opening> opened, List<Pending> pending, List<Ending> ended) {

@@ -1,6 +1,5 @@
 package io.shredlog.kafka.groups;
 
-import java.util.stream.Stream;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.env.Budget;
 import io.shredlog.env.NodeMemory;
@@ -8,6 +7,7 @@ import io.shredlog.env.Room;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** The share of a node's memory that its consumer-group shards may take. Thread-safe. */
 final class GroupRoom {
@@ -30,10 +30,10 @@ final class GroupRoom {
   }
 
   Stream<GroupShard> shards() {
- return shards.stream();
-}
+    return shards.stream();
+  }
 
- /** Whether no offset may be added, or grow. */
+  /** Whether no offset may be added, or grow. */
   boolean isFull() {
     return weight().bytes() >= offsets.ceilingBytes();
   }

@@ -1,12 +1,12 @@
 package io.shredlog.kafka.groups;
 
-import io.shredlog.transactions.RecentIds;
 import io.shredlog.kafka.groups.GroupRecords.Pending;
 import io.shredlog.kafka.groups.GroupRecords.Row;
 import io.shredlog.kafka.groups.GroupRecords.Steps;
 import io.shredlog.transactions.Ending;
 import io.shredlog.transactions.Opening;
 import io.shredlog.transactions.Participant;
+import io.shredlog.transactions.RecentIds;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -27,7 +27,7 @@ final class PendingRows {
 
   final RecentIds recent = new RecentIds();
 
- private final Map<Long, Open> open = new ConcurrentHashMap<>();
+  private final Map<Long, Open> open = new ConcurrentHashMap<>();
   private final Map<Long, Set<ByteBuffer>> keysByProducer = new ConcurrentHashMap<>();
 
   /** Each key's writes since its last committed one, in order, and one at most for a producer. */
@@ -61,7 +61,8 @@ final class PendingRows {
         open.values().stream().map(Open::opening).toList(),
         byKey.values().stream().flatMap(List::stream).toList(),
         List.of(),
-        open.values().stream().map(Open::recoveries).toList(), recent.all());
+        open.values().stream().map(Open::recoveries).toList(),
+        recent.all());
   }
 
   /**
@@ -69,8 +70,9 @@ final class PendingRows {
    */
   List<Row> take(Steps steps, long recoveries) {
     steps.recentIds().forEach(recent::note);
- for (int n = 0; n < steps.opened().size(); n++) {
-      Opening opening = steps.opened().get(n); recent.note(opening.id());
+    for (int n = 0; n < steps.opened().size(); n++) {
+      Opening opening = steps.opened().get(n);
+      recent.note(opening.id());
       open.putIfAbsent(
           opening.producer().id(),
           new Open(opening, steps.recoveries().isEmpty() ? recoveries : steps.recoveries().get(n)));

@@ -1,11 +1,11 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.transactions.RecentIds;
 import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.raft.core.Terms;
 import io.shredlog.transactions.Ending;
 import io.shredlog.transactions.Opening;
+import io.shredlog.transactions.RecentIds;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -30,7 +30,7 @@ final class OpenTransactions {
 
   final RecentIds recent = new RecentIds();
 
- private final Map<Long, Open> byProducer = new ConcurrentHashMap<>();
+  private final Map<Long, Open> byProducer = new ConcurrentHashMap<>();
 
   @Nullable Open of(long producerId) {
     return byProducer.isEmpty() ? null : byProducer.get(producerId);
@@ -62,7 +62,8 @@ final class OpenTransactions {
   /** Completes the state after any other command. */
   Applied after(StateChange change, long term, Applied applied) {
     PartitionState state = applied.state();
-    if (change instanceof StateChange.Open(Opening opening)) { recent.note(opening.id());
+    if (change instanceof StateChange.Open(Opening opening)) {
+      recent.note(opening.id());
       byProducer.putIfAbsent(
           opening.producer().id(),
           new Open(opening, state.appendedEnd(), null, Terms.recoveries(term)));

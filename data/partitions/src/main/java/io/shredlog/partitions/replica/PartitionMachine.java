@@ -53,7 +53,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       StateChange.@Nullable Absent absent,
       @Nullable Long firstOffset,
       @Nullable List<long[]> shelvedProducers,
-      @Nullable List<OpenTransactions.Open> transactions, @Nullable List<String> recentIds) {}
+      @Nullable List<OpenTransactions.Open> transactions,
+      @Nullable List<String> recentIds) {}
 
   private static final StoredFormat<Saved> SAVED =
       new StoredFormat<>("PART", 2, Codec.cbor(Saved.class));
@@ -157,7 +158,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   @Override
   public Snapshot snapshot() {
     List<String> recentIds = transactions.recent.all();
- var saved =
+    var saved =
         new Saved(
             applied,
             producers.all(),
@@ -168,7 +169,9 @@ final class PartitionMachine implements StateMachine<PartitionState> {
             absent,
             firstOffset == 0 ? null : firstOffset,
             producers.shelved(),
-            transactions.all(), recentIds.isEmpty() ? null : recentIds); boolean hides = !transactions.all().isEmpty() || !applied.aborted().isEmpty();
+            transactions.all(),
+            recentIds.isEmpty() ? null : recentIds);
+    boolean hides = !transactions.all().isEmpty() || !applied.aborted().isEmpty();
     return out -> out.write((hides ? SAVED : FIRST_SAVED).encode(saved));
   }
 
@@ -183,7 +186,8 @@ final class PartitionMachine implements StateMachine<PartitionState> {
       absent = Objects.requireNonNullElse(saved.absent(), StateChange.Absent.NOTHING_KNOWN);
       firstOffset = Objects.requireNonNullElse(saved.firstOffset(), 0L);
       transactions.restore(Objects.requireNonNullElse(saved.transactions(), List.of()));
- Objects.requireNonNullElse(saved.recentIds(), List.<String>of()).forEach(transactions.recent::note);
+      Objects.requireNonNullElse(saved.recentIds(), List.<String>of())
+          .forEach(transactions.recent::note);
       applied = saved.applied();
       owner.history().restore(saved.history());
       owner.changed(saved.applied().state());

@@ -1,6 +1,5 @@
 package io.shredlog.partitions.replica;
 
-import java.util.stream.Stream;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Outcome;
@@ -18,6 +17,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A partition's part in transactions. */
@@ -73,7 +73,8 @@ public final class PartitionParticipant implements Participant {
 
     @Override
     public Stream<String> recentIds() {
-      return replicas.all().stream().flatMap(one -> one.participant().machine.transactions().recent.all().stream());
+      return replicas.all().stream()
+          .flatMap(one -> one.participant().machine.transactions().recent.all().stream());
     }
 
     @Override

@@ -169,15 +169,18 @@ public record IdState(
 
   /** A sentence that names some ids, the latest first, if there are any. */
   static Stream<String> naming(String doubt, List<IdState> ids) {
-    return listing(doubt, ids.stream().sorted(Comparator.comparingLong(IdState::usedAtMillis).reversed()).map(IdState::id).toList());
+    return listing(
+        doubt,
+        ids.stream()
+            .sorted(Comparator.comparingLong(IdState::usedAtMillis).reversed())
+            .map(IdState::id)
+            .toList());
   }
 
   static Stream<String> listing(String doubt, List<String> ids) {
-    String names = ids.stream().limit(MOST_NAMED).map(id -> "'" + id + "'").collect(Collectors.joining(", "));
-    String more =
-        ids.size() > MOST_NAMED
-            ? ", and %d more".formatted(ids.size() - MOST_NAMED)
-            : "";
+    String names =
+        ids.stream().limit(MOST_NAMED).map(id -> "'" + id + "'").collect(Collectors.joining(", "));
+    String more = ids.size() > MOST_NAMED ? ", and %d more".formatted(ids.size() - MOST_NAMED) : "";
     return ids.isEmpty() ? Stream.empty() : Stream.of(doubt + ": " + names + more + ".");
   }
 }

@@ -1,24 +1,23 @@
 package io.shredlog.transactions.coordinator;
 
-import io.shredlog.cluster.NodeInfo;
-import io.shredlog.cluster.Role;
-import io.shredlog.cluster.Releases;
-import java.util.TreeSet;
-import io.shredlog.transactions.TransactionCalls;
-import io.shredlog.env.Release;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.Tears;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.raft.GroupId;
 import io.shredlog.transactions.NamedPartition;
+import io.shredlog.transactions.TransactionCalls;
 import io.shredlog.transactions.TransactionNumber;
 import io.shredlog.transactions.TransactionShards;
 import io.shredlog.transactions.coordinator.TransactionRoutes.Listed;
@@ -28,6 +27,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -61,7 +61,7 @@ final class TransactionAdmin {
   private static final Method<Abort, Boolean> ABORT =
       Method.of("transaction.abort", Method.Lane.LIVE, Abort.class, Boolean.class).asChange();
   private static final int PAGE = 5000;
- private static final Duration RECENT_LIMIT = Duration.ofSeconds(2);
+  private static final Duration RECENT_LIMIT = Duration.ofSeconds(2);
 
   /** Longer than an abort waits for a participant that has no leader. */
   private static final Duration ABORT_TRY = Duration.ofSeconds(4);
@@ -248,13 +248,18 @@ final class TransactionAdmin {
   private CompletableFuture<String[]> tornBy(Placement recovered) {
     if (recovered.kind() == GroupKind.TRANSACTION_SHARD) {
       return findIn(recovered.number(), new Filter(null, false, null), new ArrayList<>())
-.thenCombine(
+          .thenCombine(
               recentIds(recovered.number()),
               (ids, recent) ->
                   Stream.of(
-                          IdState.naming("Its producers are fenced. The last transaction of each of these ids may be committed in only some of its partitions", ids),
-                          IdState.listing("It has no record of these ids, which may have expired or be new. Their transactions may be committed in only some of their partitions", without(recent, ids)),
-                          Stream.of("An id that only the lost or silent nodes knew can't be named. The alarm `transaction-lost` will name any open transaction that it has forgotten."))
+                          IdState.naming(
+                              "Its producers are fenced. The last transaction of each of these ids may be committed in only some of its partitions",
+                              ids),
+                          IdState.listing(
+                              "It has no record of these ids, which may have expired or be new. Their transactions may be committed in only some of their partitions",
+                              without(recent, ids)),
+                          Stream.of(
+                              "An id that only the lost or silent nodes knew can't be named. The alarm `transaction-lost` will name any open transaction that it has forgotten."))
                       .flatMap(sentences -> sentences)
                       .toArray(String[]::new));
     }
@@ -291,8 +296,15 @@ final class TransactionAdmin {
     Rows rows = node.metadata().image();
     return Futures.all(
             rows.all(NodeInfo.TABLE).stream()
-                .filter(other -> other.roles().contains(Role.LOG) && Releases.allows(rows, Release.V0_5))
-                .map(other -> node.env().rpc().call(other.id(), TransactionCalls.RECENT, shard, RECENT_LIMIT).exceptionally(_ -> new String[0]))
+                .filter(
+                    other ->
+                        other.roles().contains(Role.LOG) && Releases.allows(rows, Release.V0_5))
+                .map(
+                    other ->
+                        node.env()
+                            .rpc()
+                            .call(other.id(), TransactionCalls.RECENT, shard, RECENT_LIMIT)
+                            .exceptionally(_ -> new String[0]))
                 .toList())
         .thenApply(all -> all.stream().flatMap(Stream::of).toList());
   }
