@@ -22,6 +22,11 @@ record GivenEvent(Event event, List<byte[]> names) {
         event, event.headers().stream().map(header -> header.name().getBytes(UTF_8)).toList());
   }
 
+  GivenEvent with(byte @Nullable [] key, byte @Nullable [] value) {
+    return new GivenEvent(
+        new Event(event.offset(), event.timestamp(), key, value, event.headers()), names);
+  }
+
   /** Leaves out the headers that something, such as a tracing tool, has added after ours. */
   void addAsServed(EventBatch batch) {
     List<Event.Header> headers = event.headers();

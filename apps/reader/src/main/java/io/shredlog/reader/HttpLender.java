@@ -71,13 +71,9 @@ final class HttpLender implements Lender {
   }
 
   @Override
-  public boolean isUnsealed(String stream) {
+  public Lending.SourceReply source(String stream) {
     return post(
-            Lending.SOURCE_PATH,
-            new Lending.Source(stream),
-            Lending.SourceReply.class,
-            KEYS_TIMEOUT)
-        .unsealed();
+        Lending.SOURCE_PATH, new Lending.Source(stream), Lending.SourceReply.class, KEYS_TIMEOUT);
   }
 
   private <R> R post(String path, Object body, Class<R> reply, Duration timeout) {

@@ -5,6 +5,7 @@ import io.shredlog.sealing.lending.Lending.KeyReply;
 import io.shredlog.sealing.lending.Lending.KeyRequest;
 import io.shredlog.sealing.lending.Lending.Renewal;
 import io.shredlog.sealing.lending.Lending.Renewed;
+import io.shredlog.sealing.lending.Lending.SourceReply;
 
 /** The cluster, as a reader sees it. Each call blocks, or throws a {@link ReaderException}. */
 interface Lender extends AutoCloseable {
@@ -14,8 +15,7 @@ interface Lender extends AutoCloseable {
 
   Blank blank(Blank stored);
 
-  /** Whether a stream is known to have no policy. */
-  boolean isUnsealed(String stream);
+  SourceReply source(String stream);
 
   @Override
   default void close() {}

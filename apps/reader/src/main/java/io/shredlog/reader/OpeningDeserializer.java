@@ -108,9 +108,17 @@ public final class OpeningDeserializer<T> implements Deserializer<T> {
 
   @Override
   public T deserialize(String topic, Headers headers, byte[] value) {
+    Objects.requireNonNull(reader, "not configured");
+    if (StateStores.callerDropsHeaders() && reader.isServedSealed(topic)) {
+      throw new ReaderException(
+          ("A state store keeps the values of '%s' without their headers, so sealed ones can't be opened."
+                  + " Set dsl.store.format=HEADERS, or use a store that keeps headers. Or declare the consumer `open`, and use your own deserializer. Then delete the job's state folder.")
+              .formatted(topic),
+          false,
+          null);
+    }
     GivenEvent event = KafkaRecords.given(-1, 0, null, value, headers);
-    Event opened =
-        Objects.requireNonNull(reader, "not configured").openWithoutKey(topic, event, !ignoresKeys);
+    Event opened = reader.openWithoutKey(topic, event, !ignoresKeys);
     // If the delegate throws, Kafka hands the application these headers with the sealed value.
     Headers shown = KafkaRecords.replace(new RecordHeaders(), opened.headers());
     T read = Objects.requireNonNull(delegate).deserialize(topic, shown, opened.value());

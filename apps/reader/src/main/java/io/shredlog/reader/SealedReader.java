@@ -1,6 +1,7 @@
 package io.shredlog.reader;
 
 import io.shredlog.env.Clock;
+import io.shredlog.reader.ForwardedSeals.Opened;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.EmptiedHeaders;
@@ -9,6 +10,7 @@ import io.shredlog.sealing.KeyBatch.Outcome;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.RowMarks;
+import io.shredlog.sealing.SealFit;
 import io.shredlog.sealing.UnopenableException;
 import io.shredlog.sealing.lending.Lending;
 import io.shredlog.sealing.lending.Lending.KeyReply;
@@ -17,7 +19,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -35,6 +40,9 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 public final class SealedReader implements AutoCloseable {
   private static final Duration RETRY_AFTER = Duration.ofMillis(10);
 
+  /** Less than it takes to cut a consumer over and restore its store. */
+  private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(100);
+
   private enum Borrowing {
     WHAT_IS_MISSING,
     ALL,
@@ -50,6 +58,10 @@ public final class SealedReader implements AutoCloseable {
   private final Blanks blanks;
   private final Opening opening = new Opening();
   private final KeyBatch people = new KeyBatch();
+  private final ForwardedSeals seals = new ForwardedSeals(this::openGiven);
+
+  /** When each stream was last found to have no sealed consumer. */
+  private final Map<String, Long> unservedAtNanos = new ConcurrentHashMap<>();
 
   SealedReader(Lender lender, Clock clock, Duration patience, int cachedKeys, boolean trustsClock) {
     this.trustsClock = trustsClock;
@@ -106,7 +118,7 @@ public final class SealedReader implements AutoCloseable {
    * The same, if their stream is not known. Any with a sealed record's headers must then be one.
    */
   public List<Event> openEvents(List<Event> events) {
-    return openGiven(events.stream().map(GivenEvent::of).toList());
+    return seals.open(events.stream().map(GivenEvent::of).toList(), _ -> false);
   }
 
   /**
@@ -116,7 +128,9 @@ public final class SealedReader implements AutoCloseable {
    */
   synchronized Event openWithoutKey(String stream, GivenEvent given, boolean keyMatters) {
     Event opened = openFetched(List.of(stream), List.of(given)).getFirst();
-    if (keyMatters && !opened.equals(given.event()) && opening.sealsPartOfKey(0)) {
+    if (keyMatters
+        && !opened.equals(given.event())
+        && (opening.sealsPartOfKey(0) || given.event().headerText(RowMarks.ROW) != null)) {
       throw new ReaderException(
           "Part of the record's key is sealed, and a deserializer can't open it. Use SealedReader, or set %s=true if you don't use the keys."
               .formatted(OpeningDeserializer.IGNORE_KEYS),
@@ -126,42 +140,44 @@ public final class SealedReader implements AutoCloseable {
     return opened;
   }
 
-  /**
-   * In a stream with no policy, envelopes that don't open are headers that a producer forwarded
-   * from another record. Whole copies of sealed records still open.
-   */
-  private List<Event> openFetched(List<String> streams, List<GivenEvent> given) {
-    try {
-      return openGiven(given);
-    } catch (ReaderException e) {
-      if (!(e.getCause() instanceof UnopenableException)) {
-        throw e;
-      } else if (given.size() > 1) {
-        return IntStream.range(0, given.size())
-            .mapToObj(n -> openFetched(List.of(streams.get(n)), List.of(given.get(n))).getFirst())
-            .toList();
-      } else if (!patiently(() -> lender.isUnsealed(streams.getFirst()))) {
-        throw e;
+  /** Whether any consumer gets a stream's sealed form, or will at its cutover. */
+  boolean isServedSealed(String stream) {
+    long now = clock.nanos();
+    Long asked = unservedAtNanos.get(stream);
+    if (asked == null || now - asked >= ASK_AGAIN_AFTER.toNanos()) {
+      if (patiently(() -> lender.source(stream)).servedSealed()) {
+        return true;
       }
-      return List.of(given.getFirst().event());
+      unservedAtNanos.put(stream, now);
     }
+    return false;
   }
 
-  private synchronized List<Event> openGiven(List<GivenEvent> givenEvents) {
+  private List<Event> openFetched(List<String> streams, List<GivenEvent> given) {
+    Map<String, Boolean> lacksPolicy = new HashMap<>();
+    return seals.open(
+        given,
+        n ->
+            lacksPolicy.computeIfAbsent(
+                streams.get(n), stream -> patiently(() -> lender.source(stream)).unsealed()));
+  }
+
+  private synchronized List<Opened> openGiven(List<GivenEvent> givenEvents) {
     List<Event> events = givenEvents.stream().map(GivenEvent::event).toList();
     var all = new EventBatch();
     givenEvents.forEach(event -> event.addAsServed(all));
     int[] positions =
         IntStream.range(0, all.count()).filter(event -> Opening.isSealed(all, event)).toArray();
+    var result =
+        new ArrayList<>(events.stream().map(event -> new Opened(event, false, true)).toList());
     if (positions.length == 0) {
-      return events;
+      return result;
     }
     var sealed = new EventBatch();
     IntStream.of(positions).forEach(event -> sealed.add(all, event));
     try {
       opening.collect(sealed, people);
       EventBatch opened = EmptiedHeaders.copy(openPatiently(), new EventBatch());
-      var result = new ArrayList<>(events);
       for (int i = 0; i < positions.length; i++) {
         List<Event.Header> given = events.get(positions[i]).headers();
         Event event = opened.event(i);
@@ -171,7 +187,10 @@ public final class SealedReader implements AutoCloseable {
         byte[] key = row && lacksPartOfKey(opened, i) ? null : event.key();
         result.set(
             positions[i],
-            new Event(event.offset(), event.timestamp(), key, event.value(), headers));
+            judged(
+                i,
+                events.get(positions[i]),
+                new Event(event.offset(), event.timestamp(), key, event.value(), headers)));
       }
       return result;
     } catch (UnopenableException e) {
@@ -180,6 +199,15 @@ public final class SealedReader implements AutoCloseable {
       keys.endCall();
       people.clear();
     }
+  }
+
+  private Opened judged(int event, Event given, Event opened) {
+    boolean authenticated = opening.isAuthenticated(event);
+    boolean fits =
+        authenticated
+            ? SealFit.fitsKey(opening, event)
+            : SealFit.fitsRecord(opening, event) && !RowMarks.marksAnotherValue(given);
+    return new Opened(opened, authenticated, fits && !RowMarks.marksAnotherKey(given));
   }
 
   /** In a table, the rest of such a key could be another row's. */
@@ -193,13 +221,13 @@ public final class SealedReader implements AutoCloseable {
   }
 
   private <T> T patiently(Supplier<T> attempt) {
-    long deadline = clock.nanos() + patience.toNanos();
+    long began = clock.nanos();
     while (true) {
       try {
         return attempt.get();
       } catch (ReaderException e) {
         if (!e.retriable()
-            || clock.nanos() - deadline >= 0
+            || Duration.ofNanos(clock.nanos() - began).compareTo(patience) >= 0
             || Thread.currentThread().isInterrupted()) {
           throw e;
         }

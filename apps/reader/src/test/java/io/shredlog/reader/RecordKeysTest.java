@@ -18,6 +18,7 @@ import io.shredlog.sealing.lending.Lending.KeyReply;
 import io.shredlog.sealing.lending.Lending.KeyRequest;
 import io.shredlog.sealing.lending.Lending.Renewal;
 import io.shredlog.sealing.lending.Lending.Renewed;
+import io.shredlog.sealing.lending.Lending.SourceReply;
 import io.shredlog.sealing.schema.Schema;
 import io.shredlog.sealing.schema.Type;
 import java.nio.charset.StandardCharsets;
@@ -47,8 +48,8 @@ class RecordKeysTest {
     }
 
     @Override
-    public boolean isUnsealed(String stream) {
-      return false;
+    public SourceReply source(String stream) {
+      return new SourceReply(false, true);
     }
 
     @Override

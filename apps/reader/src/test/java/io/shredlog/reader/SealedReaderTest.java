@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.env.Clock;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
@@ -17,6 +18,7 @@ import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
 import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.RowMarks;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.lending.Lending.Blank;
@@ -24,6 +26,7 @@ import io.shredlog.sealing.lending.Lending.KeyReply;
 import io.shredlog.sealing.lending.Lending.KeyRequest;
 import io.shredlog.sealing.lending.Lending.Renewal;
 import io.shredlog.sealing.lending.Lending.Renewed;
+import io.shredlog.sealing.lending.Lending.SourceReply;
 import io.shredlog.sealing.schema.Schema;
 import io.shredlog.sealing.schema.Type;
 import java.nio.ByteBuffer;
@@ -39,6 +42,7 @@ import org.apache.kafka.common.header.internals.RecordHeader;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.LongDeserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
+import org.apache.kafka.streams.state.StandInStores;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -122,8 +126,8 @@ class SealedReaderTest {
     }
 
     @Override
-    public boolean isUnsealed(String stream) {
-      return stream.equals("plain");
+    public SourceReply source(String stream) {
+      return new SourceReply(stream.equals("plain"), stream.equals("s"));
     }
 
     @Override
@@ -595,6 +599,114 @@ class SealedReaderTest {
     assertThatThrownBy(() -> reader.openEvents("s", kept)).hasMessageContaining("cannot be opened");
     assertThatThrownBy(() -> reader.open(List.of(fetched("s", derived, sealed))))
         .hasMessageContaining("cannot be opened");
+  }
+
+  private Event servedCart(String value, boolean row) {
+    var policy =
+        Policy.parse(
+            "{entities: {e: {clear: ['key:$.shop', $.m], people: [{id: 'key:$.by', owns: [$.n]}]}}}");
+    Event sealed =
+        seal(
+            new StreamRules(policy, HASHER, RULES.quarantineKey()),
+            Event.of(0, "{\"shop\":1,\"by\":2}", value));
+    return row
+        ? sealed.withHeader(RowMarks.ROW, new String(RowMarks.markFor(sealed).value(), UTF_8))
+        : sealed;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, false", "true, false", "true, true"})
+  void anErasureLeavesARecordWithForwardedHeadersAsItIs(boolean row, boolean erasedFirst) {
+    Event early = servedCart("{\"n\":1}", row);
+    cluster.erase("2");
+    Event cart = erasedFirst ? servedCart("{\"n\":1}", row) : early;
+    byte[] own = "{\"shop\":1,\"month\":\"January\"}".getBytes(UTF_8);
+    var total = new Event(0, 0, own, own, cart.headers());
+
+    List<Event> opened = reader.openEvents("plain", List.of(total, cart));
+
+    assertThat(opened.getFirst()).isEqualTo(total);
+    assertThat(opened.getLast().headerText("shredlog-erased")).contains("key:$.by");
+    assertThat(opened.getLast().key()).isEqualTo(row ? null : cart.key());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "false, short",
+    "false, a key that is longer than the sealed one",
+    "true, a key that is longer than the sealed one"
+  })
+  void aCopyUnderAnotherKeyOpensAndKeepsThatKey(boolean row, String key) {
+    Event cart = servedCart("{\"n\":1}", row);
+    var copy =
+        List.of(new Event(0, cart.timestamp(), key.getBytes(UTF_8), cart.value(), cart.headers()));
+
+    assertThat(reader.openEvents("plain", copy)).containsExactly(Event.of(0, key, "{\"n\":1}"));
+    assertThatThrownBy(() -> reader.openEvents("s", copy)).hasMessageContaining("cannot be opened");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "{\"m\":\"a, b\",\"n\":1}|{ \"m\" : \"a, b\", \"n\" : null }",
+        "{\"m\": 1, \"n\": 1}|{\"m\":1,\"n\":null}"
+      })
+  void aRespacedCopyIsRefused(String produced, String copied) {
+    Event cart = servedCart(produced, false);
+
+    assertThatThrownBy(() -> reader.open(List.of(fetched("plain", copied.getBytes(UTF_8), cart))))
+        .hasMessageContaining("byte for byte");
+  }
+
+  @Test
+  @KnownBug("couriers-5")
+  void anErasureMarksNoDerivedAvroValue() {
+    var record = new Type(Type.Kind.RECORD, "Note");
+    Schema schema = Schema.avro(record.add(new Type.Member("by", new Type(Type.Kind.STRING, ""))));
+    var policy = Policy.parse("{version: 2, entities: {note: {people: [{id: $.by, owns: $.by}]}}}");
+    cluster.rules = new StreamRules(policy, HASHER, RULES.quarantineKey()).with(_ -> schema);
+    byte[] value = HexFormat.of().parseHex("00000000010261");
+    Event sealed = seal(cluster.rules, new Event(0, 0, null, value, List.of()));
+    var derived =
+        List.of(new Event(0, 0, null, HexFormat.of().parseHex("000000000200"), sealed.headers()));
+    cluster.erase("a");
+
+    assertThat(reader.openEvents("plain", derived)).isEqualTo(derived);
+  }
+
+  @Test
+  void theDeserializerRefusesARowWhoseKeyWasErasedBeforeItWasStored() {
+    cluster.erase("2");
+    Event cart = servedCart("{\"n\":1}", true);
+    var headers = KafkaRecords.replace(new RecordHeaders(), cart.headers());
+    var deserializer = new OpeningDeserializer<>(reader, new StringDeserializer());
+
+    assertThatThrownBy(() -> deserializer.deserialize("s", headers, cart.value()))
+        .hasMessageContaining("shredlog.ignore.keys");
+  }
+
+  @Test
+  void aStoreWithoutHeadersIsRefusedOnlyOnAStreamThatIsServedSealed() {
+    var deserializer = new OpeningDeserializer<>(reader, new StringDeserializer());
+    Event note = note("a");
+
+    assertThatThrownBy(() -> StandInStores.read(deserializer, "s", seal(note).value()))
+        .hasMessageContaining("dsl.store.format");
+    assertThat(
+            List.of(
+                StandInStores.read(deserializer, "plain", note.value()),
+                StandInStores.WithHeaders.read(deserializer, "s", note.value()),
+                deserializer.deserialize("s", new RecordHeaders(), note.value())))
+        .containsOnly(note.valueText());
+  }
+
+  @Test
+  void theLongestPatienceWorks() {
+    reader = new SealedReader(cluster, cluster, Duration.ofMillis(Long.MAX_VALUE), 10, false);
+    getLease();
+
+    assertThat(open(seal(note("a")))).isEqualTo(note("a"));
   }
 
   private static ConsumerRecord<byte[], byte[]> fetched(String stream, byte[] value, Event like) {

@@ -246,6 +246,15 @@ public final class Opening {
     return true;
   }
 
+  /**
+   * Whether an event that has been opened had an envelope that opened, and so vouches for its
+   * value.
+   */
+  public boolean isAuthenticated(int event) {
+    return IntStream.range(starts.get(event, FIRST_ENVELOPE), starts.get(event + 1, FIRST_ENVELOPE))
+        .anyMatch(envelope -> envelopes.get(envelope, NEXT_FILL) >= 0);
+  }
+
   /** Whether an event that has been opened has just one envelope, and that opened. */
   boolean isOneOpenEnvelope(int event) {
     int first = starts.get(event, FIRST_ENVELOPE);
@@ -429,7 +438,8 @@ public final class Opening {
     }
   }
 
-  private void unsealEnvelopes(int event, boolean withhold) {
+  /** Leaves an event's holes, and the cursor at its first ciphertext. */
+  void findHoles(int event) {
     forgetHoles();
     notes.reset(events.bytes(), 0, 0);
     editor.begin(events, event, Form.SEALED, 0);
@@ -442,6 +452,14 @@ public final class Opening {
           events.bodyStart(event) + events.bodyLength(event));
       cipher.useNonce(events.bytes(), cursor.skip(Gcm.NONCE_SIZE));
       readHoles(event, first, count);
+    }
+  }
+
+  private void unsealEnvelopes(int event, boolean withhold) {
+    findHoles(event);
+    int first = starts.get(event, FIRST_ENVELOPE);
+    int count = starts.get(event + 1, FIRST_ENVELOPE) - first;
+    if (count > 0) {
       decrypt(event, first, count, withhold);
       fillHoles();
       if (isBinary(event)) {

@@ -1,5 +1,6 @@
 package io.shredlog.keylending;
 
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
@@ -65,7 +66,7 @@ public final class LendingHandler {
   static final Route<Lending.Source, Lending.SourceReply> SOURCE =
       Route.query(
           Lending.SOURCE_PATH,
-          "Tells a reader library whether a stream has no policy.",
+          "Tells a reader library whether a stream has a policy, and is served sealed.",
           Grant.OPEN,
           Lending.Source.class,
           Lending.SourceReply.class);
@@ -92,12 +93,7 @@ public final class LendingHandler {
     node.admin()
         .serve(
             SOURCE,
-            (_, source) ->
-                node.metadata()
-                    .recent()
-                    .thenApply(_ -> node.metadata().image().get(StreamInfo.TABLE, source.stream()))
-                    .thenApply(
-                        found -> new Lending.SourceReply(found != null && found.policy() == null)));
+            (_, source) -> node.metadata().recent().thenApply(_ -> describe(source.stream())));
     node.admin()
         .serve(
             BLANK,
@@ -129,6 +125,18 @@ public final class LendingHandler {
             .map(Policy::parse)
             .toList();
     return ErasedBranches.mend(policies, keys.hasher(), new HeldSchemas(node.metadata()), stored);
+  }
+
+  private Lending.SourceReply describe(String name) {
+    Rows rows = node.metadata().image();
+    StreamInfo stream = rows.get(StreamInfo.TABLE, name);
+    if (stream == null || stream.policy() == null) {
+      return new Lending.SourceReply(stream != null, false);
+    }
+    return new Lending.SourceReply(
+        false,
+        ConsumerInfo.of(rows, stream).stream()
+            .anyMatch(one -> one.reads() == ConsumerInfo.Reads.SEALED));
   }
 
   private CompletableFuture<Renewed> renew(String principal, Renewal renewal) {

@@ -66,8 +66,13 @@ public final class Lending {
   /** Asks about the stream that a record was fetched from. */
   public record Source(String stream) {}
 
-  /** Whether that stream is known, and has no policy, so that its headers are its producers'. */
-  public record SourceReply(boolean unsealed) {}
+  /**
+   * Both are false for a stream that isn't known.
+   *
+   * @param unsealed whether it has no policy, so that its headers are its producers'
+   * @param servedSealed whether it has one, and a consumer that reads {@code sealed}
+   */
+  public record SourceReply(boolean unsealed, boolean servedSealed) {}
 
   /**
    * Asks for keys.
