@@ -51,7 +51,8 @@ class PurposeWalkTest {
   @ParameterizedTest
   @ValueSource(
       longs = {
-        1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24
+        1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20, 21, 22, 23, 24, 45,
+        46, 52, 54, 62
       })
   void whateverThePoliciesARestoreHasEveryValueThatNobodyErased(long seed) {
     random = new Random(new SplittableRandom(seed).nextLong());
