@@ -45,6 +45,24 @@ Five bugs stopped nodes for want of heap: [strains-1](bugs/partitions/strains-1-
 - The last tenth of the heap is for replicas, connections, metadata and idle buffers. Small requests other than appends and fetches are uncounted, so that heartbeats and commits never wait. A connection has one at a time.
 - Key tables and tombstones are off the heap, with [limits of their own](../docs/sizing.md).
 
+## On real nodes
+
+No node stopped in any of these. Each figure is the highest resident size in one run, in MB.
+
+| load | `memory_mb: 1024` | 2048 |
+|---|---|---|
+| strains-1: one consumer of 900 partitions with 2 MB each | 709 | |
+| The same with 1,800 partitions, of 990 KB and of 2 MB | 734 | 1,264 |
+| strains-2: 1,020 MB while one node's syncs stall | 874 | 1,376 |
+| strains-3: 1,500 connections with 64 small appends each | 900 | 1,414 |
+| strains-4: twelve zstd producers | 730 | 1,279 |
+| 1,420 fetches that each wait with 450 KB of their own | 748 | |
+| 40 lists of 200,000 ids at once | 747 | |
+| [1,200 large joins](bugs/kafka-protocol/heaps-2-endless-joins.md) | 673 | |
+
+Of the lists, 36 were told to try again. At first they saw only a reset, since the node refused them with their bodies unread.
+`PressureTest` runs a mixed load through stalled syncs and a frozen node, and demands that every budget empties but those of offsets and producers.
+
 ## Cost
 
 `./shredlog bench main-job --size machine --events 4000000` ran three times on each build, in turn, on 32 cores.
