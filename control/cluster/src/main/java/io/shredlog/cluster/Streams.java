@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import java.util.function.Function;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
@@ -126,6 +127,9 @@ public interface Streams {
 
   /** Sets how a deletion finds its {@link UsedOffsets}. A node does so before it serves anyone. */
   void findFinalOffsetsBy(FinalOffset finder);
+
+  /** Sets how a classification finds what a stream has deleted, in the same way. */
+  void findPurgesBy(Function<StreamInfo, CompletableFuture<Purge>> finder);
 
   /**
    * Refuses while a migration or an import is comparing the stream's partitions with another copy.

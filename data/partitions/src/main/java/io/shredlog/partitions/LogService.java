@@ -86,6 +86,7 @@ public final class LogService implements Partitions {
     LogBounds.serve(node, service);
     LastAppends.serve(node, service);
     ReadSoFar.serve(node, service, service.fetches);
+    Purges.serve(node, service);
     FinalOffsets.serve(node, service);
     node.streams().findFinalOffsetsBy(stream -> FinalOffsets.of(node, stream));
     var deletionCheck = new DeletionCheck(node, service.replicas.holds);

@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import io.shredlog.cluster.Purge;
 import io.shredlog.partitions.Partition.Segment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,6 +11,16 @@ import org.jspecify.annotations.Nullable;
 public interface PartitionFiles {
   /** Whether this disk has durably deleted all of its log below the generation's boundary. */
   boolean hasDeletedBefore(int generation);
+
+  /** How far the entries that this replica has applied delete events. */
+  Purge.Extent purged();
+
+  /**
+   * Whether this disk is durably rid of the events that were deleted so far. Blocks on the disk.
+   *
+   * @param largestEventBytes the limit that {@link LargeEvents} gave the work
+   */
+  boolean isRidOf(Purge.Extent extent, int largestEventBytes);
 
   /** Whether the log has aborted events, which no read reaches. */
   boolean hasAbortedEvents();

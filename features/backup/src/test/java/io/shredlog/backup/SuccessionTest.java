@@ -219,6 +219,28 @@ class SuccessionTest {
   }
 
   @Test
+  void norDoesItCoverALaterDrillOfThatBackup() {
+    owner.backUp(store);
+    classify(StreamInfo.Contents.NO_PERSONAL_DATA);
+
+    owner.attached().restore(store);
+
+    assertThat(owner.kindsOfCopy()).contains(PlaintextCopy.BACKUP, "drill");
+  }
+
+  @Test
+  void norDoesTheNextBackupShareItsChunks() {
+    owner.visit("ada").backUp(store);
+    var before = new Repository(store).newest().manifest().partitions().getFirst().getFirst().chunks();
+    classify(StreamInfo.Contents.NO_PERSONAL_DATA);
+
+    owner.backUp(store);
+
+    assertThat(new Repository(store).newest().manifest().chunks())
+        .noneMatch(chunk -> chunk.sha256().equals(before.getFirst().sha256()));
+  }
+
+  @Test
   void theOppositeWordStandsEvenFromJustBeforeTheFence() {
     classify(StreamInfo.Contents.NO_PERSONAL_DATA);
     Site heir = drill();

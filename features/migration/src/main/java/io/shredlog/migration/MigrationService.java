@@ -1,5 +1,6 @@
 package io.shredlog.migration;
 
+import io.shredlog.migration.retire.PurgedCopies;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.Loop;
@@ -101,6 +102,7 @@ public final class MigrationService {
     new Scrubber(node, loop, keys, histories).start();
     new EmptyCopies(node, loop, keys, histories).start();
     new Deletions(node, loop, histories).start();
+    new PurgedCopies(node, loop, histories).start();
     new MigrationAdmin(node, loop).start();
     new PersonSearch(node, keys, partitions, histories).start();
     new QuarantineReview(node, keys, partitions, histories).start();

@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.ScrubTurn;
 import io.shredlog.cluster.StreamInfo;
@@ -7,6 +8,8 @@ import io.shredlog.cluster.StreamInfo;
 /** Why a stream's disks are not yet clean of someone. Those that need an operator come first. */
 enum DiskWait {
   POLICY("the stream has no policy"),
+  PURGE(
+      "it may have events that were deleted before the stream was classified, until its node has caught up and their files have gone, or it is written off"),
   WRITERS("scrubbed from `migrate writers` on"),
   RETIREMENT("until `migrate retire`"),
   BACKFILL("the scrub waits up to an hour for the backfill, or for `shredlog migrate pause`"),
@@ -24,7 +27,7 @@ enum DiskWait {
 
   static DiskWait of(Rows rows, StreamInfo stream) {
     if (stream.policy() == null) {
-      return POLICY;
+      return Purge.find(rows, stream.id()) == null ? POLICY : PURGE;
     }
     if (!stream.migrating()) {
       return SCRUB;

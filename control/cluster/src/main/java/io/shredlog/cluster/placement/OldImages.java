@@ -1,5 +1,6 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
@@ -146,7 +147,7 @@ public final class OldImages {
         stored.stream().flatMap(group -> GroupKind.streamOf(group).stream()).distinct().toList()) {
       var holding = new StreamOnDisk(id, self, NodeInfo.nameOf(tx, self), disk);
       StreamInfo stream = streams.get(id);
-      if (stream == null || hasHadPlaintext(stream)) {
+      if (stream == null || hasHadPlaintext(tx, stream)) {
         holding.listAsCopyOf(tx, stream);
       }
     }
@@ -158,8 +159,9 @@ public final class OldImages {
     old.all(KNOWN).forEach(rollback -> tx.put(KNOWN, idOf(rollback), rollback));
   }
 
-  private static boolean hasHadPlaintext(StreamInfo stream) {
+  private static boolean hasHadPlaintext(Rows rows, StreamInfo stream) {
     return stream.contents() == StreamInfo.Contents.PLAINTEXT
+        || Purge.find(rows, stream.id()) != null
         || stream.newestGeneration() > stream.originOf(0).generation();
   }
 

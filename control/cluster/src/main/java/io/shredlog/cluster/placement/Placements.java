@@ -1,5 +1,6 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.MovingValues;
 import io.shredlog.cluster.NodeInfo;
@@ -53,6 +54,9 @@ public final class Placements {
       NodeInfo node = NodeInfo.find(tx, id);
       if (node != null && node.disk() != null) {
         given.add(new StreamOnDisk(stream.id(), id, node.name(), node.disk()));
+        if (mayPassOnPurged(tx, stream)) {
+          given.getLast().listAsCopyOf(tx, stream);
+        }
         tx.put(StreamOnDisk.TABLE, given.getLast().id(), given.getLast());
       }
     }
@@ -64,9 +68,32 @@ public final class Placements {
     boolean first =
         hosts.stream().map(host -> copyOn(tx, stream, host)).noneMatch(Placements::isDisk)
             && tx.withPrefix(PlaintextCopy.TABLE, prefix).stream().noneMatch(Placements::isDisk);
-    for (StreamOnDisk holding : first ? tx.withPrefix(StreamOnDisk.TABLE, prefix) : given) {
+    boolean all = forgetPurge(tx, stream) || first;
+    for (StreamOnDisk holding : all ? tx.withPrefix(StreamOnDisk.TABLE, prefix) : given) {
       holding.listAsCopyOf(tx, stream);
     }
+  }
+
+  /** A replica that catches up is sent its leader's files, with whatever a trim has left there. */
+  private static boolean mayPassOnPurged(Rows rows, StreamInfo stream) {
+    return Purge.find(rows, stream.id()) != null
+        && rows.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(stream.id())).stream()
+            .anyMatch(copy -> isDisk(copy) && copy.writtenOff() == null);
+  }
+
+  /** Gives whether it had one. A disk in use was written off only for the deleted events. */
+  private static boolean forgetPurge(MetadataEdit tx, StreamInfo stream) {
+    if (Purge.find(tx, stream.id()) == null) {
+      return false;
+    }
+    tx.delete(Purge.TABLE, stream.id());
+    for (StreamOnDisk holding :
+        tx.withPrefix(StreamOnDisk.TABLE, PlaintextCopy.prefixOf(stream.id()))) {
+      if (isDisk(tx.get(PlaintextCopy.TABLE, holding.id()))) {
+        holding.asCopyOf(stream).listIn(tx);
+      }
+    }
+    return true;
   }
 
   /** Lists a disk that has come back with a generation of the stream that was retired. */

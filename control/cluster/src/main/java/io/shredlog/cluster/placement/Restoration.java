@@ -1,5 +1,6 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.MetadataEdit;
@@ -69,7 +70,7 @@ public final class Restoration {
       NodeInfo node = id == null ? null : NodeInfo.find(tx, id);
       StreamInfo stream = StreamInfo.withId(tx, String.valueOf(copy.streamId()));
       boolean harmless =
-          stream != null && stream.contents() == StreamInfo.Contents.NO_PERSONAL_DATA;
+          stream != null && stream.contents() == StreamInfo.Contents.NO_PERSONAL_DATA && Purge.find(tx, stream.id()) == null;
       if (copy.kind().equals(PlaintextCopy.DISK)
           && node != null
           && !harmless

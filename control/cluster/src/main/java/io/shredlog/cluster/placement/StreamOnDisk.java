@@ -1,5 +1,6 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
@@ -24,6 +25,7 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
    * no erasure reaches, each disk is listed until it has deleted them.
    */
   public static void forget(MetadataEdit tx, StreamInfo stream) {
+    tx.delete(Purge.TABLE, stream.id());
     boolean outOfReach = PlaintextCopy.hasEventsOf(tx, stream.id());
     String prefix = PlaintextCopy.prefixOf(stream.id());
     for (StreamOnDisk holding : tx.withPrefix(TABLE, prefix)) {

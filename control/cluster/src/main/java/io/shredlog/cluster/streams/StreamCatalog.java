@@ -1,5 +1,9 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Purge;
+import java.util.function.Function;
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.GroupKind;
@@ -50,6 +54,8 @@ public final class StreamCatalog implements Streams {
   private final PolicyReader policies;
   private volatile DeletionGuard deletionGuard = (_, _) -> CompletableFuture.completedFuture(false);
   private volatile FinalOffset finalOffset = _ -> CompletableFuture.completedFuture(0L);
+  private volatile Function<StreamInfo, CompletableFuture<Purge>> purges =
+      _ -> CompletableFuture.completedFuture(Purge.NONE);
   private volatile RestoreGuard restoreGuard = RestoreGuard.NONE;
   private volatile BiPredicate<Rows, String> mirrors = (_, _) -> false;
 
@@ -413,6 +419,11 @@ public final class StreamCatalog implements Streams {
   }
 
   @Override
+  public void findPurgesBy(Function<StreamInfo, CompletableFuture<Purge>> finder) {
+    purges = finder;
+  }
+
+  @Override
   public CompletableFuture<Void> delete(String name, boolean overrideHolds) {
     return delete(name, null, overrideHolds);
   }
@@ -467,21 +478,17 @@ public final class StreamCatalog implements Streams {
   /** Records the operator's word on whether a stream with no policy holds personal data. */
   public CompletableFuture<StreamInfo> classify(String name, Contents contents) {
     return metadata
-        .transact(
-            tx -> {
-              restoreGuard.requireChangeableUnlessLoading(tx);
-              StreamInfo before = StreamInfo.require(tx, name);
-              if (before.policy() != null) {
-                throw Refusal.conflict(
-                    "Stream '"
-                        + name
-                        + "' has a policy, so it holds personal data. Leave it as it is.");
-              }
-              if (contents == Contents.SEALED) {
-                throw Refusal.invalid(
-                    "Only a migration seals a stream. See `shredlog migrate run`.");
-              }
-              return classify(tx, before, contents);
+        .latest()
+        .thenCompose(
+            rows -> {
+              StreamInfo seen = StreamInfo.require(rows, name);
+              boolean loosens =
+                  seen.contents() == Contents.PLAINTEXT
+                      && contents == Contents.NO_PERSONAL_DATA
+                      && Releases.allows(rows, Release.V0_5);
+              return (loosens ? purges.apply(seen) : CompletableFuture.completedFuture(Purge.NONE))
+                  .thenCompose(
+                      purge -> metadata.transact(tx -> takeWord(tx, seen, contents, purge)));
             })
         .thenCompose(
             stream ->
@@ -490,11 +497,33 @@ public final class StreamCatalog implements Streams {
                     .thenApply(_ -> stream));
   }
 
-  /** The same within an edit, for a stream that has no policy. */
+  private StreamInfo takeWord(MetadataEdit tx, StreamInfo seen, Contents contents, Purge purge) {
+    restoreGuard.requireChangeableUnlessLoading(tx);
+    StreamInfo before = StreamInfo.require(tx, seen.name());
+    if (before.policy() != null) {
+      throw Refusal.conflict(
+          "Stream '%s' has a policy, so it holds personal data. Leave it as it is."
+              .formatted(seen.name()));
+    }
+    if (contents == Contents.SEALED) {
+      throw Refusal.invalid("Only a migration seals a stream. See `shredlog migrate run`.");
+    }
+    if (before.contents() != contents) {
+      if (!before.id().equals(seen.id()) || before.contents() != seen.contents()) {
+        throw Refusal.unavailable("The stream has changed meanwhile. Try again.");
+      }
+      if (purge.deletedAny()) {
+        tx.put(Purge.TABLE, before.id(), purge);
+      }
+    }
+    return classify(tx, before, contents);
+  }
+
+  /** Classifies a stream that has no policy, within an edit. */
   public static StreamInfo classify(MetadataEdit tx, StreamInfo before, Contents contents) {
     StreamInfo stream = before.classified(contents);
     tx.put(StreamInfo.TABLE, stream.name(), stream);
-    if (contents == Contents.NO_PERSONAL_DATA) {
+    if (contents == Contents.NO_PERSONAL_DATA && Purge.find(tx, stream.id()) == null) {
       tx.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(stream.id()))
           .forEach(copy -> tx.delete(PlaintextCopy.TABLE, copy.id()));
     }

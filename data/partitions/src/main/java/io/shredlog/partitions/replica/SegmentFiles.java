@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.cluster.Purge;
 import io.shredlog.env.Env;
 import io.shredlog.partitions.Partition.Segment;
 import io.shredlog.partitions.PartitionFiles;
@@ -40,6 +41,44 @@ final class SegmentFiles implements PartitionFiles {
     Applied applied = machine.applied();
     return generation <= applied.state().oldestGeneration()
         && log.deletedBefore() >= applied.boundaryIndex(generation);
+  }
+
+  @Override
+  public Purge.Extent purged() {
+    Applied applied = machine.applied();
+    CompactionState compaction = applied.compaction();
+    return new Purge.Extent(
+        applied.state().expiredOffset(), compaction.passes() + (compaction.pass() == null ? 0 : 1));
+  }
+
+  @Override
+  public boolean isRidOf(Purge.Extent extent, int largestEventBytes) {
+    Applied applied = machine.applied();
+    if (applied.state().expiredOffset() < extent.expiredOffset()
+        || applied.compaction().passes() < extent.passes()
+        || !hasNothingBeforeStart()) {
+      return false;
+    }
+    for (long index = log.firstIndex(); index <= applied.index(); ) {
+      for (Entry entry : reader.entries(index, applied, Rewriting.PAGE_BYTES, largestEventBytes)) {
+        index = entry.index() + 1;
+        if (!Rewriting.hasBatch(entry)) {
+          continue;
+        }
+        EventsEntry events = EventsEntry.in(entry);
+        if (events.baseOffset() < extent.expiredOffset()) {
+          return false;
+        }
+        // Only passes put events out of order.
+        if (applied.compaction().rewrites() == 0 && extent.passes() == 0) {
+          return true;
+        }
+        if (entry.index() < applied.keepFrom() || extent.expiredOffset() == 0) {
+          return entry.index() >= applied.keepFrom();
+        }
+      }
+    }
+    return true;
   }
 
   @Override

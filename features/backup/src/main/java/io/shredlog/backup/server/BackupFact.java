@@ -81,7 +81,8 @@ sealed interface BackupFact {
         return personal;
       }
       Held newest = of(now, rows, 0);
-      return newest.generation > generation || (newest.personal && generation == 0);
+      // A later word that it has no personal data covers only the events that were left by then.
+      return personal || newest.generation > generation || (newest.personal && generation == 0);
     }
   }
 

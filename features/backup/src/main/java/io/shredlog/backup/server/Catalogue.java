@@ -133,6 +133,7 @@ final class Catalogue {
                     held.streamId().equals(wanted.streamId())
                         && held.generation() == wanted.generation()
                         && held.revision() == wanted.revision()
+                        && (wanted.personal() || !held.personal())
                         && !awaitsSearch(backup, held, rows))
         && !awaitsSearch("", wanted, rows);
   }

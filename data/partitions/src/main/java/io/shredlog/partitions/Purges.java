@@ -1,0 +1,36 @@
+package io.shredlog.partitions;
+
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Purge;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Method;
+import io.shredlog.raft.GroupId;
+import io.shredlog.raft.Replica;
+import java.util.concurrent.CompletableFuture;
+
+/** Tells any node how far a stream has deleted its events. */
+public final class Purges {
+  /** Served from release 0.5.0. */
+  private static final Method<GroupId, Purge.Extent> ASK =
+      Method.of("log.purged", Method.Lane.CONTROL, GroupId.class, Purge.Extent.class);
+
+  private Purges() {}
+
+  static void serve(NodeContext node, Partitions partitions) {
+    node.env().rpc().serve(ASK, (_, group) -> confirmedBy(partitions.requireLed(group)));
+    node.streams().findPurgesBy(stream -> of(node, stream));
+  }
+
+  /** The partition's present extent. It fails unless this replica leads. */
+  public static CompletableFuture<Purge.Extent> confirmedBy(Partition partition) {
+    Replica<?> replica = partition.replica();
+    return replica.confirmLeadership().thenApply(_ -> partition.files().purged());
+  }
+
+  private static CompletableFuture<Purge> of(NodeContext node, StreamInfo stream) {
+    return Futures.all(
+            stream.groups().stream().map(group -> node.leaders().call(group, ASK, group)).toList())
+        .thenApply(Purge::new);
+  }
+}
