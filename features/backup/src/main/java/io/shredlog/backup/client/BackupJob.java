@@ -1,5 +1,7 @@
 package io.shredlog.backup.client;
 
+import io.shredlog.cluster.health.StatusRoutes;
+import io.shredlog.backup.api.EarlierCoordinators;
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
@@ -246,6 +248,7 @@ public final class BackupJob {
   }
 
   private Moment momentOf(List<SavedStream> streams) {
+    EarlierCoordinators.requireNone(admin.call(StatusRoutes.STATUS, Nothing.NOTHING));
     try {
       return admin.call(
           BackupRoutes.MOMENT,

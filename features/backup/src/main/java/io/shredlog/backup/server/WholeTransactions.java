@@ -1,5 +1,9 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.health.StatusRoutes;
+import io.shredlog.backup.api.EarlierCoordinators;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shredlog.backup.api.BackupRoutes;
@@ -57,9 +61,16 @@ record WholeTransactions(NodeContext node, Partitions partitions) {
     List<StreamInfo> streams =
         rows.all(StreamInfo.TABLE).stream().filter(stream -> ids.contains(stream.id())).toList();
     return TransactionShards.exist(rows)
-        ? requireLeaders(rows, streams)
+        ? requireSoundCoordinators(principal, rows).thenCompose(_ -> requireLeaders(rows, streams))
             .thenCompose(_ -> PausedCommits.during(node, () -> look(principal, streams)))
         : completedFuture(Moment.NOT_NEEDED);
+  }
+
+  /** An earlier command doesn't check this itself. */
+  private CompletableFuture<Void> requireSoundCoordinators(String principal, Rows rows) {
+    return Releases.allows(rows, Release.V0_5)
+        ? Futures.done()
+        : node.admin().call(principal, StatusRoutes.STATUS, Nothing.NOTHING).thenAccept(EarlierCoordinators::requireNone);
   }
 
   /** No commit is held back for a look that is bound to fail. */
