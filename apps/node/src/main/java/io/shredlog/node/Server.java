@@ -1,5 +1,6 @@
 package io.shredlog.node;
 
+import io.shredlog.raft.Rollback;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.NodeContext;
@@ -97,7 +98,7 @@ public final class Server {
     var entropy = new SystemEntropy();
     NodeId self = config.node().id();
     var releases =
-        new ReleaseGate(this::oldestPeer, Set.of(ControllerCalls.HEARSAY_NAME), new OnceJoining());
+        new ReleaseGate(this::oldestPeer, Set.of(ControllerCalls.HEARSAY_NAME, Rollback.REPORT_NAME), new OnceJoining());
     this.memory = new NodeMemory((long) config.memoryMb() << 20);
     this.network =
         new PeerNetwork(

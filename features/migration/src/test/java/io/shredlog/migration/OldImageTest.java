@@ -1,5 +1,7 @@
 package io.shredlog.migration;
 
+import io.shredlog.envsim.KnownBug;
+import java.util.stream.Stream;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -77,6 +79,39 @@ class OldImageTest {
     quayside.call(
         CopyHandler.WRITE_OFF, new CopyHandler.WriteOff(quayside.copies().getFirst().id(), null));
     quayside.awaitErasure(person, ErasureState.ERASED);
+  }
+
+  @Test
+  @KnownBug("cellars-4")
+  void anImageThatReachesOnlyACutOffKeeperHoldsErasuresUp() {
+    SimDisk image = retireAndCutOffWithAKeeper();
+    machine.replaceDisk(image);
+    quayside.cluster.start(3);
+    quayside.world.runFor(A_WHILE);
+
+    assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+  }
+
+  /** The other nodes hear just the same as in the test above. */
+  @Test
+  void aZoneThatIsOnlyCutOffDoesNot() {
+    retireAndCutOffWithAKeeper();
+    quayside.world.runFor(A_WHILE);
+
+    assertThat(stateOfErasure()).isEqualTo(ErasureState.ERASED);
+  }
+
+  private SimDisk retireAndCutOffWithAKeeper() {
+    quayside.append(0, Orders.history(0, 200, 20));
+    SimDisk image = imageFromBefore(Since.RETIREMENT);
+    List<NodeId> keepers = Quayside.KEEPERS.stream().map(NodeId::new).toList();
+    quayside
+        .world
+        .network()
+        .partition(
+            List.of(machine.id(), keepers.getFirst()),
+            Stream.concat(OTHERS.stream(), keepers.stream().skip(1)).toList());
+    return image;
   }
 
   private void startOnImageFromBefore(Since since) {

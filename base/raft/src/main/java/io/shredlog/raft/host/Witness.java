@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Witness {
   static final Method<Report, Answer> REPORT =
-      Method.of("raft.disk", Method.Lane.CONTROL, Report.class, Answer.class);
+      Method.of(Rollback.REPORT_NAME, Method.Lane.CONTROL, Report.class, Answer.class);
 
   private static final Method<Nothing, Nothing> CALL =
       Method.of("raft.alive", Method.Lane.CONTROL, Nothing.class, Nothing.class);
