@@ -121,11 +121,16 @@ class TakeoverTest {
 
     old.attached().restore(store).takeOver(store, null).sleep(Duration.ofSeconds(1));
 
-    assertThat(old.tryVisit("ben")).isNotEqualTo(Outcome.OK);
+    assertThat(old.tryVisit("ben")).isEqualTo(Outcome.TRY_AGAIN);
     assertThat(old.world.await(old.node().alarms().list()))
         .anyMatch(a -> a.kind().equals("fenced"));
     old.sleep(Duration.ofMinutes(2));
     assertThat(old.hasAlarm("fenced")).as("its cause never ends").isTrue();
+
+    old.logNodes().forEach(node -> old.cluster.machine(node).kill());
+    old.cluster.startAll();
+    old.sleep(Duration.ofSeconds(20));
+    assertThat(old.tryVisit("ben")).isEqualTo(Outcome.TRY_AGAIN);
   }
 
   @Test

@@ -60,6 +60,9 @@ public interface Keys {
    */
   boolean readOnly();
 
+  /** Whether it is known to have been taken over. */
+  boolean fenced();
+
   /** See {@link KeyBatch#keysWereLost}. Current for as long as the node holds a lease. */
   boolean keysWereLost();
 

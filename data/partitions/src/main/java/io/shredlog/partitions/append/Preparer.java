@@ -252,7 +252,8 @@ final class Preparer {
     BatchHeader.check(bytes);
     int count = BatchHeader.count(bytes);
     String fault = null;
-    if (keys.readOnly()) {
+    // A fenced cluster lacks a permit instead, so that producers keep their events for the heir.
+    if (keys.readOnly() && !keys.fenced()) {
       fault = "This cluster is a restore drill, or is being restored, and takes no appends.";
     } else if (batch.id.stream().startsWith(StreamInfo.OWN_PREFIX)) {
       fault =

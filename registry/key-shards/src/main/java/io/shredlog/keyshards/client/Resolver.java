@@ -185,6 +185,11 @@ public final class Resolver implements Keys {
   }
 
   @Override
+  public boolean fenced() {
+    return view.fenced();
+  }
+
+  @Override
   public boolean keysWereLost() {
     return view.epoch() > 0;
   }

@@ -159,6 +159,10 @@ public final class LedgerView {
     return held != null && held.valid();
   }
 
+  public boolean fenced() {
+    return fenced;
+  }
+
   /** Whether this cluster may neither make keys nor speak for its shards to the ledger. */
   public boolean readOnly() {
     Identity known = identity;
