@@ -510,6 +510,17 @@ class BackupTest {
   }
 
   @Test
+  void aCommitOfEventsThatWereLostIsSavedAsTheEnd() {
+    Site owner = Site.owner(43, POLICY).visit("ada", "ben");
+    owner.offsets.add(new OffsetRoutes.Committed("billing", Site.STREAM, 0, 5, "note"));
+
+    owner.backUp(store);
+
+    assertThat(owner.attached().restore(store).offsets)
+        .containsExactly(new OffsetRoutes.Committed("billing", Site.STREAM, 0, 2, "note"));
+  }
+
+  @Test
   void oneWrongClockDoesNotMakeAnOldBackupTheNewest() {
     Site site = Site.owner(1, Site.POLICY).visit("ada");
     site.cluster.machine(1).jumpWallClock(Duration.ofDays(30));

@@ -45,6 +45,10 @@ public final class OffsetRoutes {
       return new Committed(group, stream, partition, offset, metadata, true);
     }
 
+    public Committed atMost(long end) {
+      return new Committed(group, stream, partition, Math.min(offset, end), metadata, copied);
+    }
+
     /** What deletes it. */
     public Committed withdrawn() {
       return new Committed(group, stream, partition, NONE, "");

@@ -1,5 +1,7 @@
 package io.shredlog.backup.api;
 
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
@@ -79,12 +81,19 @@ public record Manifest(
     }
 
     /** With only those of its streams, and their offsets among these. */
-    public Outline withOnly(List<SavedStream> kept, List<Committed> committed) {
+    public Outline withOnly(List<SavedStream> kept, List<List<Run>> events, List<Committed> committed) {
       List<String> ids = kept.stream().map(stream -> stream.info.id()).toList();
-      Map<String, Integer> partitions =
-          kept.stream()
-              .map(SavedStream::info)
-              .collect(Collectors.toMap(StreamInfo::name, StreamInfo::partitions));
+      Map<String, Integer> places =
+          IntStream.range(0, kept.size()).boxed().collect(Collectors.toMap(at -> kept.get(at).info.name(), at -> at));
+      var within = new ArrayList<Committed>();
+      for (Committed commit : committed) {
+        Integer at = places.get(commit.stream());
+        if (at != null && commit.partition() < events.get(at).size()) {
+          // An import may yet bring the events. Those that a recovery lost never come.
+          boolean imports = kept.get(at).feed != null;
+          within.add(imports ? commit : commit.atMost(events.get(at).get(commit.partition()).end()));
+        }
+      }
       return new Outline(
           id,
           createdAtMillis,
@@ -94,9 +103,7 @@ public record Manifest(
           keyShards,
           kept,
           consumers.stream().filter(consumer -> ids.contains(consumer.streamId())).toList(),
-          committed.stream()
-              .filter(offset -> offset.partition() < partitions.getOrDefault(offset.stream(), 0))
-              .toList(),
+          within,
           skipped,
           recipients);
     }

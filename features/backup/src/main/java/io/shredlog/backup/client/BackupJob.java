@@ -112,7 +112,7 @@ public final class BackupJob {
       List<SavedStream> kept = outline.streams().stream().filter(this::survives).toList();
       var manifest =
           new Manifest(
-              outline.withOnly(kept, moment.needed() ? moment.offsets() : outline.offsets()),
+              outline.withOnly(kept, events, moment.needed() ? moment.offsets() : outline.offsets()),
               events,
               copyKeys(outline),
               List.of(admin.call(BackupRoutes.COPIES, Nothing.NOTHING)),
