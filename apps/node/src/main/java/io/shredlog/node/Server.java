@@ -1,6 +1,5 @@
 package io.shredlog.node;
 
-import io.shredlog.raft.Rollback;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterMember;
 import io.shredlog.cluster.NodeContext;
@@ -38,6 +37,7 @@ import io.shredlog.node.admin.MetricsHandler;
 import io.shredlog.partitions.LogService;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.raft.Replica;
+import io.shredlog.raft.Rollback;
 import io.shredlog.raft.Standing;
 import io.shredlog.schemasync.FollowAdmin;
 import io.shredlog.schemasync.Follower;
@@ -98,7 +98,10 @@ public final class Server {
     var entropy = new SystemEntropy();
     NodeId self = config.node().id();
     var releases =
-        new ReleaseGate(this::oldestPeer, Set.of(ControllerCalls.HEARSAY_NAME, Rollback.REPORT_NAME), new OnceJoining());
+        new ReleaseGate(
+            this::oldestPeer,
+            Set.of(ControllerCalls.HEARSAY_NAME, Rollback.REPORT_NAME),
+            new OnceJoining());
     this.memory = new NodeMemory((long) config.memoryMb() << 20);
     this.network =
         new PeerNetwork(

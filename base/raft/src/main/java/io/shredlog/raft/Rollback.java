@@ -11,7 +11,9 @@ import io.shredlog.env.Nothing;
  * @param run drawn at random for that start
  */
 public record Rollback(NodeId node, DiskId disk, long run) {
-  /** The call by which a witness meets a disk. An image may have too old a release for any other. */
+  /**
+   * The call by which a witness meets a disk. An image may have too old a release for any other.
+   */
   public static final String REPORT_NAME = "raft.disk";
 
   /** Asks a witness for the latest few that it has met of each node. Served from release 0.5.0. */

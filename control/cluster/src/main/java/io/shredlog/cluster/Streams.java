@@ -1,10 +1,10 @@
 package io.shredlog.cluster;
 
-import java.util.function.Function;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Creates and deletes streams. Failures are refusals: a taken name is a {@code CONFLICT}. */

@@ -26,6 +26,7 @@ import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.api.Step;
@@ -225,13 +226,15 @@ class SuccessionTest {
 
     owner.attached().restore(store);
 
-    assertThat(owner.kindsOfCopy()).contains(PlaintextCopy.BACKUP, "drill");
+    assertThat(owner.call(CopyHandler.LIST, new CopyHandler.Filter(true)))
+        .anyMatch(copy -> copy.kind().equals("drill"));
   }
 
   @Test
   void norDoesTheNextBackupShareItsChunks() {
     owner.visit("ada").backUp(store);
-    var before = new Repository(store).newest().manifest().partitions().getFirst().getFirst().chunks();
+    var before =
+        new Repository(store).newest().manifest().partitions().getFirst().getFirst().chunks();
     classify(StreamInfo.Contents.NO_PERSONAL_DATA);
 
     owner.backUp(store);

@@ -1,6 +1,5 @@
 package io.shredlog.migration;
 
-import io.shredlog.migration.retire.PurgedCopies;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.Loop;
@@ -25,6 +24,7 @@ import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.migration.quarantine.QuarantineReview;
 import io.shredlog.migration.retire.Deletions;
+import io.shredlog.migration.retire.PurgedCopies;
 import io.shredlog.migration.retire.Readiness;
 import io.shredlog.migration.scrub.EmptyCopies;
 import io.shredlog.migration.scrub.PeopleFilter;

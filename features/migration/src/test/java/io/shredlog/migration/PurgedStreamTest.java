@@ -8,11 +8,11 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
-import io.shredlog.partitions.PartitionId;
-import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.holds.EventDeletion;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A plaintext stream loses its personal values, and is then classified as having none. */
 class PurgedStreamTest {
-  private final Customers table = new Customers(5, null, Customers.ON_DEMAND, "cleanup.policy=delete");
+  private final Customers table =
+      new Customers(5, null, Customers.ON_DEMAND, "cleanup.policy=delete");
   private final Quayside site = table.site;
 
   enum Way {

@@ -1,9 +1,9 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
@@ -172,7 +172,9 @@ public final class CopyHandler {
             .orElseThrow(
                 () -> Refusal.notFound("There is no copy '" + id + "'. See `shredlog copy list`."));
     // Nothing cleans a file of what a trim has left in it, which may never have been personal.
-    if (copy.kind().equals(PlaintextCopy.DISK) && copy.writtenOff() == null && Purge.find(rows, copy.streamId()) == null) {
+    if (copy.kind().equals(PlaintextCopy.DISK)
+        && copy.writtenOff() == null
+        && Purge.find(rows, copy.streamId()) == null) {
       throw Refusal.conflict(
           "That disk is still part of the cluster, which will clean it. If it is gone for good,"
               + " remove its node with `shredlog node remove`, or start the node on an empty folder.");

@@ -1,11 +1,11 @@
 package io.shredlog.cluster.placement;
 
-import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;

@@ -1,12 +1,12 @@
 package io.shredlog.cluster.placement;
 
-import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.NodeId;
@@ -70,7 +70,9 @@ public final class Restoration {
       NodeInfo node = id == null ? null : NodeInfo.find(tx, id);
       StreamInfo stream = StreamInfo.withId(tx, String.valueOf(copy.streamId()));
       boolean harmless =
-          stream != null && stream.contents() == StreamInfo.Contents.NO_PERSONAL_DATA && Purge.find(tx, stream.id()) == null;
+          stream != null
+              && stream.contents() == StreamInfo.Contents.NO_PERSONAL_DATA
+              && Purge.find(tx, stream.id()) == null;
       if (copy.kind().equals(PlaintextCopy.DISK)
           && node != null
           && !harmless

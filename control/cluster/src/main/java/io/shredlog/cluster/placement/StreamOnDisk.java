@@ -1,9 +1,9 @@
 package io.shredlog.cluster.placement;
 
-import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;

@@ -1,9 +1,5 @@
 package io.shredlog.cluster.streams;
 
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.Purge;
-import java.util.function.Function;
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.GroupKind;
@@ -13,6 +9,8 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Purge;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.RestoreGuard;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -29,6 +27,7 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -39,6 +38,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 

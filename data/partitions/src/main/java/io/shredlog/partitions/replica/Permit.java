@@ -16,7 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class Permit {
   private static final Result NO_LEASE = Result.failed(Outcome.TRY_AGAIN, Sealing.NO_LEASE);
   private static final Result FENCED =
-      Result.failed(Outcome.TRY_AGAIN, "Another cluster has taken over from this one. Send appends there.");
+      Result.failed(
+          Outcome.TRY_AGAIN, "Another cluster has taken over from this one. Send appends there.");
   private static final Result OUT_OF_TOUCH =
       Result.failed(
           Outcome.TRY_AGAIN,

@@ -1,7 +1,5 @@
 package io.shredlog.backup.api;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
@@ -11,11 +9,13 @@ import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.partitions.Deletions;
 import io.shredlog.partitions.LogCut;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -81,17 +81,21 @@ public record Manifest(
     }
 
     /** With only those of its streams, and their offsets among these. */
-    public Outline withOnly(List<SavedStream> kept, List<List<Run>> events, List<Committed> committed) {
+    public Outline withOnly(
+        List<SavedStream> kept, List<List<Run>> events, List<Committed> committed) {
       List<String> ids = kept.stream().map(stream -> stream.info.id()).toList();
       Map<String, Integer> places =
-          IntStream.range(0, kept.size()).boxed().collect(Collectors.toMap(at -> kept.get(at).info.name(), at -> at));
+          IntStream.range(0, kept.size())
+              .boxed()
+              .collect(Collectors.toMap(at -> kept.get(at).info.name(), at -> at));
       var within = new ArrayList<Committed>();
       for (Committed commit : committed) {
         Integer at = places.get(commit.stream());
         if (at != null && commit.partition() < events.get(at).size()) {
           // An import may yet bring the events. Those that a recovery lost never come.
           boolean imports = kept.get(at).feed != null;
-          within.add(imports ? commit : commit.atMost(events.get(at).get(commit.partition()).end()));
+          within.add(
+              imports ? commit : commit.atMost(events.get(at).get(commit.partition()).end()));
         }
       }
       return new Outline(

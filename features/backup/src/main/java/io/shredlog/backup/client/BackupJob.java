@@ -1,7 +1,5 @@
 package io.shredlog.backup.client;
 
-import io.shredlog.cluster.health.StatusRoutes;
-import io.shredlog.backup.api.EarlierCoordinators;
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
@@ -9,12 +7,14 @@ import io.shredlog.backup.api.BackupRoutes.Events;
 import io.shredlog.backup.api.BackupRoutes.Moment;
 import io.shredlog.backup.api.BackupRoutes.Place;
 import io.shredlog.backup.api.BackupRoutes.RowsFrom;
+import io.shredlog.backup.api.EarlierCoordinators;
 import io.shredlog.backup.api.Manifest;
 import io.shredlog.backup.api.Manifest.Chunk;
 import io.shredlog.backup.api.Manifest.Outline;
 import io.shredlog.backup.api.Manifest.Run;
 import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
@@ -112,7 +112,8 @@ public final class BackupJob {
       List<SavedStream> kept = outline.streams().stream().filter(this::survives).toList();
       var manifest =
           new Manifest(
-              outline.withOnly(kept, events, moment.needed() ? moment.offsets() : outline.offsets()),
+              outline.withOnly(
+                  kept, events, moment.needed() ? moment.offsets() : outline.offsets()),
               events,
               copyKeys(outline),
               List.of(admin.call(BackupRoutes.COPIES, Nothing.NOTHING)),

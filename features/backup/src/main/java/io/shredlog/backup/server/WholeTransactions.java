@@ -1,21 +1,21 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.health.StatusRoutes;
-import io.shredlog.backup.api.EarlierCoordinators;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Moment;
+import io.shredlog.backup.api.EarlierCoordinators;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
+import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.Partitions;
@@ -61,7 +61,8 @@ record WholeTransactions(NodeContext node, Partitions partitions) {
     List<StreamInfo> streams =
         rows.all(StreamInfo.TABLE).stream().filter(stream -> ids.contains(stream.id())).toList();
     return TransactionShards.exist(rows)
-        ? requireSoundCoordinators(principal, rows).thenCompose(_ -> requireLeaders(rows, streams))
+        ? requireSoundCoordinators(principal, rows)
+            .thenCompose(_ -> requireLeaders(rows, streams))
             .thenCompose(_ -> PausedCommits.during(node, () -> look(principal, streams)))
         : completedFuture(Moment.NOT_NEEDED);
   }
@@ -70,7 +71,9 @@ record WholeTransactions(NodeContext node, Partitions partitions) {
   private CompletableFuture<Void> requireSoundCoordinators(String principal, Rows rows) {
     return Releases.allows(rows, Release.V0_5)
         ? Futures.done()
-        : node.admin().call(principal, StatusRoutes.STATUS, Nothing.NOTHING).thenAccept(EarlierCoordinators::requireNone);
+        : node.admin()
+            .call(principal, StatusRoutes.STATUS, Nothing.NOTHING)
+            .thenAccept(EarlierCoordinators::requireNone);
   }
 
   /** No commit is held back for a look that is bound to fail. */

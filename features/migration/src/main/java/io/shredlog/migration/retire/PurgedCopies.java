@@ -78,7 +78,8 @@ public final class PurgedCopies {
     return partitions
         .getFirst()
         .largeEvents()
-        .run(bulk, limit -> bulk.submit(() -> areRid(partitions, purge, limit) && copy.coversDisk()))
+        .run(
+            bulk, limit -> bulk.submit(() -> areRid(partitions, purge, limit) && copy.coversDisk()))
         .thenCompose(
             rid -> rid ? node.metadata().update(tx -> strikeOff(tx, copy, purge)) : Futures.done());
   }

@@ -31,7 +31,8 @@ class EarlierNodesTest {
   void noBackupHasOneOfThemHoldCommitsBack() {
     Map<String, Object> settings =
         Map.of("bootstrap.servers", cluster.bootstrap(), "transactional.id", "payer");
-    try (var payer = new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
+    try (var payer =
+        new KafkaProducer<>(settings, new StringSerializer(), new StringSerializer())) {
       payer.initTransactions();
     }
     Object[] backUp = {"backup", "create", cluster.scratch().resolve("backup")};
@@ -76,6 +77,6 @@ class EarlierNodesTest {
   }
 
   private static void await(BooleanSupplier condition) {
-    assertThat(Time.within(Duration.ofMinutes(1), condition::getAsBoolean)).isTrue();
+    assertThat(Time.within(Duration.ofMinutes(1), condition)).isTrue();
   }
 }
