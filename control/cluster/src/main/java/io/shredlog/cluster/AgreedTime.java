@@ -250,10 +250,14 @@ public final class AgreedTime {
     for (NodeId other : contacts) {
       if (!other.equals(env.self())) {
         heard.askTime(other).thenRun(this::noteIfSound);
-        if (panel.size() > contacts.size()) {
-          heard.askHearsay(other).thenRun(this::noteIfSound);
-        }
       }
+    }
+    if (panel.size() > contacts.size()) {
+      // A zone's only node is everyone's contact, and would tell all of all.
+      ClockPanel.drawnBy(env.self(), nodes.values()).stream()
+          .limit(MOST_CONTACTS)
+          .skip(1)
+          .forEach(other -> heard.askHearsay(other.id()).thenRun(this::noteIfSound));
     }
   }
 

@@ -22,8 +22,7 @@ final class ClockPanel {
 
   /** Where not all have a seat, each node draws other members, so that none is asked by all. */
   static List<NodeId> of(NodeId self, Collection<NodeInfo> nodes, int mostSeats) {
-    List<NodeInfo> drawn =
-        nodes.stream().sorted(Comparator.comparingLong(node -> lot(self, node.id()))).toList();
+    List<NodeInfo> drawn = drawnBy(self, nodes);
     Map<String, Integer> zones = new HashMap<>();
     var seats = new ArrayList<Seat>();
     drawn.forEach(node -> seats.add(new Seat(node, zones.merge(node.zone(), 1, Integer::sum))));
@@ -34,6 +33,11 @@ final class ClockPanel {
       seats.removeLast();
     }
     return seats.stream().map(seat -> seat.node.id()).toList();
+  }
+
+  /** In an order of that node's own, which begins with it and takes no account of zones. */
+  static List<NodeInfo> drawnBy(NodeId self, Collection<NodeInfo> nodes) {
+    return nodes.stream().sorted(Comparator.comparingLong(node -> lot(self, node.id()))).toList();
   }
 
   private static boolean isTooMany(int ofOneZone, int seats, int zones) {

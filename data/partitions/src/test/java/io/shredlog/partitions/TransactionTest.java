@@ -15,6 +15,7 @@ import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.cluster.recovery.Tears;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
@@ -626,6 +627,38 @@ class TransactionTest {
     assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
     log.world.runFor(ofSeconds(15));
     assertReads();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void norDoesOneThatWasOnlyOutOfTheRecoverysReach(int secondsLater) {
+    producer.init(ofMinutes(10), null);
+    producer.write(0, order("ada"));
+    GroupId shard = TransactionShards.of("job");
+    var asking =
+        Stream.of(1, 2, 3)
+            .map(log.cluster::context)
+            .filter(one -> !one.groups().find(shard).orElseThrow().status().leading())
+            .findFirst()
+            .orElseThrow();
+    NodeId apart = asking.self().id();
+    log.world
+        .network()
+        .intercept(
+            (from, _, method, _) ->
+                from.equals(apart) && method.matches("recovery.status|transaction.*")
+                    ? null
+                    : Duration.ZERO);
+    Placement lost = Placement.find(asking.metadata().image(), group());
+    log.world.await(asking.env().rpc().call(apart, Tears.TORN, lost, ofSeconds(30)));
+    log.world.network().intercept((_, _, _, _) -> Duration.ZERO);
+    log.world.runFor(ofSeconds(secondsLater));
+
+    assertThat(producer.end(true)).isEqualTo(Verdict.FENCED);
+    producer.init(TIMEOUT, null);
+    producer.write(0, order("ben"));
+    assertThat(producer.end(true)).isEqualTo(Verdict.OK);
+    assertReads("ben");
   }
 
   private void recoverAShardOfGroupsWithoutTheCoordinator() {

@@ -10,7 +10,6 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
-import io.shredlog.cluster.admin.ApiMappers;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
@@ -239,7 +238,7 @@ class WholeTransactionsTest {
   }
 
   @Test
-  void aTrimPastABackupsMomentLeavesNothingThatWasTrimmedOrCameLater() {
+  void expiryPastABackupsMomentLeavesNothingThatExpiredOrCameLater() {
     Site owner = Site.owner(14, null);
     Writer writer = new Writer(owner).visit("ada").end(true);
 
@@ -248,11 +247,8 @@ class WholeTransactionsTest {
         BackupRoutes.EVENTS,
         () -> {
           writer.visit("bea").end(true).visit("cy").end(true);
-          owner.call(
-              EventDeletion.TRIM,
-              ApiMappers.JSON.readValue(
-                  "{\"stream\":\"visits\",\"partition\":0,\"offset\":2}",
-                  EventDeletion.Trim.class));
+          var led = owner.services(owner.leader()).partitions().find(Site.PARTITION);
+          owner.world.await(led.orElseThrow().commands().dropBefore(2));
         });
 
     Site heir = owner.attached().restoreAndTakeOver(store).visit("dee");

@@ -104,14 +104,18 @@ final class GroupFiles {
     noteGrowth(changes);
   }
 
-  /** A second voter may lack what the first committed alone, until a third is added. */
   private void noteGrowth(List<MembershipChange> changes) {
-    if (foundedAlone && !changes.isEmpty()) {
-      if (changes.getLast().membership().voters().size() > 2) {
-        leaveTrace(path("has-peers"));
-      } else {
-        disk.delete(path("has-peers"));
-      }
+    if (!changes.isEmpty()) {
+      noteGrowth(changes.getLast().membership());
+    }
+  }
+
+  /** A second voter may lack what the first committed alone, until a third is added. */
+  synchronized void noteGrowth(Membership latest) {
+    if (foundedAlone && latest.voters().size() > 2) {
+      leaveTrace(path("has-peers"));
+    } else if (foundedAlone) {
+      disk.delete(path("has-peers"));
     }
   }
 

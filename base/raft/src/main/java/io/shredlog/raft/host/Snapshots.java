@@ -218,6 +218,7 @@ final class Snapshots {
     executor.call(
         env.threads().disk(),
         () -> {
+          files.noteGrowth(summary.point().membership());
           files.nextSnapshot().finish(summary);
           return files.nextSnapshot().verify();
         },

@@ -179,8 +179,10 @@ final class Coordinator {
           if (state == null || !holds(state, producer)) {
             return confirmed(state == null ? Verdict.UNKNOWN_ID : Verdict.FENCED);
           }
-          if (!challenges.admits(
-              id, caller, participants.stream().map(Placement::group).toList())) {
+          List<GroupId> groups = participants.stream().map(Placement::group).toList();
+          // One that joined now would be taken for torn.
+          if (missedRecoveryOfAny(host.node.metadata().image(), groups)
+              || !challenges.admits(id, caller, groups)) {
             return confirmed(Verdict.ASK_AGAIN);
           }
           Transaction open = state.open();
@@ -284,37 +286,31 @@ final class Coordinator {
   }
 
   private CompletableFuture<Verdict> commit(IdState state, Transaction open) {
-    if (!isInherited(open)) {
-      return commit(state.with(open.decided(true)));
-    }
     return host.node
         .metadata()
         .recent()
         .thenComposeAsync(
-            rows ->
-                isTorn(rows, open)
-                    ? fence(state).thenApply(_ -> Verdict.FENCED)
-                    : commit(state.with(open.decided(true))),
+            rows -> {
+              if (isTorn(rows, open)) {
+                return fence(state).thenApply(_ -> Verdict.FENCED);
+              } else if (pause.holds()) {
+                return pause.over().thenCompose(_ -> commit(state, open));
+              }
+              return host.leased.getAsBoolean()
+                  ? decide(state.with(open.decided(true)), true)
+                  : confirmed(Verdict.ASK_AGAIN);
+            },
             loop);
   }
 
-  private CompletableFuture<Verdict> commit(IdState decided) {
-    if (pause.holds()) {
-      return pause.over().thenCompose(_ -> commit(decided));
-    }
-    return host.leased.getAsBoolean() ? decide(decided, true) : confirmed(Verdict.ASK_AGAIN);
-  }
-
-  private boolean isInherited(Transaction transaction) {
-    return transaction.number().term() != term;
-  }
-
-  /** Whether a participant was recovered while it was open, and this shard had no leader. */
+  /** Whether a participant was recovered while it was open, out of this shard's reach. */
   private boolean isTorn(Rows rows, @Nullable Transaction open) {
-    return open != null
-        && isInherited(open)
-        && MissedRecovery.of(rows, shard).stream()
-            .anyMatch(missed -> open.participants().contains(missed.recovered().group()));
+    return open != null && missedRecoveryOfAny(rows, open.participants());
+  }
+
+  private boolean missedRecoveryOfAny(Rows rows, List<GroupId> groups) {
+    return MissedRecovery.of(rows, shard).stream()
+        .anyMatch(missed -> groups.contains(missed.recovered().group()));
   }
 
   private CompletableFuture<Verdict> decide(IdState decided, boolean commit) {
