@@ -148,6 +148,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 
 - [Collection pauses, and memory that is dear the first time](collection-pauses.md)
 - [Compiling less](compiling-less.md)
+- [One pool for a node's memory](memory-budgets.md)
 - [Seven servers and their clients on two cores](small-machines.md)
 - [The command starts from a cache that the launcher makes on first use](command-start-up.md)
 - [Why `small` became slower than 0.1.0](chatter-on-two-cores.md)
@@ -167,6 +168,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [What simulation found](simulation-findings.md)
 - [What the fixes for 0.5.0 cost the main job](the-cost-of-0.5.0s-fixes.md)
 - [What the promise check missed, and its earlier runs](promise-runs.md)
+- [What the seeded walks of transactions and tables catch](seeded-walks.md)
 
 ## Benchmarks on one machine
 

@@ -5,19 +5,22 @@ The testers of 0.4.0, which were models, ended their reports with suspicions fro
 | lead | verdict | how it was tried |
 |---|---|---|
 | **Transactions and tables** | | |
-| A late `transaction.open` reopens a committed transaction | real, fixed on the node that was sent the end | DelayedRequestsTest |
 | A repeated commit is told "fenced" | real, fixed until the successor begins a transaction | DelayedRequestsTest |
 | A failed pause holds commits (Q14) | real, fixed | TransactionTest |
-| librdkafka's abort of an unbegun transaction gets INVALID_TXN_STATE | changed to succeed | a scratch script with librdkafka 2.0.2 passes on real processes; not run before the change, and no test in the project |
-| `IdState.fateOf`: a survivor two commits behind | left: needs a lost majority, and is named and alarmed (admitted-1) | read only |
-| `OffsetsApi.store` notes aborted offsets | not tried | |
 | `Trimmer.review` drops a released value, and its tombstone follows at once | real, fixed | CompactionChangesTest |
 | An aborted event from the future stops passes | real, fixed | CompactionChangesTest |
-| A pass with no memory raises no alarm | changed: it counts as failing | read only, no test |
-| An assigned event never supersedes; an interrupted forced pass leaves versions | covered by folds-1's and proofs-13's fixes | read only |
 | `SealedReader`: partly quarantined keys | covered by seals-1's fix | read only |
-| After a timeout, Java's abort succeeds and its next transaction is fenced (tellers) | not tried | |
-| `participantFor` throws outside its handler; admitted-9's naming of consumers | not tried | |
+| A late `transaction.open` reopens a committed transaction | real, also under another leader (tallies-2); fixed | DelayedRequestsTest |
+| librdkafka's abort of an unbegun transaction gets INVALID_TXN_STATE | fixed | TransactionalClientsTest |
+| `IdState.fateOf`: a survivor two commits behind | bug (tallies-1), fixed for an id's last 16 runs of commits; beyond that `transaction-lost` | TransactionTest |
+| `OffsetsApi.store` notes aborted offsets | bug in the audit trail (tallies-3), fixed. By reading, the lag ignores a group with no commit. | TransactionalClientsTest |
+| After a timeout, Java's abort succeeds and its next transaction is fenced | no bug: Java 4 goes on. A client that keeps its epoch is fenced, which Kafka's source does one call earlier. | TransactionalClientsTest, by `transaction abort`, which takes a timeout's path; Java 3 not run |
+| `participantFor` throws outside its handler | real (tallies-4), fixed | GroupGateTest |
+| A pass with no memory raises no alarm | fixed | CompactionChangesTest |
+| An assigned event never supersedes | doesn't show | CompactionChangesTest |
+| An interrupted forced pass leaves versions | doesn't show | CompactionChangesTest, CompactionModelTest |
+| `DeliveryCheck` alarms for a record that a pass removed | cause removed with record-1 | by reading |
+| After `cut`, `kill` and `heal`, the rig's kernel delivers what the killed node had queued | not tried | |
 | **Erasures** | | |
 | `KeepWatcher` never asks; `wouldKeep` for someone erased in part | bug (trials-7), fixed | script, test |
 | Folding a purpose into the person | bug (trials-3), fixed | script, test |
@@ -26,10 +29,19 @@ The testers of 0.4.0, which were models, ended their reports with suspicions fro
 | Holds and exports ignore other forms | bugs (trials-1, trials-5), fixed | scripts, tests |
 | A migration destroys assigned events | bug (trials-4), fixed | script, test |
 | Keys counted twice; a wait counts strangers' spans; `consumer purged` | bugs (trials-6, -11, -13), fixed | scripts, tests |
-| A held `--purpose P` runs though P has since become kept | still so, as in 0.4.0, and now in the manual: it needs no override | `KeptDatesTest` |
-| Other written-off copies count as sealed | fixed for every copy that stands for a living stream's events; a written-off backup or lost disk still counts as sealed | test for quarantine, the rest by reading |
+| Other written-off copies count as sealed | fixed for every copy that stands for a living stream's events | test for quarantine, the rest by reading |
 | A second spelling's receipt says no event matched | bug, fixed for new runs | `FormsTest` |
-| `MovingValues` ignores deleted streams that a backup has | not tried | |
+| `MovingValues` ignores deleted streams that a backup has | bug (remnants-1), fixed | simulator |
+| A written-off backup or lost disk counts as sealed | the backup: bug (remnants-2), fixed. Nothing is restored from a lost disk. | simulator; the disk by reading |
+| A held `--purpose P` runs though P has since become kept | so it does, and left: E2 has it run, it needed no override when it was made, and the manual says so | `KeptDatesTest` |
+| guilds-6 through `import --policy` | bug (remnants-6), fixed | real Kafka |
+| guilds-4 through a renamed type | shows: the consumer is out of range. It is couriers-7, which is fixed. | `SkippingTest` |
+| An amendment adds `anonymous` | bug (remnants-3), fixed | simulator |
+| Receipts omit a deleted stream's anonymous events | bug (remnants-4), fixed | simulator |
+| `LendingHandler.mend` after a stream's deletion | bug (remnants-5), fixed for boolean keys. 0.2.0's erased union branches still need their policy. | real processes; the branches by reading |
+| `erasure-held-by-finding` with no finding, after an upgrade | the alarm is true: the plaintext has an event that only 0.5.0 can't attribute, in a range that 0.4.0 had sealed. A sound stream raises none. | real upgrade from 0.4.0 |
+| `LateWrites` refuses a stored batch's retry | no bug | `LateWritesTest` |
+| A blank under a kept purpose makes its key; an archive's anonymous values keep their first day | left, as before | not run |
 | **Backups and takeovers** | | |
 | `Takeover.destroy`: a late repeat undoes `auth remove` | Cause removed with safes-11 | `SuccessionTest` (repeats and overlaps) |
 | `Metadata.inherit`: a drill's authority outlives `auth remove` | Fixed with safes-7 | `SuccessionTest`, on a lasting table |
@@ -37,56 +49,124 @@ The testers of 0.4.0, which were models, ended their reports with suspicions fro
 | `Outline.withOnly`: offsets of a partition that the backup lacks | Fixed with pacts-6 | `BackupTest.noCommittedOffsetPointsPastABackup` |
 | `Enrolment.relistCopies` skips replicas that moved away | Cause removed with trials-2 | By reading |
 | 0.3.0's command backs up a table | Fixed with ladders-2 | `MixedCommandsTest` |
-| `EventKeeper.prune`: secrets outlive a takeover | Real. Fixed for assigned events. Logins of lost imports and of a schema registry still live, as do earlier takeovers' secrets. | Simulator |
+| `EventKeeper.prune`: secrets outlive a takeover | Real. Fixed for assigned events. The rest is legatees-7. | Simulator |
 | `RestoreCommand` reads `newestKeys` before the load | Fixed | `TakeoverTest.theKeysOfABackupThatEndsJustBeforeTheFenceAreKept` |
 | A second migration restarts anonymous lives | quarantine.md says so | By reading |
-| `RestoreCommand.survivorsOf` refuses an heir that has made no backup | Holds by reading. Not fixed. | Not run |
-| `RestoreJob.attach`: a plaintext backup under a later `anonymous` policy | Not tried | |
-| New: a schema that is added on a drill outlives its takeover, and its id may mean another in the real registry | Not tried | |
-| New: a `--match` import doesn't wait for the keepers to save each source (proofs-3 by a narrow window) | Not tried | |
+| `sealed` consumers get plaintext after a takeover | bug (legatees-2), fixed | real processes, test |
+| A drill can run `keeper recover` and `node vouch --all` | bug (legatees-3), fixed | real processes, test |
+| Several keepers go back together | bug in the manual (legatees-12), steps replaced | real processes, test |
+| With `--keys-from`, one damaged chunk gives up sound keys | bug (legatees-5), fixed | real processes, test |
+| A plaintext backup under a later `anonymous` policy | bug (legatees-8), fixed | simulator |
+| Backups redate anonymous history | no longer life beyond safes-1. History that isn't yet backfilled counts from the backup's day, so it can go sooner there. | `AnonymousExpiryTest` |
+| A drill's schema outlives its takeover | bug (legatees-4), fixed | real processes, test |
+| `survivorsOf` refuses an heir with no backup | bug (legatees-6), fixed | real processes |
+| An unadopted keeper writes `ErasureRoom` to the dead cluster | no bug: keepers don't write it, and the heir refuses at its limit | simulator, once |
+| Lost logins and earlier takeovers' secrets | bug (legatees-7), fixed | simulator |
+| A removed voter blocks a recovery | bug (legatees-11), fixed | simulator |
+| A paused relay vouches for stale metadata | bug (legatees-10), and the controller did too; fixed | simulator |
+| `PastAlarms` with a fast clock; backups listed by time | bugs (legatees-1, -9), fixed | simulator |
+| Tokens with a wrong clock | already fixed | `TokenTimesTest`, which fails by the node's own clock |
+| Slow `key-destroyed` with 35 nodes | not seen: 4.3 s with the relay frozen, 5.6 s with its nodes cut off | simulator, once each |
+| A trim passes a backup's moment | offsets stay right, but a job lost events (cellars-6); fixed | `WholeTransactionsTest` |
+| A shared chunk with an open transaction, or with a dropped tombstone | no bug | existing cases of `WholeTransactionsTest` and `CompactedBackupTest` |
+| `GroupFiles.requirePeers` goes by the founders | bug (legatees-13), fixed | simulator |
+| 0.3.0 drops `advertise` | bug (legatees-14), fixed | real processes, test |
+| `Founding` switches without asking borrowed keepers | so it does; the drill serves nothing and raises `release-too-old`, and the owner is unharmed. The manual says to upgrade them first. | real processes |
+| A version 1 file that differs by a comment becomes version 2 | left: it is a new text, and `--again` needs no file | read only |
+| Not tried: 0.3.0 and `keeper.logged-notes`; offsets of a stream deleted under 0.2.0; `keys-lost` lingering; "node 101 leads"; buckets-4's keeper's state; buckets-5 and -11 after recoveries or restarts; `disk-rolled-back` on learners; `LogBounds` and a silent deputy; an emptied keeper beside a false controller | not tried | |
+| A backup during an upgrade tears a live transaction | relics-1 | Seen once by its finder. The refusal and both ways on were run on real processes |
+| An image on its own package holds up no erasure | relics-2 | Real processes |
+| A fenced cluster calls itself a drill | relics-3 | Simulator |
+| `revoke --group` leaves `describe` on those groups | Not tried | By reading, they are two rights, and `revoke describe --group` takes the second |
+| One truncated XML reply from S3 fails a backup | Not tried | |
 | **Keepers after a takeover, and lag** | | |
 | buckets-1 on a drill, and on a node cut off before the takeover | held; fixed | simulator |
 | A doubt about a keeper's disk never ends without its controller | held; fixed | simulator |
 | `consumer lag` counts a recovery's gap (admitted in recovery.md) | held; fixed | simulator |
-| An unadopted keeper writes `ErasureRoom` to the dead cluster, so the heir has no limit on erasures | open | read only |
 | buckets-4's old keeper may misapply entries | it now hangs up on the others' greetings | script showed it out of reach; its state was not inspected |
 | A group's age bound restarts with its leader's process | limit, in operations.md | read only |
 | **Imports and logins** | | |
-| An import with its own login escapes `--max-rate` | changed | reading only |
-| Receipts omit share groups | changed | the test sees the same watch's alarm, not a receipt |
-| A broker's DescribeLogDirs error passes `import-finish` | changed | reading only |
-| A repeat erases waiting topics' policies | changed | reading only |
 | A repeat drops `--keep-all` | fixed | OrdersTest |
 | A topic appears after promotion | alarm | SeveralSourcesTest |
-| `group.protocol=streams` jobs | changed | reading only |
 | `"exp": null` | fixed | TokenLoginTest |
-| Indirect CRLs, `removeFromCRL` | changed | reading only |
 | A topic that waits for its policy starts late | no bug: it begins as any import does, under an alarm | reading |
-| A failed claim may capture a stream made here (`TopicTaker`) | open, plausible | reading |
-| A source cloned with its disks passes for a new address | open | reading |
-| Authorities of one name share revoked serials | open, errs to refusal | reading |
-| `TableChecker` and a change of the source's leader; positions between deletion and finish; wilds' other leads | not tried | |
+| The printed deletion names a remade or still followed topic | crossings-3, fixed | SourceDeletionTest |
+| A failed claim captures a stream made here | crossings-4, fixed | RefusedImportTest, by name; a job's claim has the same fix |
+| A source cloned with its disks passes for a new address | crossings-5, fixed while the old address answers | SeveralSourcesTest |
+| A `--match` import doesn't wait for the keepers | crossings-6, fixed | RefusedImportTest; no takeover was run |
+| `TableChecker` and a change of the source's leader | crossings-7, fixed | OrphanRowsTest; no real broker |
+| Positions between deletion and finish | no bug: the group waits under `group-waiting`, and has its last commit afterwards | SourceDeletionTest |
+| Authorities of one name share revoked serials | crossings-1, fixed | CertificateLoginTest |
+| A token's expiry leaves appends unanswered | crossings-2, fixed | KafkaServerTest |
+| A cache serves an issuer's old keys once | porters-6, fixed | TokenLoginTest |
+| A withdrawn key's open connection gets final denials | no bug: T3 demands it | TokenLoginTest asserts it |
+| An import with its own login escapes `--max-rate` | holds | RepeatedImportTest |
+| A broker's DescribeLogDirs error passes `import-finish` | holds | SourceDeletionTest, by a denial |
+| A repeat erases waiting topics' policies | holds | RepeatedImportTest |
+| `removeFromCRL` | holds | CertificateLoginTest |
+| ferries-5 with librdkafka, kafkajs and kafka-python | holds | ImportedEndsTest, for a short lag |
+| An authority's notBefore and the node's own clock; a claim's age; a transactional id over 249 characters | changed | reading only |
+| Indirect CRLs; receipts omit share groups; `group.protocol=streams` jobs | changed | still reading only |
+| A token over 16 KiB | a limit, now in the manual | not run |
+| `retention.ms=0`; DescribeUserScramCredentials; Redpanda's `delete.retention.ms=-1`; a topic deleted under 0.4.0 and remade; a moved Connect worker | not tried | |
 | **Sealing and clocks** | | |
-| Tokens go by one clock | changed to the heard clocks | by reading; TokenLoginTest passes, no test with a wrong clock |
 | A slow zone expires notices; median of four | fixed by wards-1 | AgreedTimeTest |
 | mtls and policies by pattern not audited; officer lacks `purpose set` | fixed | AccessTest for the members; the officer's view has no test |
 | A fast clock stamps append times | fixed | AppendTimesTest.soItDoesIfItsClockIsAhead |
-| Slow `key-destroyed` with 35 nodes | not tried | |
-| ImportService ages a claim by own clocks; PastAlarms after a start with a fast clock; backups listed by creation time | open | reading |
-| A blank value under a kept purpose makes its key | left: the blank may be real | reading |
-| Backups redate anonymous history; amendment adds `anonymous` | not tried, beyond safes-1 | |
-| An archive's anonymous values expire by the first day's key | left: the kept record has no other key | reading |
-| `LendingHandler.mend` after a stream's deletion | not tried | |
+| The largest `shredlog.patience.ms` overflows | lenses-1, fixed | Unit test |
+| Respaced copies of sealed records pass through with nulls | lenses-2, refused if the original had one of the two usual spacings. Other changed copies come back as written, with `shredlog-sealed`. | Unit test |
+| Tombstones bypass the deserializer's check of keys | lenses-4, open | Real processes, with a control |
 | **Memory and disks** | | |
-| `Tail`, `RaftLog.defer`, `AnswerBudget`'s floor, `LogLoads`, `PendingChunks`, peers' buffers, `Bodies`, joins and `Ledger.notes` have no bound for the node | not tried | |
-| `SegmentLog.dropInPieces` deletes nothing after one failed unlink | not tried | |
+| Per-batch objects are uncounted | fixed: tellers-3 | real processes |
+| Joins have no bound | fixed: heaps-2 | real processes, on 0.4.0 and after |
+| `AnswerBudget`'s floor and `Bodies` have no bound for the node | bounded | tests; real processes only after the change |
+| `Tail`, `RaftLog.defer`, `LogLoads`, `PendingChunks`, peers' buffers and unread listings have no bound for the node | bounded | tests that fail without each bound |
+| `TermNotes.sweep` reads every note at once | changed: it reads pages | simulator |
+| `SegmentLog.dropInPieces` deletes nothing after one failed unlink | fixed: heaps-1 | simulator |
+| Two repeated lists of erasures stop appends | open: heaps-3 | real processes; it shows on two cores, and not on four |
+| Requests that wait for keys can fill the sealing room, and hold up other streams | not tried alone | `PressureTest` only demands that all end |
 | **From the testers of these fixes** | | |
-| Moves ignore a node's capacity for partitions; new streams can land on dead nodes; a removed voter may block a recovery; a paused relay may vouch for stale metadata | not tried | |
-| Several keepers that go back to an earlier release together may lock the master key | not tried | |
-| A drill can run `keeper recover` and `node vouch --all` on the real keepers | not tried | |
-| `sealed` consumers get plaintext after a takeover from a backup that predates the migration | seen once | |
-| With `--keys-from`, one damaged chunk gives up sound keys | not tried | |
-| `erasure-held-by-finding` with no finding, after an upgrade | seen once | |
-| guilds-6 through `import --policy`; guilds-4 through a renamed type | not tried | |
-| The printed deletion names topics that were made again and not copied, or that another stream still follows | not tried | |
 | ladders-1's script showed the right lag in both of two runs, but in one `consumer-stalled` had not come 16 s into a limit of 10 s | seen once | |
+| Moves ignore a node's capacity for partitions, and its room for offsets | changed with lenders-3 | only key shards were run |
+| New streams can land on dead nodes | bug (berths-1), fixed | simulator |
+| A producer that sends offsets counts as a consumer | bug (couriers-6), fixed | real processes |
+| `lostMajority`, `DiskSpace` and `RangeTransfer` ignore the two voters that stay during a move | left: the last two ask for more than is needed, and a recovery then takes the better of that pair | reading |
+| Before the switch, a recovery promises `transaction-torn` and records nothing; some lost values stay `shredlog-lost` after their erasure | not tried | |
+
+## What 0.4.0 admitted
+
+The journal and the manual of 0.4.0 excused these.
+
+| row | verdict | how it was tried |
+|---|---|---|
+| errands-2 | The lost append was fixed earlier. A held reset has no fix: it looks like a tool that waited. | NewerEventsTest |
+| atoms-1 to 4 | fixed before, with the remainder | reading |
+| admitted-1 | No fix for events that are gone. Those that a survivor has are now kept (tallies-1), and more ids are named (safes-10, chronicles-1). | TransferWalkTest |
+| atoms-5 | no fix: the servers get just what a sound program sends | reading |
+| squalls-1, embers-5 | no exact fix: librdkafka renumbers batches in doubt | reading |
+| admitted-16 | no fix: the clients' own retries | reading |
+| forms-3 | fixed: `erasure/wait` has `history_unsealed` | `LateFormsTest` |
+| admitted-3 | fixed | `AmendmentTest`, which now also fails without `searchAgain` |
+| admitted-4 | fixed | `KeptPurposesTest` |
+| admitted-6 | fixed | `RenamedIdsTest` |
+| known-10 | no fix but migrating first: the owner is unknown | reading |
+| field-2, forms-1 | no fix: one person and two give equal events | reading |
+| admitted-7, admitted-19 | no fix: the bytes can't be split by owner. A migration no longer adds to that loss (keepsakes-1). | reading |
+| admitted-8 | left: B3 promises null keys | reading |
+| admitted-10, crates-10, heirs-5 | no fix: the facts were never recorded | reading |
+| admitted-14, admitted-15 | left: the price of true receipts, and V4's default | reading |
+| storm-32, admitted-13, checks-3 | fixed earlier | `SuccessionTest` and `BackupTest` pass; a recorded history with old disks |
+| vigil-5 | status without keepers went with wards-4. A drill notes its revocations in the ledger; only its rescue commands go by its own images. | `OutOfTouchTest`; the drill's half by reading |
+| crates-10, heirs-5 | left behind `--accept-unknown-quarantine`: old plaintext backups never recorded the owners. The fix for sealed ones was not attempted. | reading |
+| admitted-2 | limit while F6 holds: a cut-off node can't tell a takeover from absent keepers | reading |
+| admitted-20 | limit | reading |
+| final-6 | fixed earlier | AclGrantsTest |
+| final-7 | fixed | ChargedBatchesTest, GeneratedSettingsTest |
+| admitted-9 | fixed: consumers stop before the hole, and the stop names them | MissedDeletionTest |
+| admitted-10; estate-1's remainder | no fix: the facts were never recorded, and Kafka shows no such consumer | reading |
+| final-5, storm-32, admitted-11 | fixed earlier | their pages; not run again |
+| gates-3 (a long ledger step lapses leases) | open, as heaps-3 | real processes |
+| load-2, zones-2 | no fix: retries without idempotence can't be recognised, and producers learn of a leader only by a refusal | read only |
+| admitted-12, admitted-13 | no fix here: an allowed stop, and a sound refusal | read only |
+| admitted-18, admitted-21 | not fixed: a new format, and speed | read only |
+| lead-3, lead-4, access-11, known-3 | no known cause | not tried |

@@ -32,6 +32,10 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [buckets-3: a damaged newest backup stopped a takeover from a sound one](backup/buckets-3-damaged-newest-backup.md)
 - [buckets-5: a `--start latest` group that began after the backup skipped new events](backup/buckets-5-later-group-skips.md)
 - [buckets-10: a backup to a misspelt S3 URL was complete, and replaced the last real one](backup/buckets-10-misspelt-destination.md)
+- [cellars-1: a backup that could not get its moment held commits back for a minute](backup/cellars-1-pause-after-pause.md)
+- [cellars-2: after a takeover, a limit of size still deleted migrated rows if 0.4.0's command had loaded them](backup/cellars-2-loaded-by-an-earlier-command.md)
+- [cellars-6: a purge during a backup left events out, though the backup lacked their results](backup/cellars-6-purge-during-a-backup.md)
+- [chronicles-2: a backup after a recovery had committed offsets past its ends](backup/chronicles-2-offsets-past-the-end.md)
 - [crates-1: a takeover forgot a policy that was attached while the keepers were away](backup/crates-1-policy-lost-in-a-takeover.md)
 - [crates-3: after an amendment, a restore served an erased person's assigned event](backup/crates-3-assignment-and-amendment.md)
 - [crates-5: after a takeover, expired events stayed when their hold was released](backup/crates-5-expired-events-after-a-takeover.md)
@@ -40,7 +44,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [crates-9: between `keeper adopt` and the keepers' restart, a restore from images undid migrations](backup/crates-9-restore-during-adoption.md)
 - [crates-10: after a takeover, a migration brought back a withheld event of an erased person](backup/crates-10-migration-after-a-takeover.md)
 - [crates-11: after a takeover, receipts left out a consumer that was declared since the backup](backup/crates-11-later-recipients.md)
-- [drift-2: wrongly sealed events that only an earlier release's backup has hold no erasure up (open)](backup/drift-2-missealed-only-in-a-backup.md)
+- [drift-2: wrongly sealed events that only an earlier release's backup had held no erasure up](backup/drift-2-missealed-only-in-a-backup.md)
 - [feeds-2: after a takeover, a filtered kafkajs consumer skipped events that the backup had](backup/feeds-2-deletions-through-backup.md)
 - [heirs-1: a running drill served an erased person's event that was assigned after the restore](backup/heirs-1-running-drill-and-assignment.md)
 - [heirs-4: a backup from after an amendment served an erased person's assigned event](backup/heirs-4-backup-after-an-amendment.md)
@@ -65,6 +69,14 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [legacy-1: after a takeover, an erased person's event that had been assigned out of quarantine was served again](backup/legacy-1-assignment-lost-in-takeover.md)
 - [legacy-2: after a takeover, `quarantine destroy` took a living person out of the only backup](backup/legacy-2-assignments-counted-again.md)
 - [legacy-3: a stream's search vouched for a backup that was sealed wrongly](backup/legacy-3-backup-from-mid-migration.md)
+- [legatees-2: a `sealed` consumer got plaintext after a takeover](backup/legatees-2-sealed-consumer-got-plaintext.md)
+- [legatees-3: a drill could recover and vouch for the real keepers](backup/legatees-3-drill-rescued-real-keepers.md)
+- [legatees-4: a schema that was tried on a drill replaced the real one](backup/legatees-4-drills-schema-outlived-it.md)
+- [legatees-5: one damaged chunk cost a takeover every newer key](backup/legatees-5-one-chunk-cost-sound-keys.md)
+- [legatees-6: `--survivors` refused a cluster that had taken over](backup/legatees-6-heir-refused-as-survivor.md)
+- [legatees-7: lost logins stayed openable after a takeover](backup/legatees-7-secrets-outlived-a-takeover.md)
+- [legatees-8: a backup from before a migration revived anonymous events](backup/legatees-8-plaintext-backup-revived-anonymous-events.md)
+- [legatees-9: one wrong clock made an old backup the newest](backup/legatees-9-backups-dated-by-one-clock.md)
 - [load-1: on busy cores a backup during a migration failed, and blamed a partition that was serving](backup/load-1-backup-on-busy-cores.md)
 - [operations-7: a drill lost the keepers after `keeper replace`](backup/operations-7-drill-loses-keepers.md)
 - [operator-1: a backup from before an amendment kept an erased person readable](backup/operator-1-backup-before-amendment.md)
@@ -86,6 +98,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [registry-17: a takeover destroyed keys that its survivors had](backup/registry-17-survivors-after-recovery.md)
 - [registry-18: after a takeover from a backup two policies old, every backup counted as plaintext](backup/registry-18-backups-after-old-takeover.md)
 - [registry-21: a later backup shared chunks that no longer matched the log](backup/registry-21-expired-events-return.md)
+- [relics-1: a backup during an upgrade tore a live transaction](backup/relics-1-backup-beside-old-coordinators.md)
+- [remnants-3: quarantined events expired in a backup once an amendment allowed anonymous ones](backup/remnants-3-quarantined-events-expired-in-a-backup.md)
 - [rescue-1: a backup served an erased person whom the cluster masked](backup/rescue-1-backup-after-amendment.md)
 - [rescue-3: a backup that 0.2.0 sealed wrongly held no erasure up](backup/rescue-3-earlier-backups-unsearched.md)
 - [rescue-4: receipts forgot former recipients at a takeover](backup/rescue-4-recipients-after-takeover.md)
@@ -109,7 +123,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [shelves-5: a backup with guessed keys passed for sound](backup/shelves-5-backup-with-guessed-keys.md)
 - [sparks-1: a drill that had taken a namesake's policy could not take over](backup/sparks-1-drill-with-a-namesakes-policy-could-not-take-over.md)
 - [stewards-1: a takeover brought purged plaintext back as `no-personal-data`](backup/stewards-1-purged-plaintext-comes-back.md)
-- [stewards-2: a takeover forgets a later `--start latest` group (partly open)](backup/stewards-2-later-group-forgotten.md)
+- [stewards-2: a takeover forgets a later `--start latest` group](backup/stewards-2-later-group-forgotten.md)
 - [stewards-4: a takeover put back a deleted stream's declarations](backup/stewards-4-deleted-streams-declarations.md)
 - [stewards-5: a declined takeover said that nothing was changed](backup/stewards-5-nothing-was-changed.md)
 - [storm-22: a clock that was ahead made an earlier release's backup pass for sound](backup/storm-22-backup-dated-by-a-wrong-clock.md)
@@ -160,11 +174,14 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [access-10: a new user inherited a removed one's declaration](cluster/access-10-inherited-declaration.md)
 - [access-11: refused logins left no trace](cluster/access-11-unexplained-logins.md)
 - [Background work failed in silence, and two alarms did not last as long as their cause](cluster/silent-loops-and-short-alarms.md)
+- [berths-1: a new stream went to dead nodes while draining ones ran](cluster/berths-1-new-stream-on-dead-nodes.md)
+- [berths-2: passing clocks on made a lone keeper's work grow with the square of the cluster](cluster/berths-2-hearsay-from-a-lone-keeper.md)
 - [buckets-1: until `keeper adopt`, a node that was cut off went by old metadata for ever](cluster/buckets-1-no-lease-before-adoption.md)
 - [buckets-4: after a takeover, an older keeper was not shut out](cluster/buckets-4-older-keeper-after-a-takeover.md)
 - [buckets-6: a keeper that the heir couldn't reach kept the lead](cluster/buckets-6-unreachable-keeper-kept-the-lead.md)
 - [buckets-7: dead controllers still witnessed the keepers' disks](cluster/buckets-7-dead-controllers-as-witnesses.md)
 - [buckets-12: after a takeover, an emptied keeper never rejoined](cluster/buckets-12-emptied-keeper-never-rejoined.md)
+- [cellars-7: a login in `stream import --from` stayed in the audit trail](cluster/cellars-7-login-in-an-address.md)
 - [clocks-3: on a secure cluster, a power cut that cost one zone could not be recovered from](cluster/clocks-3-no-vouching-without-a-lease.md)
 - [clocks-5: a node that was paused just after a cut never noticed](cluster/clocks-5-pause-just-after-a-cut.md)
 - [console-8: `erasure-blocked` vanished for some seconds after the controller had been away](cluster/console-8-alarm-gone-after-election.md)
@@ -202,10 +219,15 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [leads-6: images from before an upgrade undid the switch](cluster/leads-6-images-from-before-an-upgrade.md)
 - [leads-9: after a restore, whoever had lost a right was shut out](cluster/leads-9-locked-out-after-a-restore.md)
 - [ledger-6: just after a cut, `stream delete` didn't wait for the cut-off nodes](cluster/ledger-6-just-cut-off.md)
+- [legatees-1: a restart with a wrong clock ended alarms about past events](cluster/legatees-1-past-alarms-by-one-clock.md)
+- [legatees-10: a paused machine gave leases on old metadata](cluster/legatees-10-paused-machine-gave-leases.md)
+- [legatees-11: a removed voter blocked a recovery](cluster/legatees-11-removed-voter-blocked-a-recovery.md)
+- [legatees-12: the manual's way back to an earlier release stopped the ledger](cluster/legatees-12-keepers-went-back-on-copies.md)
+- [legatees-14: a node of 0.3.0 dropped another's advertised address](cluster/legatees-14-advertised-address-dropped.md)
 - [lenders-1: a new stream silently got one replica](cluster/lenders-1-one-replica.md)
 - [lenders-2: drained founders on new disks founded a second controller](cluster/lenders-2-second-controller.md)
 - [lenders-4: during a backfill, replicas that were doubled up in a zone weren't spread again](cluster/lenders-4-zones-during-a-backfill.md)
-- [lenders-5: a zone that is lost while a replica moves inside it leaves the group with no leader (open)](cluster/lenders-5-zone-lost-during-a-move.md)
+- [lenders-5: a zone that was lost while a replica moved inside it left the group with no leader](cluster/lenders-5-zone-lost-during-a-move.md)
 - [lenders-6: `node remove` took a zone's last node without a word](cluster/lenders-6-last-node-of-a-zone.md)
 - [moves-1: a reordered file let an authority name every user](cluster/moves-1-a-reordered-file-widened-an-authority.md)
 - [operations-1: after a restore, the keepers deleted the ledger](cluster/operations-1-keepers-delete-the-ledger.md)
@@ -221,7 +243,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [rows-9: with every replica of a shard of the consumer groups lost, its groups and all backups were stuck](cluster/rows-9-shard-of-groups-lost.md)
 - [rows-10: nobody could run `cluster recover` if the survivor had missed a reset of the only administrator](cluster/rows-10-reset-administrator-locked-out.md)
 - [shifts-2: the cluster was `healthy` for a moment after a keeper started on an empty disk](cluster/shifts-2-healthy-before-any-replica-opened.md)
-- [stewards-3: `node remove` took a zone's last running node if the zone also had a dead one (open)](cluster/stewards-3-dead-zone-mate.md)
+- [stewards-3: `node remove` took a zone's last running node if the zone also had a dead one](cluster/stewards-3-dead-zone-mate.md)
 - [storage-1: after a restore, the keepers kept the lost metadata](cluster/storage-1-versions-used-twice.md)
 - [storage-4: a node started on a peer's folder, or another cluster's](cluster/storage-4-foreign-folder.md)
 - [storage-5: a node could host the controller only once in each run](cluster/storage-5-controller-only-once.md)
@@ -251,7 +273,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [wards-9: a password in an issuer's URL stayed in the audit trail](cluster/wards-9-login-in-an-issuers-url.md)
 - [watches-1: a paused node served erased people if the other servers had stopped meanwhile](cluster/watches-1-own-zone-vouched.md)
 - [watches-4: on a full disk, `disk-unvouched` blamed nodes that were not down](cluster/watches-4-unvouched-on-a-full-disk.md)
-- [wilds-7: a Kubernetes service account can't be a user (open)](cluster/wilds-7-service-accounts.md)
+- [wilds-7: a Kubernetes service account couldn't be a user](cluster/wilds-7-service-accounts.md)
 
 ## compaction
 
@@ -282,6 +304,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [panels-8: the time left ran out early under a low limit](console/panels-8-time-left-ran-out-early.md)
 - [panels-9: someone with only a purpose erased had no row or receipt](console/panels-9-no-row-for-a-purpose.md)
 - [panels-10: someone wholly erased in a list got two answers](console/panels-10-two-answers-for-one-person.md)
+- [panels-11: the console took a consumer with no position for one that keeps up](console/panels-11-consumers-with-no-position.md)
 - [screens-3: a search for a held person showed only a stranger's `erased`](console/screens-3-held-request-not-shown.md)
 - [screens-4: the console did not say which streams hold plaintext](console/screens-4-plaintext-not-shown.md)
 - [screens-5: under a low limit, the time left was unknown half of the time](console/screens-5-time-left-under-a-limit.md)
@@ -291,6 +314,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 - [admitted-4: a keep was dated by a time that its node had just doubted](erasure/admitted-4-keep-dated-by-a-doubted-time.md)
 - [apps-6: a purging consumer missed the first erasures, and confirmed them](erasure/apps-6-first-notices.md)
+- [cellars-3: a classification struck off disks that still had purged plaintext](erasure/cellars-3-purged-and-classified.md)
+- [cellars-4: an image in a cut-off zone holds up no erasure (open)](erasure/cellars-4-image-in-a-cut-off-zone.md)
+- [cellars-5: 0.4.0's command erased the other form of a held id](erasure/cellars-5-earlier-command-and-a-held-form.md)
 - [checks-2: an upgraded node asked old keepers about a state that they lack](erasure/checks-2-a-state-that-old-keepers-lack.md)
 - [checks-3 and annals-1: people were called erased while a node ran on an old image](erasure/checks-3-erased-beside-an-old-image.md)
 - [defaults-4: `POST /v1/erase` skipped the search for other forms](erasure/defaults-4-other-forms-over-http.md)
@@ -322,6 +348,10 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [registry-22: `erasures-unread` ended with a change of leader](erasure/registry-22-unread-alarm.md)
 - [registry-23: no alarm said that erasures waited for a migration's next step](erasure/registry-23-waiting-for-a-step.md)
 - [registry-24: `erase` accepted nothing while a key shard was stopped](erasure/registry-24-stopped-key-shard.md)
+- [relics-2: an image that ran its own, older package held up no erasure](erasure/relics-2-image-on-its-own-package.md)
+- [remnants-1: an erasure took kept values from a backup whose stream was deleted, or that was written off](erasure/remnants-1-moves-of-a-deleted-stream.md)
+- [remnants-2: nothing was kept of someone whose only invoices were in a written-off backup](erasure/remnants-2-written-off-backup-counted-as-sealed.md)
+- [remnants-4: a receipt omitted the anonymous events of a deleted stream](erasure/remnants-4-receipt-omitted-anonymous-events.md)
 - [safes-6: an erasure destroyed kept values in every backup](erasure/safes-6-kept-values-lost-in-backups.md)
 - [safes-9: an erasure on restored images destroyed kept values](erasure/safes-9-kept-values-lost-on-restored-images.md)
 - [screens-6, screens-7: what an erasure waits for was wrong, or buried](erasure/screens-6-what-an-erasure-waits-for.md)
@@ -338,6 +368,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## import
 
+- [admitted-9: a consumer read past a deletion that an import had missed](import/admitted-9-reading-past-a-missed-deletion.md)
 - [apps-2: a legal hold stopped an import with a false mismatch](import/apps-2-hold-stops-import.md)
 - [apps-3: a leader that had been paused stopped the import as trimmed](import/apps-3-paused-leader.md)
 - [apps-7: a group that was deleted here got its old position back from the source](import/apps-7-deleted-group.md)
@@ -356,6 +387,11 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [connectors-13: importing large events that compress well stopped the log nodes](import/connectors-13-compressible-events.md)
 - [connectors-14: promotion passed while some groups' coordinator was down](import/connectors-14-coordinator-down.md)
 - [connectors-15: a Connect sink that waited over a minute for its position failed for good](import/connectors-15-sink-gave-up-waiting.md)
+- [crossings-3: the printed deletion named topics whose events were not here](import/crossings-3-deletion-of-uncopied-topics.md)
+- [crossings-4: a failed import took a later stream of its name](import/crossings-4-claim-took-a-stream.md)
+- [crossings-5: a clone of a source passed for its new address](import/crossings-5-cloned-source.md)
+- [crossings-6: an import by pattern was reported before the keepers had its source](import/crossings-6-source-unsaved.md)
+- [crossings-7: a less cleaned replica of the source acquitted a missed tombstone](import/crossings-7-lazier-replica.md)
 - [desk-1: an import from another Shredlog cluster was refused promotion as unreadable](import/desk-1-source-without-rights.md)
 - [estate-1, estate-5: the groups that stayed at an import's source were unknown here](import/estate-1-stranded-at-the-source.md)
 - [estate-7, estate-8, estate-9: three messages of an import misled](import/estate-7-import-messages.md)
@@ -397,13 +433,14 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [pipes-4: a group that had moved to an import still lost its position](import/pipes-4-joined-by-a-pattern.md)
 - [porters-1: a remade topic lost its policy](import/porters-1-a-remade-topic-lost-its-policy.md)
 - [porters-2: a team's `!` and `--policies` didn't bind the earlier job](import/porters-2-another-logins-orders-did-not-bind-a-job.md)
-- [porters-4: `--acls` declares a consumer again that was removed under 0.4.0 (open)](import/porters-4-removed-consumer-declared-again.md)
+- [porters-4: `--acls` declared a consumer again that was removed under 0.4.0](import/porters-4-removed-consumer-declared-again.md)
 - [proofs-1: the runbook deleted topics that were never imported](import/proofs-1-runbook-deleted-other-topics.md)
 - [proofs-2: a retention that was lengthened at the source was ignored](import/proofs-2-lengthened-retention.md)
 - [proofs-7: a repeat brought a deleted stream back, in plaintext](import/proofs-7-deleted-stream-came-back.md)
 - [proofs-12: promotion by name skipped the check of compaction](import/proofs-12-promotion-by-name.md)
 - [relays-1: Java's default `client.id` wasn't named after its group if it had an instance id](import/relays-1-default-id-with-an-instance.md)
 - [remade-5: a group that had moved lost its position when its old group was deleted](import/remade-5-moved-group-withdrawn.md)
+- [remnants-6: a topic that was within `retention.bytes` lost rows once it had been imported with a policy](import/remnants-6-sealed-import-over-its-size.md)
 - [tables-1, tables-3: `--keep-all` didn't know of compaction](import/tables-1-keep-all-missed-tombstones.md)
 - [tables-5: the watch for missed tombstones trusted the settings of the import's first day](import/tables-5-the-watch-trusted-old-settings.md)
 - [trial-1: a Connect cluster at the source failed the plan](import/trial-1-connect-at-the-source.md)
@@ -425,6 +462,11 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [clients-9: a clock that had been ahead stopped a group's assignments](kafka-protocol/clients-9-clock-ahead.md)
 - [clocks-6: a tool's second skip was not recorded if its user had read that far](kafka-protocol/clocks-6-skip-not-recorded.md)
 - [clocks-7: a commit that a proxy held up undid an acknowledged `offsets/set`](kafka-protocol/clocks-7-late-commit-undid-a-reset.md)
+- [couriers-1: a consumer with `--start` that died before its first commit had no lag](kafka-protocol/couriers-1-declared-start-and-no-commit.md)
+- [couriers-6: an exactly-once job's producer was taken for a stalled consumer](kafka-protocol/couriers-6-producer-as-a-consumer.md)
+- [couriers-8: a removed consumer came back in the lag and its alarm](kafka-protocol/couriers-8-removed-consumers-group.md)
+- [crossings-1: revoking a certificate shut out another authority's](kafka-protocol/crossings-1-namesakes-serial-numbers.md)
+- [crossings-2: a token's expiry dropped the answers to earlier appends](kafka-protocol/crossings-2-expiry-dropped-answers.md)
 - [embers-2: one slow clock made retention delete new events that had append times](kafka-protocol/embers-2-append-time-by-a-slow-clock.md)
 - [embers-5: librdkafka stored an acknowledged event twice when another of its events timed out](kafka-protocol/embers-5-renumbered-after-a-timeout.md)
 - [errands-1: a dead consumer's commit replaced a later one](kafka-protocol/errands-1-commit-of-a-dead-consumer.md)
@@ -438,9 +480,10 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [frames-4: a skip that was soon undone never reached the audit trail](kafka-protocol/frames-4-undone-skip-not-recorded.md)
 - [gates-1: librdkafka's admin calls failed for minutes after the last log node died](kafka-protocol/gates-1-librdkafka-waited-for-a-dead-controller.md)
 - [gates-2: an idle kafka-python client could not delete a busy stream](kafka-protocol/gates-2-second-try-doubted-too.md)
-- [guilds-1: kafka-python's deserializer is handed a record that nobody sent (open)](kafka-protocol/guilds-1-placeholder-reaches-a-deserializer.md)
+- [guilds-1: kafka-python's deserializer is handed a record that nobody sent (partly open)](kafka-protocol/guilds-1-placeholder-reaches-a-deserializer.md)
 - [guilds-2: while a transaction was open, resetting a group to a time skipped events](kafka-protocol/guilds-2-reset-to-a-time.md)
-- [guilds-7: a new Streams job that is declared with `--start` stalls in its first rebalance (open)](kafka-protocol/guilds-7-streams-first-rebalance.md)
+- [guilds-7: a new Streams job that is declared with `--start` stalls in its first rebalance](kafka-protocol/guilds-7-streams-first-rebalance.md)
+- [heaps-2: joins with large metadata stopped their coordinator](kafka-protocol/heaps-2-endless-joins.md)
 - [hunch-48: a request whose batches were too large together was stored in part, at every try](kafka-protocol/hunch-48-too-large-together.md)
 - [hunch-71: a deletion by topic id could take a later stream of that name](kafka-protocol/hunch-71-deletion-by-topic-id.md)
 - [hunch-72: a classic member could subscribe to a hidden stream in a group of the newer protocol](kafka-protocol/hunch-72-classic-member-of-a-newer-group.md)
@@ -460,8 +503,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [movers-4: revoking an intermediate locked out its successor's clients](kafka-protocol/movers-4-successor-locked-out.md)
 - [movers-5: a right token was refused when a key id was used again](kafka-protocol/movers-5-key-id-used-again.md)
 - [pipes-7: an idempotent librdkafka producer was refused by a remade stream](kafka-protocol/pipes-7-hole-outlived-its-stream.md)
-- [porters-5: an intermediate that leaves its file stays trusted on open connections (open)](kafka-protocol/porters-5-dropped-intermediate.md)
-- [porters-6: a token that was tried before its key was published stays refused (open)](kafka-protocol/porters-6-token-before-its-key.md)
+- [porters-5: an intermediate that left its file stayed trusted on open connections](kafka-protocol/porters-5-dropped-intermediate.md)
+- [porters-6: a token that was tried before its key was published stayed refused](kafka-protocol/porters-6-token-before-its-key.md)
 - [promises-3: a node that was cut off stalled the clients that asked it](kafka-protocol/promises-3-cut-off-node.md)
 - [relays-2, lead-5, lead-6: a filtered group with no commit skipped events](kafka-protocol/relays-2-rebalance-before-first-commit.md)
 - [relays-3: a static member that came back under the newer protocol left partitions with no reader](kafka-protocol/relays-3-static-member-goes-on.md)
@@ -472,13 +515,15 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [strains-3: small appends on many connections stopped their leader](kafka-protocol/strains-3-small-appends.md)
 - [stress-5: committed offsets grew until the cluster hung](kafka-protocol/stress-5-endless-offsets.md)
 - [stress-10: idle connections used up a node's files](kafka-protocol/stress-10-open-files.md)
+- [tallies-3: the audit trail said that aborted offsets were set](kafka-protocol/tallies-3-aborted-offsets-audited-as-set.md)
+- [tallies-4: a coordinator's error could escape its answer](kafka-protocol/tallies-4-error-thrown-past-the-gate.md)
 - [taps-5: static members that went back to the classic protocol left a partition with no reader](kafka-protocol/taps-5-static-member-goes-back.md)
 - [tides-1: a static member that changed protocol while its classic group first formed stopped the group](kafka-protocol/tides-1-protocol-change-stops-a-forming-group.md)
 - [wilds-1: one unreadable key kept a withdrawn key valid](kafka-protocol/wilds-1-unreadable-key.md)
 - [wilds-2: a dropped authority's connected clients kept their access](kafka-protocol/wilds-2-dropped-authority.md)
 - [wilds-3: a certificate for another service locked out a password](kafka-protocol/wilds-3-foreign-certificate.md)
 - [wilds-5: a mirror deleted what was to be kept for ever](kafka-protocol/wilds-5-for-ever-shown-as-default.md)
-- [wilds-6: a certificate with Active Directory's usual subject can't log in (open)](kafka-protocol/wilds-6-several-common-names.md)
+- [wilds-6: a certificate with Active Directory's usual subject couldn't log in](kafka-protocol/wilds-6-several-common-names.md)
 - [wilds-8: a token was refused for an optional header, or a second audience](kafka-protocol/wilds-8-optional-header.md)
 - [wilds-9: an issuer that was out of reach raised no alarm](kafka-protocol/wilds-9-no-alarm-for-an-issuer.md)
 - [wilds-12: find-hanging failed for a broker](kafka-protocol/wilds-12-find-hanging-failed-for-a-broker.md)
@@ -501,6 +546,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [erasure-3: releasing one large hold overfilled the ledger](keeper/erasure-3-shared-notice.md)
 - [erasure-5: a release that arrived late lifted a later hold](keeper/erasure-5-late-release.md)
 - [gates-3: a long list of held people stops appends for some seconds](keeper/gates-3-long-list-of-held-people.md)
+- [heaps-3: long lists of erasures that are repeated stop appends on starved cores (open)](keeper/heaps-3-repeated-lists-stop-appends.md)
 - [history-9: `lost-shares` named every keeper's disk after one was replaced](keeper/history-9-false-lost-shares.md)
 - [keepsakes-4: a held request destroyed invoices that had moved to a newly kept purpose](keeper/keepsakes-4-held-terms-missed-a-move.md)
 - [known-3: losing exactly half of the keepers could lock the master key](keeper/known-3-half-of-the-keepers.md)
@@ -536,7 +582,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [hunch-182: a recovered shard kept the slots that it had given up in memory](key-shards/hunch-182-given-up-slots-stayed-in-memory.md)
 - [hunch-183: a shard's proof of keys outlived the keepers](key-shards/hunch-183-a-proof-outlived-the-keepers.md)
 - [lead-1: a note from a history that was given up undid a key shard's recovery](key-shards/lead-1-old-note-cut-a-recovery.md)
-- [lenders-3: one dead key-shard node fills its zone's other, which stops erasures and new people (open)](key-shards/lenders-3-zone-mate-filled.md)
+- [lenders-3: one dead key-shard node filled its zone's other, which stopped erasures and new people](key-shards/lenders-3-zone-mate-filled.md)
 - [stress-7: erasures that the keepers accepted stopped a node for good (also known-11)](key-shards/stress-7-room-on-nodes.md)
 - [tally-3: with both majorities lost, `key-shard recover` hung and blamed the ledger](key-shards/tally-3-key-recovery-waits-for-lost-shares.md)
 - [watches-2: in an upgrade, a key shard's recovery committed replaced keys again](key-shards/watches-2-successor-of-an-earlier-release.md)
@@ -656,6 +702,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [clients-6: good events were refused after 32,768 bad ones](partitions/clients-6-epoch-wrap.md)
 - [clients-10: a refused request was partly written at the marker](partitions/clients-10-partly-written.md)
 - [core-1: a paused leader wrote plaintext after `migrate writers`](partitions/core-1-deposed-leader-wrote-plaintext.md)
+- [couriers-7: a consumer that was given more types skipped wanted events](partitions/couriers-7-wider-filter-skipped-events.md)
 - [crates-6: after a takeover, an import that was made again gave out the lost stream's offsets](partitions/crates-6-import-after-a-takeover.md)
 - [disks-2: a sector that could not be read was never mended](partitions/disks-2-unreadable-sector.md)
 - [disks-3: damage in a replica's oldest file could never be mended after a trim](partitions/disks-3-dead-entries.md)
@@ -672,6 +719,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [guilds-4: once compaction was turned on, a filtered consumer skipped wanted events](partitions/guilds-4-filter-reset-by-compaction.md)
 - [guilds-6: migrating a table that was within `retention.bytes` deleted most of its rows](partitions/guilds-6-migrated-table-over-its-size.md)
 - [haste-2: on busy cores, a migration makes producers retry](partitions/haste-2-slow-keepers-move-leaders.md)
+- [heaps-1: expired events stayed on a disk after one failed unlink](partitions/heaps-1-failed-unlink.md)
 - [history-4: a cached page outlived an assignment and its erasure](partitions/history-4-page-from-before-an-assignment.md)
 - [hunch-62: retention that was switched on just after a hold could miss it](partitions/hunch-62-retention-just-after-a-hold.md)
 - [hunch-70: a deleted import's events could enter a new stream of its name](partitions/hunch-70-late-load-into-a-namesake.md)
@@ -706,6 +754,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [quorum-1: a stream made since the images gave its offsets out again (also quorum-2)](partitions/quorum-1-forgotten-partitions.md)
 - [quorum-6: a recovered partition sealed appends by a policy that had been replaced](partitions/quorum-6-sealed-by-replaced-policy.md)
 - [record-1: an aborted event raised consumer-missed-type](partitions/record-1-an-aborted-event-raised-consumer-missed-type.md)
+- [relics-3: a fenced cluster called records invalid, and itself a drill](partitions/relics-3-fenced-cluster-called-itself-a-drill.md)
 - [remade-1: a Sarama group that was set to the start of a remade stream skipped its first events](partitions/remade-1-start-moved-under-a-commit.md)
 - [remade-2: a recovered stream that was deleted and made again gave offsets out again](partitions/remade-2-owed-skip-forgotten.md)
 - [remade-3: a stream that was twice deleted without a leader was made again at the same offsets](partitions/remade-3-two-silent-deletions.md)
@@ -728,7 +777,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [stress-8: with two disks full, retention could not make room](partitions/stress-8-two-full-disks.md)
 - [tables-2: a cached page brought a deleted row back](partitions/tables-2-cached-page-outlived-a-pass.md)
 - [tables-4: a record with an erased key was hidden with other people's values](partitions/tables-4-hidden-rows.md)
-- [tellers-3: small appends that each cover many partitions run their leader out of heap (open)](partitions/tellers-3-many-tiny-batches.md)
+- [tellers-3: small appends that each covered many partitions ran their leader out of heap](partitions/tellers-3-many-tiny-batches.md)
 - [wire-5: a filtered kafkajs consumer skipped events at a change of leader](partitions/wire-5-filtered-commit-under-another-leader.md)
 - [zones-2: on hundreds of small nodes, producers retry](partitions/zones-2-retries-in-a-large-cluster.md)
 
@@ -752,6 +801,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [disks-9: one busy partition stopped the patrol of all others](raft/disks-9-busy-partition.md)
 - [disks-10: a node whose journal was deleted stayed sound](raft/disks-10-deleted-journal.md)
 - [dusk-1: putting the newest disks back does not bring the partitions back](raft/dusk-1-newest-disks-judged-old.md)
+- [hauliers-2: in a grown cluster, a replica that came from a snapshot stopped its node on one damaged file](raft/hauliers-2-grown-group-and-a-snapshot.md)
 - [hunch-60: an image of a disk with no byte free passed for the disk](raft/hunch-60-count-on-a-full-disk.md)
 - [hunch-61: entries that a full disk had refused came back after a power cut](raft/hunch-61-refused-entries-return.md)
 - [hunch-110: a witness whose clock had stood still vouched for an old disk](raft/hunch-110-paused-witness-vouched.md)
@@ -761,6 +811,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [known-2: one restored disk could lose committed entries, if a witness had seen a refused connection](raft/known-2-hidden-run.md)
 - [known-5: a replica took messages before it had started](raft/known-5-message-before-start.md)
 - [ladders-3: a node with a full disk exited at its first start on a new release](raft/ladders-3-upgrade-on-a-full-disk.md)
+- [legatees-13: a cluster's first node would not mend a damaged file](raft/legatees-13-grown-group-stopped-on-damage.md)
 - [rescue-10: an upgrade from 0.1.0 during a backfill never became `healthy`](raft/rescue-10-lane-unknown-to-first-release.md)
 - [storage-2: a restart just after a restore hid the rollback](raft/storage-2-restart-hides-rollback.md)
 - [storage-3: deleting one empty file dropped acknowledged events](raft/storage-3-deleted-revision.md)
@@ -775,12 +826,20 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 - [access-2: revoking `quarantine` didn't reach a running reader library](reader/access-2-cached-quarantine-key.md)
 - [amend-6: the reader library still opened an event that 0.2.0 had assigned](reader/amend-6-earlier-assignments.md)
+- [couriers-3: a Streams `GlobalKTable` gave living people's values as nulls](reader/couriers-3-global-table-lost-its-seals.md)
+- [couriers-4: through the library, an erased person's tombstone deleted another row](reader/couriers-4-an-erased-persons-tombstone-deleted-another-row.md)
+- [couriers-5: an erasure made the library drop a derived record's key](reader/couriers-5-erasure-marked-a-derived-record.md)
 - [guilds-3: `OpeningDeserializer` gave living people's keys with nulls in them](reader/guilds-3-deserializer-left-blanks-in-keys.md)
 - [guilds-5: after a second migration, the library opened an erased person in an archive](reader/guilds-5-quarantine-key-lent-after-a-migration.md)
 - [guilds-8: a record that the consumer's deserializer rejected was left half open](reader/guilds-8-dead-letter-was-half-open.md)
 - [hunch-63: an erasure could pass a reader whose first renewal went unanswered](reader/hunch-63-first-lease-unanswered.md)
+- [lenses-1: the largest `shredlog.patience.ms` failed every sealed record](reader/lenses-1-longest-patience-overflowed.md)
+- [lenses-2: a respaced copy of a sealed record passed through with its nulls](reader/lenses-2-respaced-copy-passed-with-nulls.md)
+- [lenses-3: a copy under another key had a person's id spliced into that key](reader/lenses-3-rekeyed-copy-got-a-corrupt-key.md)
+- [lenses-4: a tombstone bypasses the deserializer's check of keys](reader/lenses-4-tombstones-bypass-the-deserializer.md)
 - [operations-4: the reader library ignored `quarantine assign`](reader/operations-4-assigned-records.md)
 - [pipes-3: the reader library hung for good if its node was cut off in the middle of an answer](reader/pipes-3-reader-hangs-in-an-answer.md)
+- [remnants-5: once its stream was deleted, an archive's erased boolean key hid a living entry](reader/remnants-5-boolean-keys-of-a-deleted-stream.md)
 - [seals-1: an erased person's rows replaced a living person's](reader/seals-1-an-erased-persons-rows-replaced-a-living-persons.md)
 - [seals-6: the library threw for good on a plaintext record with forwarded headers](reader/seals-6-forwarded-headers-stopped-the-library.md)
 - [taps-1: the reader library could not open a record with a header name that is not UTF-8](reader/taps-1-header-name-not-utf8.md)
@@ -796,8 +855,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [apps-1: a nested Protobuf message after a map was read as its neighbour](sealing/apps-1-nested-message-index.md)
 - [apps-4: one erasure stopped a job that copies a stream](sealing/apps-4-copy-of-an-erased-event.md)
 - [apps-5: a renamed person's values went to the other person as drift](sealing/apps-5-renamed-person.md)
+- [couriers-2: a job that forwarded `shredlog-row` was refused](sealing/couriers-2-forwarded-row-mark-was-refused.md)
 - [defaults-1: a policy with no `version` stored an undeclared field in the clear](sealing/defaults-1-no-version.md)
-- [drift-1: a second person's renamed top-level id passes for the first person's field (open)](sealing/drift-1-renamed-top-level-id.md)
+- [drift-1: a second person's renamed top-level id passed for the first person's field](sealing/drift-1-renamed-top-level-id.md)
 - [ends-11: under `ignore-case`, an undeclared field went under a purpose's key](sealing/ends-11-drift-under-a-purposes-key.md)
 - [erasure-8: erasing a hexadecimal id dropped a living person's later values](sealing/erasure-8-hexadecimal-tombstone.md)
 - [estate-3: one erasure killed a Connect sink](sealing/estate-3-erasure-killed-a-connect-sink.md)
@@ -862,6 +922,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## transactions
 
+- [chronicles-1: a recovery tore new ids' transactions, and didn't name them](transactions/chronicles-1-torn-transactions-of-new-ids-unnamed.md)
+- [hauliers-1: a coordinator that was only cut off during a recovery committed a torn transaction](transactions/hauliers-1-coordinator-that-kept-its-term.md)
 - [pacts-1: a backup made the live cluster lose events of acknowledged transactions](transactions/pacts-1-a-backup-tore-acknowledged-transactions.md)
 - [pacts-2: Java's aborted batch was committed with its next transaction](transactions/pacts-2-javas-aborted-batch-was-committed-with-its-next-transaction.md)
 - [pacts-3: a late abort tore the next transaction](transactions/pacts-3-a-late-abort-tore-the-next-transaction.md)
@@ -872,3 +934,5 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [safes-2: an aborted batch joined a transaction whose end a recovery lost](transactions/safes-2-an-aborted-batch-joined-a-transaction-whose-end-a-recovery-lost.md)
 - [safes-4: a recovered coordinator granted an epoch twice](transactions/safes-4-a-recovered-coordinator-granted-an-epoch-twice.md)
 - [safes-10: an emptied shard's open transactions were neither aborted nor named](transactions/safes-10-an-emptied-shards-open-transactions-were-neither-aborted-nor-named.md)
+- [tallies-1: a recovery's survivor aborted a committed transaction that it held whole](transactions/tallies-1-survivor-aborted-a-committed-transaction.md)
+- [tallies-2: a late opening committed an aborted batch under another leader](transactions/tallies-2-late-opening-under-another-leader.md)
