@@ -2,6 +2,7 @@
 import os
 import signal
 import sys
+from collections.abc import Callable
 
 from kafka import KafkaConsumer, KafkaProducer, TopicPartition
 
@@ -41,4 +42,5 @@ def end(topic):
     print(*consumer.end_offsets([TopicPartition(topic, 0)]).values())
 
 
-{"produce": produce, "consume": consume, "end": end}[sys.argv[1]](*sys.argv[2:])
+commands: dict[str, Callable[..., None]] = {"produce": produce, "consume": consume, "end": end}
+commands[sys.argv[1]](*sys.argv[2:])
