@@ -103,10 +103,24 @@ final class JobStarter {
       throw Refusal.invalid("The rate is negative. Give bytes a second, or 0 for no limit.");
     }
     try (var source = new Source(start.from(), settingsOf(start))) {
-      var starter = new JobStarter(node, start, image, source);
-      starter.admitAll();
+      JobStarter starter = new JobStarter(node, start, image, source).admitted();
       starter.commit();
       return starter.notes.lines();
+    }
+  }
+
+  /** A running job may take a topic meanwhile, and its new stream then seems to be in the way. */
+  private JobStarter admitted() {
+    try {
+      admitAll();
+      return this;
+    } catch (Refusal refusal) {
+      Image now = node.metadata().image();
+      if (topics.keySet().stream()
+          .noneMatch(name -> Import.of(image, name) == null && Import.of(now, name) != null)) {
+        throw refusal;
+      }
+      return new JobStarter(node, start, now, source).admitted();
     }
   }
 
