@@ -10,6 +10,6 @@
 
 An exact count would take a reading of the whole history before the backfill, which is a reading too. So the product stays, and the words change.
 
-**Test.** `ConsolePurposesTest.aTablesOffsetsAreNotCalledEventsAndMigrationsAreListedFirst`. `CompactedMigrationTest.aBackfillsCountIsAnUpperBoundUntilEveryRangeIsSealed` replaces a test that asked for the exact count at once.
+**Test.** `ConsolePurposesTest.aTablesOffsetsAreNotCalledEventsAndMigrationsAreListedFirst`. `CompactedMigrationTest.aBackfillsCountIsAnUpperBoundUntilEveryRangeIsSealed` shows the bound, and `aBackfillCountsNoEventsThatAPassHasDropped` is expected to fail.
 
 **Cost.** A table's backfill has no estimate.

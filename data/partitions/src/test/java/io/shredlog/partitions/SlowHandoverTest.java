@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import io.shredlog.envsim.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.Duration;
@@ -10,6 +11,19 @@ import org.junit.jupiter.api.Test;
 
 class SlowHandoverTest {
   private final LogWorld log = LogWorld.plaintext(1);
+
+  @Test
+  @KnownBug("zones-2")
+  void aMachineThatIsFarSlowerThanItsPeersMakesNoProducerRetry() {
+    Appender connection = log.appender();
+    log.cluster.machine(log.leader()).stealCores(Duration.ofMillis(180));
+
+    for (int second = 0; second < 15; second++) {
+      var sent = LogWorld.send(connection, LogWorld.batch(LogWorld.order("a")));
+      assertThat(log.world.await(sent).outcome()).as("append %d", second).isEqualTo(Outcome.OK);
+      log.world.runFor(Duration.ofSeconds(1));
+    }
+  }
 
   /** A Kafka producer stays with the leader that it knows until that refuses an append. */
   @Test

@@ -30,7 +30,8 @@ record Clones(Set<String> streams) {
       Credentials credentials, Import.Link link, Source given, Map<String, Integer> topics) {
     try (var known = credentials.connect(link)) {
       var before = known.pulse(topics);
-      return !given.pulse(topics).mayLieBetween(before, known.pulse(topics));
+      return !given.pulse(topics).mayLieBetween(before, known.pulse(topics))
+          && known.catalog().clusterId().equals(given.catalog().clusterId());
     } catch (Refusal _) {
       return false;
     }

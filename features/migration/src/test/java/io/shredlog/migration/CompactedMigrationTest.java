@@ -1,5 +1,6 @@
 package io.shredlog.migration;
 
+import io.shredlog.envsim.KnownBug;
 import static io.shredlog.migration.Customers.BY_KEY;
 import static io.shredlog.migration.Customers.CLEAR_KEYS;
 import static io.shredlog.migration.Customers.ON_DEMAND;
@@ -159,6 +160,16 @@ class CompactedMigrationTest {
     assertThat(table.site.call(ExportRoutes.EXPORT, search).events())
         .map(ExportRoutes.Exported::offset)
         .containsExactly(2L);
+  }
+
+  @Test
+  @KnownBug("panels-4")
+  void aBackfillCountsNoEventsThatAPassHasDropped() {
+    var table = new Customers(1, null).churn(2000, 10).compact();
+    table.site.readers(Customers.BY_KEY).writers();
+    Quayside.LOG_NODES.forEach(table.site::slowBackfill);
+
+    assertThat(table.site.beginBackfill(0).status().eventsTotal()).isEqualTo(table.last().size());
   }
 
   @Test

@@ -125,13 +125,18 @@ record RevokedCertificates(List<Entry> entries) {
     }
   }
 
-  /** Whether a certificate is revoked, given all that its client and its authority's file have. */
+  /**
+   * Whether a certificate is revoked, given all that its client and its authority's file have. It
+   * passes for a namesake's only if its signer is among those.
+   */
   static boolean include(Rows rows, X509Certificate certificate, List<X509Certificate> related) {
     String id = idOf(certificate.getIssuerX500Principal(), certificate.getSerialNumber());
     return rows.get(ANYWHERE, id) != null
         || rows.withPrefix(BY_AUTHORITY, id + "/").stream()
             .anyMatch(
-                by -> related.stream().map(RevokedCertificates::keyOf).anyMatch(by.keys::contains));
+                by ->
+                    related.stream().map(RevokedCertificates::keyOf).anyMatch(by.keys::contains)
+                        || related.stream().noneMatch(one -> SignedPaths.signed(one, certificate)));
   }
 
   /** Rises whenever one is revoked. */

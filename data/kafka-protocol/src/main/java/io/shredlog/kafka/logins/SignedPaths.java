@@ -78,7 +78,7 @@ final class SignedPaths {
         .flatMap(signer -> completing(Stream.concat(path.stream(), Stream.of(signer)).toList()));
   }
 
-  private static boolean signed(X509Certificate signer, X509Certificate certificate) {
+  static boolean signed(X509Certificate signer, X509Certificate certificate) {
     if (!signer.getSubjectX500Principal().equals(certificate.getIssuerX500Principal())) {
       return false;
     }

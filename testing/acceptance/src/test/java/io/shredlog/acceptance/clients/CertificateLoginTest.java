@@ -197,6 +197,21 @@ class CertificateLoginTest extends LoginCluster {
   }
 
   @Test
+  void aRevokedIntermediateIsNotSavedByAFileOfItsOwn() throws Exception {
+    List.of("firm", "team").forEach(CertificateLoginTest::found);
+    certify("firm", "team", "/CN=Team", YEAR, "ca.pem");
+    var shredlog = cluster.shredlog();
+    shredlog.run("auth", "add", "mtls", "--ca", file("team/ca.pem"));
+    Path ada = issue("team", "/CN=ada", YEAR);
+    assertWrites(producer(ada));
+
+    Path list = listRevoking("firm", file("team/ca.pem"));
+    shredlog.run("auth", "add", "mtls", "--ca", file("firm/ca.pem"), "--crl", list);
+
+    assertShutOut(producer(ada));
+  }
+
+  @Test
   void anAuthorityThatIsDroppedFromAFileLosesItsOpenConnections() throws Exception {
     found("stays");
     found("goes");
