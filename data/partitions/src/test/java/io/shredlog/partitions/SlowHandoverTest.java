@@ -1,8 +1,8 @@
 package io.shredlog.partitions;
 
-import io.shredlog.envsim.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.envsim.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

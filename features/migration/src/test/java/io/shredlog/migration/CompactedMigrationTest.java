@@ -1,6 +1,5 @@
 package io.shredlog.migration;
 
-import io.shredlog.envsim.KnownBug;
 import static io.shredlog.migration.Customers.BY_KEY;
 import static io.shredlog.migration.Customers.CLEAR_KEYS;
 import static io.shredlog.migration.Customers.ON_DEMAND;
@@ -14,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.partitions.Partition;

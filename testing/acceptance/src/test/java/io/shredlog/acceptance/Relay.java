@@ -9,7 +9,7 @@ import java.net.URI;
 /** Passes connections on to one of the test's own nodes, and can silently drop all traffic. */
 public final class Relay implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-  private final URI node;
+  private volatile URI node;
   private volatile boolean cut;
 
   public Relay(String nodeUrl) throws IOException {
@@ -19,6 +19,11 @@ public final class Relay implements AutoCloseable {
 
   public String url() {
     return node.getScheme() + "://" + node.getHost() + ":" + listener.getLocalPort();
+  }
+
+  /** Later connections go there. */
+  public void redirect(String nodeUrl) {
+    node = URI.create(nodeUrl);
   }
 
   public void cut(boolean on) {

@@ -2,6 +2,8 @@ package io.shredlog.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.acceptance.Relay;
+import java.net.URI;
 import java.util.List;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.acl.AclOperation;
@@ -62,6 +64,23 @@ class SeveralSourcesTest extends ImportingByPattern {
       awaitChecked(topic, 51);
     }
     assertThat(streams()).doesNotContain("b.pay.held");
+  }
+
+  @Test
+  void aStrangerAtTheOldAddressIsNoClone() throws Exception {
+    fill("rehoused");
+    String from = kafka.account("").bootstrap();
+    try (var stranger = new ApacheKafka(cluster.scratch(), 1);
+        var old = new Relay("tcp://" + from)) {
+      shredlog.run("stream", "import", "rehoused", "--from", URI.create(old.url()).getAuthority());
+      awaitChecked("rehoused", 50);
+      old.redirect("tcp://" + stranger.account("").bootstrap());
+
+      shredlog.run("stream", "import", "rehoused", "--from", from);
+
+      assertThat(status("rehoused").path("from").asString()).isEqualTo(from);
+      shredlog.run("stream", "delete", "rehoused", "--yes");
+    }
   }
 
   @Test
