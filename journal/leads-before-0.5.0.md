@@ -132,6 +132,8 @@ The testers of 0.4.0, which were models, ended their reports with suspicions fro
 | A producer that sends offsets counts as a consumer | bug (couriers-6), fixed | real processes |
 | `lostMajority`, `DiskSpace` and `RangeTransfer` ignore the two voters that stay during a move | left: the last two ask for more than is needed, and a recovery then takes the better of that pair | reading |
 | Before the switch, a recovery promises `transaction-torn` and records nothing; some lost values stay `shredlog-lost` after their erasure | not tried | |
+| Two cases of `ImportedTableTest` got no offsets for a minute | seen once, on a machine with three times its load; cause unknown | seven more runs passed, six of them on three busy cores each |
+| A migration between kept purposes is refused over people with no event in that stream; `--acls` leaves out whole subjects; a withheld partition may show a lag of 1; the audit trail's masking misses a password with `/` | not tried | |
 
 ## What 0.4.0 admitted
 

@@ -1,0 +1,170 @@
+"""bilges-1: one producer of compressed events within the manual's 48 MiB runs nodes of 1,024 MB out of heap, with no fault.
+CONTROL=1 sends the same bytes in small events."""
+import json, os, re, shutil, signal, subprocess, sys, tempfile, time, traceback
+
+from confluent_kafka import Consumer, Producer, TopicPartition
+
+import cluster
+
+CONTROL = bool(os.environ.get("CONTROL"))
+POLICY = """
+entities:
+  note:
+    clear: [$.user, $.n]
+    people:
+      - id: $.user
+        owns: [$.name]
+"""
+STALL_C = r'''
+// LD_PRELOAD shim: fsync and fdatasync wait while the file named by STALL_WHILE exists, as on a disk that has stopped answering.
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+static int sync_by(long call, int fd) {
+  for (const char *flag = getenv("STALL_WHILE"); flag && !access(flag, F_OK);) usleep(20000);
+  return syscall(call, fd);
+}
+
+int fsync(int fd) { return sync_by(SYS_fsync, fd); }
+int fdatasync(int fd) { return sync_by(SYS_fdatasync, fd); }
+'''
+BEGAN = time.time()
+
+
+def say(*words):
+    print(f"{time.time() - BEGAN:6.1f}", *words, flush=True)
+
+
+def until(test, seconds, pause=0.3):
+    end = time.time() + seconds
+    while not (result := test()) and time.time() < end:
+        time.sleep(pause)
+    return result
+
+
+def need(result, what):
+    if not result:
+        raise RuntimeError(what)
+    return result
+
+
+def note(user, n=0, size=20):
+    return json.dumps({"user": user, "n": n, "name": "x" * size}).encode()
+
+
+class Cluster(cluster.Cluster):
+    def __init__(self, folder, port, *options, memory=None, keeper_memory=None, crowded=True):
+        self.memory, self.keeper_memory, self.crowded, self.extra = memory, keeper_memory, crowded, {}
+        super().__init__(folder, port, *options)
+
+    def start(self, *names):
+        for name in names:
+            path, is_node = f"{self.folder}/config/{name}.yaml", name in self.nodes
+            if memory := self.memory if is_node else self.keeper_memory:
+                text = re.sub(r"memory_mb: \d+", f"memory_mb: {memory}", open(path).read())
+                open(path, "w").write(text)
+            env = {**os.environ, "SHREDLOG_CORES": "2", **self.extra.get(name, {})}
+            if self.crowded or not is_node:
+                env["SHREDLOG_CROWDED"] = "busy" if is_node else "light"
+            with open(f"{self.folder}/logs/{name}.log", "a") as log:
+                self.running[name] = subprocess.Popen([self.launchers[name], "node", "run", "--config", path], env=env,
+                                                      stdin=subprocess.DEVNULL, stdout=log, stderr=log, group=self.ports[name])
+
+    def shim(self, *names):
+        """Restarts them under stall.c, and gives the file whose presence makes their syncs wait."""
+        library, flag = f"{self.folder}/stall.so", f"{self.folder}/stalled"
+        subprocess.run(["gcc", "-shared", "-fPIC", "-o", library, "-x", "c", "-"], input=STALL_C, text=True, check=True)
+        self.kill(*names, how=signal.SIGTERM)
+        self.extra = dict.fromkeys(names, {"LD_PRELOAD": library, "STALL_WHILE": flag})
+        self.start(*names)
+        time.sleep(3)
+        need(until(self.healthy, 120), "not healthy")
+        return flag
+
+    def healthy(self):
+        return self.api.once("cluster/status", timeout=10)[1].get("healthy")
+
+    def groups(self, kind, stream=None):
+        return [g for g in self.api("cluster/status")["groups"] if g["kind"] == kind and g.get("stream") == stream]
+
+    def producer(self, name="writer", **settings):
+        return Producer({**self.api.kafka(name), "enable.idempotence": True, **{k.replace("_", "."): v for k, v in settings.items()}})
+
+    def consumer(self, name, stream, partitions, offset=-2, **settings):
+        client = Consumer({**self.api.kafka(name), "group.id": name, "enable.auto.commit": False, **{k.replace("_", "."): v for k, v in settings.items()}})
+        client.assign([TopicPartition(stream, p, offset) for p in partitions])
+        return client
+
+    def peak_mb(self, name):
+        try:
+            return int(re.search(r"VmHWM:\s*(\d+)", open(f"/proc/{self.running[name].pid}/status").read())[1]) >> 10
+        except (OSError, TypeError, KeyError):
+            return 0
+
+    def last_words(self, name):
+        return [line[:400].strip() for line in open(f"{self.folder}/logs/{name}.log", errors="replace") if '"error"' in line or not line.startswith("{")][-2:]
+
+
+def run(case, port, *options, **settings):
+    """Runs a case, which gives (is it right, what was got), and exits with 0, 1 or 2."""
+    top, c, code = tempfile.mkdtemp(prefix="bilges-"), None, 2
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    try:
+        c = Cluster(f"{top}/c", port, *options, **settings)
+        need(until(c.healthy, 120), "the cluster did not start")
+        right, got = case(c)
+        code = 0 if right else 1
+        print("right:" if right else "WRONG:", got)
+    except Exception:
+        traceback.print_exc()
+    finally:
+        for process in c.running.values() if c else []:
+            process.kill()
+            process.wait()
+        if os.environ.get("KEEP"):
+            shutil.copytree(f"{top}/c/logs", os.environ["KEEP"], dirs_exist_ok=True)
+        shutil.rmtree(top, ignore_errors=True)
+        sys.stdout.flush()
+        os._exit(code)
+
+
+import base64, threading
+WHO, PARTS = os.environ.get("WHO", "packed,reader").split(","), 24
+SCALE = 50 if CONTROL else 1  # The control sends the same bytes in events a fiftieth of the size.
+PLAIN, PACKED, COUNT = (int(os.environ.get(k, v)) for k, v in (("PLAIN", 15_000_000), ("PACKED", 45_000_000), ("COUNT", 24)))
+
+
+def case(c):
+    c.api("stream/create", name="big", partitions=PARTS, contents="sealed", policy=POLICY, timeout=60)
+    need(until(c.healthy, 60), "not healthy")
+    acked, failed, read = [], [], []
+    total = COUNT * SCALE * (len(WHO) - WHO.count("reader"))
+
+    def produce(name, size, noise, codec):
+        p = c.producer(name, message_max_bytes=1_000_000 if CONTROL else 100_000_000, compression_type=codec, queue_buffering_max_kbytes=2_000_000)
+        for n in range(COUNT * SCALE):
+            text = base64.b64encode(os.urandom(noise * 3 // 4)) + b"x" * (size - noise)
+            p.produce("big", b'{"user":%d,"n":%d,"name":"%s"}' % (n, n, text), partition=n % PARTS, on_delivery=lambda e, m: (failed if e else acked).append(e))
+        until(lambda: not p.flush(0.5) or c.died(), 60)
+
+    def consume(name):
+        k, got, end = c.consumer(name, "big", range(PARTS)), 0, time.time() + 60
+        while got < total and time.time() < end and not c.died():
+            m = k.poll(0.5)
+            got += m is not None and not m.error()
+        read.append(got)
+
+    jobs = {"plain": lambda name: produce(name, PLAIN // SCALE, PLAIN // SCALE, "none"),
+            "packed": lambda name: produce(name, PACKED // SCALE, 1_000_000 // SCALE, "lz4"), "reader": consume}
+    for n, who in enumerate(WHO):
+        need(who != "reader" or c.api.cli("consumer", "set", f"{who}{n}", "--stream", "big", "--reads", "open")[0] == 0, "not declared")
+    threads = [threading.Thread(target=jobs[who], args=[f"{who}{n}"]) for n, who in enumerate(WHO)]
+    [t.start() for t in threads]
+    [t.join() for t in threads]
+    until(c.died, 1)
+    return not c.died(), f"{WHO}: {len(acked)} of {total} acknowledged, {len(failed)} failed, read {read}; peak MB {[c.peak_mb(n) for n in c.nodes]}; stopped: { {n: c.last_words(n) for n in c.died()} }"
+
+
+run(case, 30000, memory=int(os.environ.get("MEMORY", 1024)), crowded=False)
