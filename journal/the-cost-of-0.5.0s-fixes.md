@@ -10,3 +10,15 @@
 
 The rate shows no cost, and no gain either: the old build's two slower runs waited most for their host's CPUs.
 The median append p99 is 17% worse, with ranges that overlap. It was not traced. The new bounds on [small appends](bugs/kafka-protocol/strains-3-small-appends.md) and [unanswered entries](bugs/partitions/strains-4-compressed-appends.md) are on that path.
+
+## After the bounds on memory
+
+The same, with the later fixes, of which [one pool for the buffers](memory-budgets.md) is the largest on this path.
+
+| | 0.4.0 (`63a9f430`) | `8e4691c2` |
+|---|---|---|
+| Events a second for each core | 3,380; 9,387; 9,692 | 5,383; 7,231; 8,327 |
+| Append p99, ms | 10,093; 377; 346 | 487; 545; 508 |
+| Consumers' lag p99, ms | 10,551; 631; 614 | 799; 848; 778 |
+
+Each build's first run waited minutes for its host's CPUs, and 0.4.0's then missed the gate on lag. In the others, the later build's rate is 11 to 25% lower, and its append p99 about 45% higher. That was not traced.
