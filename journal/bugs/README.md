@@ -45,6 +45,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [crates-10: after a takeover, a migration brought back a withheld event of an erased person](backup/crates-10-migration-after-a-takeover.md)
 - [crates-11: after a takeover, receipts left out a consumer that was declared since the backup](backup/crates-11-later-recipients.md)
 - [drift-2: wrongly sealed events that only an earlier release's backup had held no erasure up](backup/drift-2-missealed-only-in-a-backup.md)
+- [executors-1: after a takeover, a `sealed` consumer can still get values in the clear (open)](backup/executors-1-sealed-consumer-after-a-takeover.md)
 - [feeds-2: after a takeover, a filtered kafkajs consumer skipped events that the backup had](backup/feeds-2-deletions-through-backup.md)
 - [heirs-1: a running drill served an erased person's event that was assigned after the restore](backup/heirs-1-running-drill-and-assignment.md)
 - [heirs-4: a backup from after an amendment served an erased person's assigned event](backup/heirs-4-backup-after-an-amendment.md)
@@ -373,6 +374,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [apps-3: a leader that had been paused stopped the import as trimmed](import/apps-3-paused-leader.md)
 - [apps-7: a group that was deleted here got its old position back from the source](import/apps-7-deleted-group.md)
 - [apps-8: an import deleted events that a group at the source had yet to read](import/apps-8-retention-ahead-of-source.md)
+- [berths-3: a repeated import was refused for a stream that its own job had just made](import/berths-3-topic-taken-meanwhile.md)
 - [checks-1: a cluster that imported its own stream waited for itself](import/checks-1-own-source.md)
 - [connectors-1: the position of a Kafka Streams group was never copied](import/connectors-1-streams-groups.md)
 - [connectors-2: a group that moved after promotion skipped acknowledged events](import/connectors-2-position-past-promotion.md)
@@ -393,6 +395,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [crossings-6: an import by pattern was reported before the keepers had its source](import/crossings-6-source-unsaved.md)
 - [crossings-7: a less cleaned replica of the source acquitted a missed tombstone](import/crossings-7-lazier-replica.md)
 - [desk-1: an import from another Shredlog cluster was refused promotion as unreadable](import/desk-1-source-without-rights.md)
+- [doormen-2: a source's new address was refused if another Kafka answered at the old one](import/doormen-2-stranger-at-the-old-address.md)
 - [estate-1, estate-5: the groups that stayed at an import's source were unknown here](import/estate-1-stranded-at-the-source.md)
 - [estate-7, estate-8, estate-9: three messages of an import misled](import/estate-7-import-messages.md)
 - [feeds-5: a Sarama group that moved ahead of an import got old events again](import/feeds-5-sarama-ahead-of-import.md)
@@ -452,6 +455,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [admitted-11: a busy librdkafka client waited for a dead controller](kafka-protocol/admitted-11-a-busy-librdkafka-client-waited-for-a-dead-controller.md)
 - [apps-9: joining a classic group that was forming ended the consumer](kafka-protocol/apps-9-forming-group.md)
 - [atoms-5: kafkajs committed a transaction without one of its events](kafka-protocol/atoms-5-kafkajs-skips-a-partition.md)
+- [bilges-2: unused groups keep every consumer from joining (open)](kafka-protocol/bilges-2-unused-groups-block-joins.md)
 - [buckets-11: a withdrawn signing key logged in after a takeover](kafka-protocol/buckets-11-stale-keys-after-a-takeover.md)
 - [clients-1: librdkafka stalled when its coordinator moved](kafka-protocol/clients-1-offsets-from-moved-coordinator.md)
 - [clients-2: one pattern filled the heap of every coordinator in turn](kafka-protocol/clients-2-costly-pattern.md)
@@ -467,6 +471,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [couriers-8: a removed consumer came back in the lag and its alarm](kafka-protocol/couriers-8-removed-consumers-group.md)
 - [crossings-1: revoking a certificate shut out another authority's](kafka-protocol/crossings-1-namesakes-serial-numbers.md)
 - [crossings-2: a token's expiry dropped the answers to earlier appends](kafka-protocol/crossings-2-expiry-dropped-answers.md)
+- [doormen-1: a revoked intermediate still logged clients in if it had a file of its own](kafka-protocol/doormen-1-intermediate-with-its-own-file.md)
 - [embers-2: one slow clock made retention delete new events that had append times](kafka-protocol/embers-2-append-time-by-a-slow-clock.md)
 - [embers-5: librdkafka stored an acknowledged event twice when another of its events timed out](kafka-protocol/embers-5-renumbered-after-a-timeout.md)
 - [errands-1: a dead consumer's commit replaced a later one](kafka-protocol/errands-1-commit-of-a-dead-consumer.md)
@@ -662,6 +667,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [sealing-14: a padded length made a mismatch that nothing cleared](migration/sealing-14-padded-varint-mismatch.md)
 - [seals-2: a second migration over midnight reported false mismatches](migration/seals-2-false-mismatch-after-midnight.md)
 - [seams-1: a replica that had moved away from a node that was down was not searched](migration/seams-1-moved-replica-was-not-searched.md)
+- [sextons-1: a migration that gives a second person a purpose destroys damaged events (open)](migration/sextons-1-purpose-for-a-second-person.md)
+- [sextons-2: a migration destroys undeclared fields of held or kept people (open)](migration/sextons-2-undeclared-field-changes-key.md)
 - [shelves-1: deleting a stream with guessed keys stopped every erasure](migration/shelves-1-guessed-keys-outlive-their-stream.md)
 - [shelves-4: erasures didn't wait for a `sealed` consumer that came during the second migration, or had gone before it](migration/shelves-4-sealed-consumers-missed.md)
 - [shelves-6: erasures didn't wait for kept records if the second migration began before the upgrade](migration/shelves-6-second-migration-at-the-upgrade.md)
@@ -685,6 +692,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 - [access-1: a removed administrator's request was carried out a minute later](node/access-1-late-request.md)
 - [access-5: two stalled uploads stopped a node's admin API](node/access-5-stalled-uploads.md)
+- [bilges-3: several exports at once stop small nodes (open)](node/bilges-3-exports-at-once.md)
 - [disks-11: a disk quota stopped the node](node/disks-11-quota.md)
 - [disks-13: a leader whose disk blocked reads kept its partitions](node/disks-13-blocked-reads.md)
 - [estate-6: a user with no grant saw every stream's name and size](node/estate-6-streams-named-in-metrics.md)
@@ -696,6 +704,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 ## partitions
 
 - [atoms-1 to atoms-4: reads that meet an open transaction](partitions/atoms-1-atoms-2-atoms-3-atoms-4-behind-an-open-transaction.md)
+- [bilges-1: one producer of events near the limit stops small nodes (open)](partitions/bilges-1-huge-events-on-small-nodes.md)
 - [buckets-8: a restored commit counted for nobody](partitions/buckets-8-restored-commit.md)
 - [buckets-9: the lag was wrong for a commit inside a takeover's gap](partitions/buckets-9-commit-inside-a-gap.md)
 - [clients-3: a filtered replay made no progress beside readers of the tail](partitions/clients-3-shared-name-replay.md)
@@ -710,6 +719,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [disks-6: the end of a quiet log could not be mended after a change of leader](partitions/disks-6-end-of-quiet-log.md)
 - [disks-7: a quiet partition's last file never expired after a change of leader](partitions/disks-7-last-file-kept.md)
 - [estate-2, screens-1: lag went by what was sent, and not by what was handled](partitions/estate-2-lag-ignored-commits.md)
+- [executors-2: the lag is wrong for a consumer that is not tied to its group (open)](partitions/executors-2-consumer-apart-from-its-group.md)
 - [feeds-3: a wanted event that a hold kept made a filtered consumer skip it](partitions/feeds-3-kept-event-counted-as-deleted.md)
 - [feeds-4: a filtered Sarama consumer skipped wanted events after retention](partitions/feeds-4-sarama-resets-below-start.md)
 - [final-2: one refused event stalled a transactional librdkafka producer](partitions/final-2-librdkafka-stalls-after-a-refusal.md)
@@ -766,6 +776,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [runbook-12: a stalled consumer of a newly named type raised no alarm](partitions/runbook-12-new-type-never-stalled.md)
 - [sealing-8: a zstd batch was acknowledged that nothing could read](partitions/sealing-8-zstd-window.md)
 - [seals-5: a consumer that had yet to move got expired anonymous values](partitions/seals-5-expired-history-served-until-retirement.md)
+- [sextons-4: a consumer that is removed and declared again skips deleted events (open)](partitions/sextons-4-namesake-of-a-removed-consumer.md)
 - [squalls-2: a long trim said that its partition was not available](partitions/squalls-2-long-trim-blamed-the-cluster.md)
 - [storm-21: an answer from before an assignment was sent after its person's erasure](partitions/storm-21-answer-from-before-an-assignment.md)
 - [storm-24: a leader whose clock was behind refused events that were stamped rightly](partitions/storm-24-refused-by-a-slow-clock.md)
@@ -842,6 +853,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [remnants-5: once its stream was deleted, an archive's erased boolean key hid a living entry](reader/remnants-5-boolean-keys-of-a-deleted-stream.md)
 - [seals-1: an erased person's rows replaced a living person's](reader/seals-1-an-erased-persons-rows-replaced-a-living-persons.md)
 - [seals-6: the library threw for good on a plaintext record with forwarded headers](reader/seals-6-forwarded-headers-stopped-the-library.md)
+- [sextons-3: a Streams job that keeps its old state folder gets unmarked nulls (open)](reader/sextons-3-state-folder-without-headers.md)
+- [sextons-6: after an erasure, the library marks a copy that has another key wrongly (open)](reader/sextons-6-erased-copy-under-another-key.md)
 - [taps-1: the reader library could not open a record with a header name that is not UTF-8](reader/taps-1-header-name-not-utf8.md)
 
 ## sealing
@@ -909,6 +922,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [seals-9: a renamed person was not refused if her ids listed a header too](sealing/seals-9-renamed-id-beside-a-header.md)
 - [seals-10: an object in place of the string with an id was anonymous](sealing/seals-10-object-in-place-of-a-string.md)
 - [seams-2: a quarantined field that an amendment gave to someone was served after their erasure](sealing/seams-2-amended-field-outlived-its-owner.md)
+- [sextons-5: a second person's id that moves to another level outlives her erasure (open)](sealing/sextons-5-id-moved-to-another-level.md)
 - [shelves-3: an overridden oneof choice came back if its message was given in two parts](sealing/shelves-3-oneof-in-two-parts.md)
 - [Small events that swell: three more ways to run a node out of memory](sealing/swelling-events.md)
 - [taps-2: an overridden choice of a oneof was taken for the person's id](sealing/taps-2-overridden-id.md)
