@@ -171,7 +171,7 @@ class RenamedIdsTest {
   void withNoSchemaAnUndeclaredRecordThatHasHerIdsPathIsNotDrift() {
     stream = new FramedStream(NAMED.formatted(BUYER + "{id: $.courier.id, owns: [$.courier]}"));
     Event renamed = event(bytes("{'buyer':1,'driver':{'id':2}}"));
-
+    assertRefusesOnlyTheSecond(event(bytes("{'buyer':1,'gift':{'note':2}}")), renamed);
     assertRefusesOnlyTheSecond(event(bytes("{'buyer':1,'courier':null,'gift':{'id':2}}")), renamed);
   }
 
