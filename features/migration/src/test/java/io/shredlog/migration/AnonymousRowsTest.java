@@ -54,8 +54,13 @@ class AnonymousRowsTest {
 
   @Test
   void theRowStaysDeletedWhenItsTombstoneExpires() {
-    passDays(3);
+    table.site.world.machines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(3)));
+    table.sleep(45);
 
+    assertThat(Customers.fold(table.read().stream().filter(one -> one.key() != null).toList()))
+        .isEmpty();
+    // The tombstone itself goes only after a pass.
+    table.sleep(45);
     assertThat(table.read()).isEmpty();
   }
 
