@@ -131,8 +131,9 @@ class KafkaServerTest {
   @Test
   void smallAppendsOverlapOnlyWhileTheNodeHasRoomAndEveryConnectionGoesOn() throws Exception {
     RawClient flooding = start(new Limits(10, rooms(130_000), LONG, LONG, LONG));
+    List<RequestHeader> flood = new ArrayList<>();
     for (int i = 0; i < 4; i++) {
-      flooding.send(produce(10_000), 9);
+      flood.add(flooding.send(produce(10_000), 9));
     }
     var held = List.of(next(), next(), next());
     assertNothingStarts();
@@ -147,6 +148,10 @@ class KafkaServerTest {
 
     held.forEach(reply -> reply.complete(PRODUCED));
     assertThat(next()).isNotDone();
+    // Only an answer shows that its request has given its room back.
+    for (RequestHeader answered : flood.subList(0, held.size())) {
+      assertThat(flooding.receive(answered)).isEqualTo(new ProduceResponseData());
+    }
     other.send(produce(10_000), 9);
     assertThat(next()).as("one that overlaps again").isNotDone();
   }
