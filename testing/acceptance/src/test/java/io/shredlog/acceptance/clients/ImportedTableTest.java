@@ -21,6 +21,7 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclOperation;
 import org.apache.kafka.common.config.ConfigResource;
+import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -52,7 +53,11 @@ class ImportedTableTest extends SharedCluster {
   }
 
   private static Map<String, String> here(String topic) {
-    return Tables.fold(Account.on(cluster, "folder"), topic);
+    try {
+      return Tables.fold(Account.on(cluster, "folder"), topic);
+    } catch (TimeoutException e) {
+      throw new AssertionError("The copy gave no end. " + status(topic), e);
+    }
   }
 
   private static void awaitCopy(String topic) {
