@@ -1,5 +1,10 @@
 package io.shredlog.kafka.groups;
 
+import static org.apache.kafka.coordinator.group.generated.CoordinatorRecordType.CONSUMER_GROUP_METADATA;
+import static org.apache.kafka.coordinator.group.generated.CoordinatorRecordType.CONSUMER_GROUP_PARTITION_METADATA;
+import static org.apache.kafka.coordinator.group.generated.CoordinatorRecordType.CONSUMER_GROUP_TARGET_ASSIGNMENT_METADATA;
+import static org.apache.kafka.coordinator.group.generated.CoordinatorRecordType.GROUP_METADATA;
+
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.transactions.Ending;
@@ -17,6 +22,7 @@ import java.util.Objects;
 import org.apache.kafka.common.utils.Utils;
 import org.apache.kafka.coordinator.common.runtime.CoordinatorRecord;
 import org.apache.kafka.coordinator.group.GroupCoordinatorRecordSerde;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.jspecify.annotations.Nullable;
 
 /** The stored form of the coordinator's records, the same in a log entry and in a snapshot. */
@@ -34,6 +40,30 @@ final class GroupRecords {
     /** A key begins with its type, of which the first two are those of offsets. */
     boolean isOffset() {
       return key.length >= Short.BYTES && ByteBuffer.wrap(key).getShort() <= 1;
+    }
+
+    /** Whether it is of a group as such, and so stays for as long as the group has offsets. */
+    boolean outlivesMembers() {
+      if (value == null || key.length < Short.BYTES) {
+        return false;
+      }
+      short type = ByteBuffer.wrap(key).getShort();
+      return type == GROUP_METADATA.id()
+          ? listsNoMembers()
+          : type == CONSUMER_GROUP_METADATA.id()
+              || type == CONSUMER_GROUP_PARTITION_METADATA.id()
+              || type == CONSUMER_GROUP_TARGET_ASSIGNMENT_METADATA.id();
+    }
+
+    /** A classic group has one row, with its members inside. */
+    private boolean listsNoMembers() {
+      try {
+        return decoded().value().message() instanceof GroupMetadataValue group
+            && group.members().isEmpty();
+      } catch (RuntimeException _) {
+        // A follower stores rows that it can't read, and weighing one must not stop it.
+        return false;
+      }
     }
 
     CoordinatorRecord decoded() {

@@ -38,9 +38,19 @@ final class GroupRoom {
     return weight().bytes() >= offsets.ceilingBytes();
   }
 
-  /** Whether no member may join, or grow. Offsets alone never keep one out. */
+  /** Whether no member may join, or grow. Offsets and empty groups never keep one out. */
   boolean isFullOfMembers() {
     return isFull() && weight().memberBytes() >= members.ceilingBytes();
+  }
+
+  /**
+   * Whether only groups that have offsets may take members. Others each leave rows behind, until
+   * the coordinator sweeps them up, which it does every ten minutes.
+   */
+  boolean isFullOfGroups() {
+    GroupShard.Weight weight = weight();
+    return Math.min(weight.groupBytes(), weight.bytes() - offsets.ceilingBytes())
+        >= members.ceilingBytes();
   }
 
   /** Tells the node's other uses of memory how much is taken. */
@@ -72,6 +82,6 @@ final class GroupRoom {
     long joining = joins.bytes();
     return shards.stream()
         .map(GroupShard::weight)
-        .reduce(new GroupShard.Weight(joining, joining), GroupShard.Weight::plus);
+        .reduce(new GroupShard.Weight(joining, joining, 0), GroupShard.Weight::plus);
   }
 }

@@ -35,12 +35,21 @@ final class GroupShard implements StateMachine<Nothing> {
     void leave();
   }
 
-  /** About how much memory some rows take, and how much of that is not for offsets. */
-  record Weight(long bytes, long memberBytes) {
-    static final Weight NONE = new Weight(0, 0);
+  /**
+   * About how much memory some rows take, and how much of that is for members, or for groups as
+   * such.
+   */
+  record Weight(long bytes, long memberBytes, long groupBytes) {
+    static final Weight NONE = new Weight(0, 0, 0);
 
     Weight plus(Weight other) {
-      return new Weight(bytes + other.bytes, memberBytes + other.memberBytes);
+      return new Weight(
+          bytes + other.bytes, memberBytes + other.memberBytes, groupBytes + other.groupBytes);
+    }
+
+    Weight minus(Weight other) {
+      return new Weight(
+          bytes - other.bytes, memberBytes - other.memberBytes, groupBytes - other.groupBytes);
     }
   }
 
@@ -167,15 +176,19 @@ final class GroupShard implements StateMachine<Nothing> {
     for (Row row : changes) {
       ByteBuffer key = ByteBuffer.wrap(row.key());
       Row before = row.value() == null ? into.remove(key) : into.putLast(key, row);
-      long more = weightOf(row) - weightOf(before);
-      grown = grown.plus(new Weight(more, row.isOffset() ? 0 : more));
+      grown = grown.plus(weightOf(row)).minus(weightOf(before));
     }
     return grown;
   }
 
-  private static long weightOf(@Nullable Row row) {
-    return row == null || row.value() == null
-        ? 0
-        : ROW_OVERHEAD_BYTES + 2L * (row.key().length + row.value().length);
+  private static Weight weightOf(@Nullable Row row) {
+    if (row == null || row.value() == null) {
+      return Weight.NONE;
+    }
+    long bytes = ROW_OVERHEAD_BYTES + 2L * (row.key().length + row.value().length);
+    if (row.isOffset()) {
+      return new Weight(bytes, 0, 0);
+    }
+    return row.outlivesMembers() ? new Weight(bytes, 0, bytes) : new Weight(bytes, bytes, 0);
   }
 }

@@ -14,6 +14,7 @@ import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatRequestData;
 import org.apache.kafka.common.message.ConsumerGroupHeartbeatResponseData;
 import org.apache.kafka.common.message.JoinGroupRequestData;
+import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
 import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.ApiMessage;
 import org.apache.kafka.common.protocol.Errors;
@@ -76,11 +77,13 @@ public final class MembershipApi {
         data.groupId(),
         () ->
             refuseHiddenStreams(request, data.groupId(), topics)
-                .thenRun(
-                    () ->
+                .thenCompose(
+                    _ ->
                         requireRoomIf(
                             data.memberId().isEmpty()
-                                || UnsyncedJoins.weightOf(data) > MODEST_BYTES))
+                                || UnsyncedJoins.weightOf(data) > MODEST_BYTES,
+                            request,
+                            data.groupId()))
                 .thenCompose(_ -> gate.awaitPositions(request, data.groupId(), topics))
                 .thenCompose(_ -> room.joins.count(data, changes.joinByClassicProtocol(request)))
                 .thenApply(
@@ -97,11 +100,23 @@ public final class MembershipApi {
                     }));
   }
 
-  /** Fails with an error that every client retries, while members have used up their memory. */
-  private void requireRoomIf(boolean grows) {
+  /** Fails with an error that every client retries, while the group has no room for a member. */
+  private CompletableFuture<Void> requireRoomIf(boolean grows, Request<?> request, String group) {
     if (grows && room.isFullOfMembers()) {
       throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
     }
+    if (!grows || !room.isFullOfGroups()) {
+      return Futures.done();
+    }
+    return kafka
+        .fetchOffsets(
+            request, new OffsetFetchRequestGroup().setGroupId(group).setTopics(null), false)
+        .thenAccept(
+            committed -> {
+              if (committed.topics().isEmpty()) {
+                throw Errors.COORDINATOR_LOAD_IN_PROGRESS.exception();
+              }
+            });
   }
 
   /**
@@ -210,7 +225,10 @@ public final class MembershipApi {
                     request,
                     data.groupId(),
                     topics == null || data.memberEpoch() != 0 ? List.of() : topics)
-                .thenRun(() -> requireRoomIf(data.memberEpoch() == 0 || isLong(topics)))
+                .thenCompose(
+                    _ ->
+                        requireRoomIf(
+                            data.memberEpoch() == 0 || isLong(topics), request, data.groupId()))
                 .thenCompose(
                     _ ->
                         data.memberEpoch() == 0

@@ -26,6 +26,18 @@ import java.util.stream.IntStream;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 import org.apache.kafka.common.message.JoinGroupRequestData;
 import org.apache.kafka.common.message.JoinGroupResponseData;
+import org.apache.kafka.common.protocol.ApiMessage;
+import org.apache.kafka.common.protocol.MessageUtil;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMemberMetadataValue;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupMetadataValue;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupPartitionMetadataKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupPartitionMetadataValue;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataKey;
+import org.apache.kafka.coordinator.group.generated.ConsumerGroupTargetAssignmentMetadataValue;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataKey;
+import org.apache.kafka.coordinator.group.generated.GroupMetadataValue;
 import org.junit.jupiter.api.Test;
 
 /** A shard on real Raft, in a simulated cluster, with the test in the coordinator's place. */
@@ -123,6 +135,52 @@ class GroupShardTest {
   }
 
   @Test
+  void groupsWhoseMembersHaveLeftKeepNoneOut() {
+    int leader = awaitLeader();
+    var room = new GroupRoom(new NodeMemory(8 * 1000));
+    room.add(cluster.services(leader).shard);
+    var classic = new GroupMetadataKey().setGroup("classic");
+    var member = new GroupMetadataValue.MemberMetadata().setMemberId("m");
+    var newer = new ConsumerGroupMemberMetadataKey().setGroupId("newer").setMemberId("m");
+    commit(
+        leader,
+        row("\0\1an offset", "1".repeat(1000)),
+        stored(classic, new GroupMetadataValue().setMembers(List.of(member))));
+    assertThat(room.isFullOfMembers()).isTrue();
+    commit(
+        leader,
+        stored(classic, new GroupMetadataValue()),
+        stored(new ConsumerGroupMetadataKey(), new ConsumerGroupMetadataValue()),
+        stored(new ConsumerGroupPartitionMetadataKey(), new ConsumerGroupPartitionMetadataValue()),
+        stored(
+            new ConsumerGroupTargetAssignmentMetadataKey(),
+            new ConsumerGroupTargetAssignmentMetadataValue()),
+        stored(newer, new ConsumerGroupMemberMetadataValue()));
+    assertThat(room.isFullOfMembers()).isTrue();
+
+    commit(leader, stored(newer, null));
+
+    assertThat(room.isFull()).isTrue();
+    assertThat(room.isFullOfMembers()).isFalse();
+  }
+
+  @Test
+  void newGroupsOverfillTheRoomOnlySoFar() {
+    int leader = awaitLeader();
+    var room = new GroupRoom(new NodeMemory(8 * 4000));
+    room.add(cluster.services(leader).shard);
+    commit(leader, row("\0\1an offset", "1".repeat(1850)), row("\0\3a", "1"));
+    assertThat(room.isFull()).isTrue();
+    assertThat(room.isFullOfGroups()).isFalse();
+
+    commit(leader, row("\0\3b", "1"));
+    assertThat(room.isFullOfGroups()).isTrue();
+
+    commit(leader, row("\0\3b", null), row("\0\1another", "1".repeat(1850)));
+    assertThat(room.isFullOfGroups()).isFalse();
+  }
+
+  @Test
   void rowsStoredInFormatOneStillOpen() throws IOException {
     byte[] stored =
         HexFormat.of().parseHex("01" + "00000002" + "00000001610000000131" + "0000000162ffffffff");
@@ -165,6 +223,14 @@ class GroupShardTest {
 
   private static Row row(String key, String value) {
     return new Row(key.getBytes(UTF_8), value == null ? null : value.getBytes(UTF_8));
+  }
+
+  private static Row stored(ApiMessage key, ApiMessage value) {
+    return new Row(
+        MessageUtil.toCoordinatorTypePrefixedBytes(key),
+        value == null
+            ? null
+            : MessageUtil.toVersionPrefixedBytes(value.highestSupportedVersion(), value));
   }
 
   private static List<String> text(List<Row> rows) {
