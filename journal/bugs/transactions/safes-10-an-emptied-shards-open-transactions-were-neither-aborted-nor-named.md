@@ -18,4 +18,4 @@ A coordinator that lacked its majority was at first passed over, since its own r
 
 **Tests.** In `TransactionTest`: `aShardOfGroupsThatStartsEmptyAbortsAndNamesThoseThatAreOpenThere`, `aRecoveryAbortsThoseWhoseCoordinatorRegainsItsMajorityOnlyAfterwards` and `thatCoordinatorDoesNotCommitThemAsItsFirstAct`.
 
-**Cost.** A recovery takes up to 5 s longer. A commit that spans a change of coordinator may cost a call to the controller or the keepers. The row is written only once the cluster has switched to 0.5.0.
+**Cost.** A recovery takes up to 5 s longer. A commit that spans a change of coordinator may cost a call to the controller or the keepers. At first the row was written only after the switch to 0.5.0, which was trails-1.

@@ -12,14 +12,17 @@ import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.Table;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.Tears;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.replica.LocalPartition;
@@ -618,6 +621,22 @@ class TransactionTest {
         .filteredOn(alarm -> alarm.kind().equals("transaction-torn"))
         .singleElement()
         .satisfies(alarm -> assertThat(alarm.message()).contains("'job'"));
+  }
+
+  @Test
+  void soItDoesBeforeTheSwitch() {
+    log.world.await(
+        node()
+            .metadata()
+            .update(
+                tx -> {
+                  tx.put(new Table<>("release", Release.class), "in-use", Release.PREVIOUS);
+                  Releases.forget(tx, new NodeId(104));
+                }));
+
+    aRecoveryAbortsThoseWhoseCoordinatorRegainsItsMajorityOnlyAfterwards();
+
+    assertThat(Releases.inUse(node().metadata().image())).isEqualTo(Release.PREVIOUS);
   }
 
   @Test

@@ -5,11 +5,9 @@ import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Futures;
-import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -31,9 +29,12 @@ record MissedRecovery(int shard, Placement recovered) {
     return rows.withPrefix(TABLE, shard + "/");
   }
 
-  /** Completes once every {@link Metadata#recent} image has them. */
+  /**
+   * Completes once every {@link Metadata#recent} image has them. Release 0.4.0 keeps the rows
+   * unread, so its coordinator acts on them only once it is upgraded.
+   */
   static CompletableFuture<Void> note(Metadata metadata, List<MissedRecovery> missed) {
-    return missed.isEmpty() || !Releases.allows(metadata.image(), Release.V0_5)
+    return missed.isEmpty()
         ? Futures.done()
         : metadata
             .update(tx -> missed.forEach(one -> tx.put(TABLE, one.key(), one)))

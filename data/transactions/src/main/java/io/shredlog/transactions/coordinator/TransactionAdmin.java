@@ -286,9 +286,16 @@ final class TransactionAdmin {
                                 .flatMap(List::stream)
                                 .toList()),
                         Stream.of(
-                                "Some coordinators of transactions have lost their majority too, and can't name their ids. Run `shredlog partition recover-all`, or start their nodes. The alarm `transaction-torn` then names them.")
+                                "Some coordinators of transactions have lost their majority too, and can't name their ids. Run `shredlog partition recover-all`, or start their nodes. The alarm `transaction-torn` then names them."
+                                    + olderCoordinators())
                             .filter(_ -> shards.contains(Optional.<List<IdState>>empty())))
                     .toArray(String[]::new));
+  }
+
+  private String olderCoordinators() {
+    return Releases.allows(node.metadata().image(), Release.V0_5)
+        ? ""
+        : " A coordinator on 0.4.0 neither names nor aborts them, so first upgrade every log node, or stop the transactional producers.";
   }
 
   /** A shard's ids that have written to the replicas on the nodes which answer. */
