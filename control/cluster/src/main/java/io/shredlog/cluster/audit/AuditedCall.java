@@ -25,6 +25,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
@@ -94,6 +95,16 @@ public final class AuditedCall {
 
   private static final Pattern ADDRESS_LOGIN = Pattern.compile("(?s)^.*@");
 
+  /** Those in an operator's own words, of which too much may be masked with no harm. */
+  private static final Set<String> PROSE = Set.of("basis", "reason", "ref");
+
+  private static final Pattern AFTER_SCHEME = Pattern.compile("(?<=://)\\S+");
+
+  /** A name and a password with any marks in them, or a token alone. */
+  private static final Pattern ANY_LOGIN = Pattern.compile("^(?:[^/:]*+:\\S*|[^/]*)@");
+
+  private static final String MASK = "***@";
+
   /** In any other, it takes a URL to tell a login from a name. */
   private static final Pattern URL_LOGIN = Pattern.compile("(?<=://)[^\\s/:@\"]*+:[^\\s/\"]*@");
 
@@ -151,9 +162,18 @@ public final class AuditedCall {
     return ApiMappers.JSON.writeValueAsString(byName);
   }
 
+  private static String withoutLogins(String name, String given) {
+    if (PROSE.contains(name)) {
+      return AFTER_SCHEME
+          .matcher(given)
+          .replaceAll(
+              url -> Matcher.quoteReplacement(ANY_LOGIN.matcher(url.group()).replaceFirst(MASK)));
+    }
+    return (ADDRESSES.contains(name) ? ADDRESS_LOGIN : URL_LOGIN).matcher(given).replaceAll(MASK);
+  }
+
   private void show(String name, String given) {
-    String text =
-        (ADDRESSES.contains(name) ? ADDRESS_LOGIN : URL_LOGIN).matcher(given).replaceAll("***@");
+    String text = withoutLogins(name, given);
     int end = endOfPart(text, 0);
     details.put(name, text.substring(0, end));
     while (end < text.length()) {
