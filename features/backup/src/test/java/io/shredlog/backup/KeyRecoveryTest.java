@@ -301,6 +301,21 @@ class KeyRecoveryTest {
         .containsExactly("lost", "erased", "ADA");
   }
 
+  @Test
+  void aValueThatWasLostBeforeItsBackupKeepsThatMarkThereAfterAnErasure() {
+    Site site = Site.owner(17, POLICY).visit("ada", "ben");
+    loseEveryKey(site);
+    site.visit("ada").migrate(POLICY + "# again\n", Step.READERS, Step.READERS);
+    site.backUp(store);
+    Site drill = site.attached().restore(store);
+    accept(site, "ada");
+    site.sleep(Duration.ofSeconds(20));
+
+    assertThat(site.read()).map(KeyRecoveryTest::fate).containsExactly("erased", "lost", "erased");
+    assertThat(drill.read()).map(KeyRecoveryTest::fate).containsExactly("lost", "lost", "erased");
+    assertThat(drill.names()).containsOnly("null");
+  }
+
   /** The partitions keep their events, as they may when the shards are on other nodes. */
   private static void loseEveryKey(Site site) {
     KeyTables tables = site.services(1).keys().tables();
