@@ -1,23 +1,29 @@
 package io.shredlog.backup.objectstore;
 
 import io.shredlog.env.Refusal;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+import software.amazon.awssdk.services.s3.model.S3Object;
 import software.amazon.awssdk.utils.BinaryUtils;
 import software.amazon.awssdk.utils.Md5Utils;
 
@@ -30,6 +36,9 @@ final class S3Store implements ObjectStore {
 
   /** Metadata with the name and MD5 that an object was put with. */
   private static final String PUT_AS = "put-as";
+
+  /** As many as the SDK makes. */
+  private static final int TRIES = 4;
 
   private final String bucket;
   private final String prefix;
@@ -118,10 +127,8 @@ final class S3Store implements ObjectStore {
     String start = prefix + folder + "/";
     return call(
         () ->
-            client
-                .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(start))
-                .contents()
-                .stream()
+            client.listObjectsV2Paginator(list -> list.bucket(bucket).prefix(start)).stream()
+                .flatMap(S3Store::objectsIn)
                 .map(object -> object.key().substring(start.length()))
                 .sorted()
                 .toList());
@@ -132,14 +139,36 @@ final class S3Store implements ObjectStore {
     client.close();
   }
 
-  private <T> T call(Supplier<T> request) {
-    try {
-      return request.get();
-    } catch (SdkException e) {
-      throw Refusal.invalid(
-          "%s refused or did not answer (%s). Check the bucket, AWS_ENDPOINT_URL and the credentials."
-              .formatted(location(), e.getMessage()));
+  /** The SDK takes an empty reply for a last page with nothing on it. */
+  private static Stream<S3Object> objectsIn(ListObjectsV2Response page) {
+    if (page.isTruncated() == null && page.name() == null && page.contents().isEmpty()) {
+      throw SdkClientException.create("A listing came with no body");
     }
+    return page.contents().stream();
+  }
+
+  /** Every request is safe to repeat. */
+  private <T> T call(Supplier<T> request) {
+    for (int tries = 1; ; tries++) {
+      try {
+        return request.get();
+      } catch (SdkException | UncheckedIOException e) {
+        if (tries == TRIES || !mayBeCutShort(e)) {
+          throw Refusal.invalid(
+              "%s refused or did not answer (%s). Check the bucket, AWS_ENDPOINT_URL and the credentials."
+                  .formatted(location(), e.getMessage()));
+        }
+      }
+    }
+  }
+
+  /** The SDK retries other failures itself, but gives up at once on XML that it can't read. */
+  private static boolean mayBeCutShort(RuntimeException failure) {
+    return switch (failure) {
+      case S3Exception refusal -> refusal.awsErrorDetails().errorCode() == null;
+      case SdkException other -> other.numAttempts() == null || other.numAttempts() < TRIES;
+      default -> true;
+    };
   }
 
   private static AwsCredentials credentials(Map<String, String> environment) {

@@ -1,6 +1,7 @@
 package io.shredlog.backup.objectstore;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -21,9 +22,19 @@ final class MockBucket implements AutoCloseable {
   private final HttpServer server;
 
   MockBucket() throws IOException {
+    server = serve(this::answer);
+  }
+
+  /** One that answers as it is told to. */
+  MockBucket(HttpHandler answers) throws IOException {
+    server = serve(answers);
+  }
+
+  private static HttpServer serve(HttpHandler answers) throws IOException {
     var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-    server = HttpServer.create(address, 0, "/", this::answer);
+    var server = HttpServer.create(address, 0, "/", answers);
     server.start();
+    return server;
   }
 
   S3Store store() {
