@@ -3,6 +3,7 @@ package io.shredlog.imports;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_COMPACT;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.CLEANUP_POLICY_DELETE;
+import static org.apache.kafka.common.config.TopicConfig.DELETE_RETENTION_MS_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.MESSAGE_TIMESTAMP_TYPE_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.RETENTION_BYTES_CONFIG;
 import static org.apache.kafka.common.config.TopicConfig.RETENTION_MS_CONFIG;
@@ -62,6 +63,8 @@ record TopicSettings(@Nullable Config config) {
   private Map<String, String> compaction() {
     var settings = new TreeMap<>(Cleanup.DEFAULTS);
     settings.replaceAll(this::value);
+    // This is how Redpanda says that it never drops a tombstone.
+    settings.replace(DELETE_RETENTION_MS_CONFIG, "-1", Long.toString(Long.MAX_VALUE));
     settings.entrySet().removeAll(Cleanup.DEFAULTS.entrySet());
     return settings;
   }
