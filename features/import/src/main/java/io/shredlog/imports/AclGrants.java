@@ -13,6 +13,7 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.access.Right;
 import io.shredlog.cluster.access.UserRoutes.Change;
 import io.shredlog.env.Words;
+import io.shredlog.kafka.logins.Certificates;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -100,7 +101,7 @@ final class AclGrants {
     }
     String principal = acl.entry().principal();
     String user = principal.startsWith(USER) ? principal.substring(USER.length()) : "";
-    if (user.contains("CN=")) {
+    if (!Certificates.userOf(user).equals(user)) {
       leaveOut(
           acl,
           "It is for a certificate's whole subject, and a user here goes by its CN alone. See `shredlog grant`.");

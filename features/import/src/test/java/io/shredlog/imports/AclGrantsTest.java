@@ -44,7 +44,10 @@ class AclGrantsTest {
                             AclPermissionType.fromString(word[0]))))
             .toList();
     return AclGrants.of(
-        acls, List.of("shop.a", "shop.b", "logs"), "app"::equals, reading("shop.b")::equals);
+        acls,
+        List.of("shop.a", "shop.b", "logs"),
+        user -> user.equals("app") || user.startsWith("CN=app,"),
+        reading("shop.b")::equals);
   }
 
   private static Change reading(String topic) {
@@ -124,6 +127,23 @@ class AclGrantsTest {
             .toArray(String[]::new);
 
     assertThat(map(acls).notCarried()).hasSize(15);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "CN=app,CN=Users|1",
+        "CN=app,O=Shop|0",
+        "CN=#z|0",
+        "CN=\"\"|0",
+        "CN=app,CN=Users,DC=corp|0"
+      })
+  void aSubjectIsCarriedOnlyIfItsCertificateGoesByAllOfIt(String subject, int grants) {
+    var mapped = map("allow User:" + subject + " * read topic literal logs");
+
+    assertThat(mapped.grants()).hasSize(grants).allMatch(grant -> grant.user().equals(subject));
+    assertThat(mapped.notCarried()).hasSize(1 - grants);
   }
 
   private static Change on(String topic, Grant grant) {

@@ -23,7 +23,7 @@ import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
 /** Reads certificates from PEM text. */
-final class Certificates {
+public final class Certificates {
   private Certificates() {}
 
   /** Refuses text that has none. */
@@ -58,13 +58,16 @@ final class Certificates {
     return Sha256.hex(certificate.getPublicKey().getEncoded());
   }
 
+  static String userOf(X509Certificate certificate) {
+    return userOf(certificate.getSubjectX500Principal().getName());
+  }
+
   /**
-   * The user that it names: its subject's common name or, in a directory, the one that is farthest
+   * The user that a subject names: its common name or, in a directory, the one that is farthest
    * from the domain. Authorities differ in which of any other several they check, so such a subject
    * goes by all of its name (RFC 4514). No common name can pass for that, which has an equals sign.
    */
-  static String userOf(X509Certificate certificate) {
-    String subject = certificate.getSubjectX500Principal().getName();
+  public static String userOf(String subject) {
     try {
       List<Rdn> parts = new LdapName(subject).getRdns();
       boolean reversed = !parts.isEmpty() && isDomain(parts.getLast());
@@ -76,7 +79,8 @@ final class Certificates {
       return names.size() == 1 && names.getFirst() instanceof String name && !name.contains("=")
           ? name
           : subject;
-    } catch (NamingException _) {
+    } catch (NamingException | IllegalArgumentException | IndexOutOfBoundsException _) {
+      // LdapName throws each of these for some text that is no subject.
       return subject;
     }
   }
