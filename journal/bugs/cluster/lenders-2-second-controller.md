@@ -6,7 +6,7 @@
 
 **Cause.** An election among voters that may have forgotten a move asks the keepers where the group is. A node with no metadata knew of no keepers, and took that for "nowhere else".
 
-**Fix.** Such a node asks the keepers that its settings name, and takes the image of any that has one. It founds a controller only once half have said that they have none.
+**Fix.** Such a node asks the keepers that its settings name, and takes the image of any that has one. It founds a controller only once half have said that they have none. That was too few, and trails-6 made it most.
 
 **Test.** `RedundancyTest.drainedFoundersOnNewDisksRejoin`.
 

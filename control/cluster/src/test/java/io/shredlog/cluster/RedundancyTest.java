@@ -244,4 +244,50 @@ class RedundancyTest {
           .isEqualTo(stream.id());
     }
   }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void soTheyDoBesideEmptiedKeepers(int keepers) {
+    start("abc");
+    for (int id = 4; id <= 6; id++) {
+      var added = node(id, "abc".charAt(id % 3), Role.LOG, Role.KEY_SHARD, Role.CONTROLLER);
+      cluster.add(world.await(cluster.context(1).admin().call("admin", NodeRoutes.ADD, added)));
+    }
+    cluster.awaitJoined();
+    StreamInfo stream = create();
+    drain("n1", "n2", "n3");
+    List<Integer> emptied = List.of(1, 2, 3, 101, 102).subList(0, 3 + keepers);
+    cluster.ids().forEach(id -> cluster.machine(id).kill());
+    emptied.forEach(id -> cluster.machine(id).replaceDisk(new SimDisk()));
+
+    emptied.forEach(cluster::start);
+    world.runFor(ofSeconds(20));
+    cluster.ids().stream().filter(id -> !emptied.contains(id)).forEach(cluster::start);
+    world.runFor(ofMinutes(2));
+    cluster.awaitJoined();
+
+    assertThat(cluster.ids())
+        .allMatch(id -> StreamInfo.withId(cluster.context(id).metadata().image(), stream.id()) != null);
+  }
+
+  @Test
+  void anOldDiskThatTakesOnReplicasRaisesNoAlarmOfARollback() {
+    start("aaaa");
+    StreamInfo stream = create();
+    world.runFor(ofSeconds(5));
+    SimDisk image = cluster.machine(4).disk().copy();
+    drain("n4");
+    cluster.machine(4).replaceDisk(image);
+    cluster.startAll();
+    call(NodeRoutes.DRAIN, new NodeRoutes.Drain("n4", true));
+    call(NodeRoutes.DRAIN, new NodeRoutes.Drain("n1", false));
+
+    for (int second = 0; second < 60; second++) {
+      world.runFor(ofSeconds(1));
+      assertThat(world.await(cluster.context(2).alarms().list()))
+          .noneMatch(alarm -> alarm.kind().equals("disk-rolled-back"));
+    }
+    assertThat(cluster.context(4).groups().whenDiskFoundOld()).isDone();
+    assertThat(placementsOf(stream)).allMatch(placed -> placed.replicas().contains(new NodeId(4)));
+  }
 }

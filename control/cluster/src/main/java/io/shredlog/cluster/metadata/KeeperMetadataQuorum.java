@@ -212,7 +212,7 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
   }
 
   /**
-   * For a node that has no image: one that any of these keepers has. Half must say that none has.
+   * For a node that has no image: one that any of these keepers has. Most must say that none has, since half may have lost their disks.
    */
   CompletableFuture<Optional<StoredImage>> anyOf(List<NodeId> keepers) {
     return stampsOf(keepers)
@@ -223,8 +223,8 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
                   return fetch(said.getKey());
                 }
               }
-              if (2 * stamps.size() < keepers.size()) {
-                throw Refusal.unavailable("Half of the keepers must say that this cluster is new.");
+              if (!keepers.isEmpty() && 2 * stamps.size() <= keepers.size()) {
+                throw Refusal.unavailable("Most of the keepers must say that this cluster is new.");
               }
               return CompletableFuture.completedFuture(Optional.empty());
             });
