@@ -215,6 +215,19 @@ class RootChangeTest {
     assertThat(registry.living()).containsExactly("ben");
   }
 
+  @Test
+  void aLeaderThatIsBeingReplacedKeepsItsName() {
+    var registry = new SimRegistry(1);
+    registry.enrol("ada");
+    String leader = registry.status().leader();
+    NodeInfo spare = registry.addSpare(5, "zone 5");
+
+    registry.call(KeeperHandler.REPLACE, new KeeperHandler.Replace(leader, spare.name()));
+
+    registry.until("another leads", () -> !registry.status().leader().equals(leader));
+    assertThat(registry.status().leader()).startsWith("keeper-");
+  }
+
   static void replaceEveryKeeper(SimRegistry registry) {
     for (int old = 1; old <= 4; old++) {
       NodeInfo spare = registry.addSpare(old + 4, "zone " + old);

@@ -49,6 +49,7 @@ public final class KeeperService {
                 node.memoryBytes(),
                 () -> Releases.inUse(node.metadata().image()),
                 () -> intended(node.metadata().image()),
+                id -> nameOf(node.metadata().image(), id),
                 custodian,
                 alarm -> node.alarms().raise(alarm, ALARM_LASTS)));
     custodian.start();
@@ -77,6 +78,11 @@ public final class KeeperService {
             .flatMap(id -> Stream.ofNullable(NodeInfo.find(image, id)))
             .sorted(Comparator.comparing(NodeInfo::id))
             .toList();
+  }
+
+  private static String nameOf(Image image, NodeId id) {
+    NodeInfo node = NodeInfo.find(image, id);
+    return node == null ? "node " + id : node.name();
   }
 
   private static List<NodeId> allKeepers(NodeContext node) {

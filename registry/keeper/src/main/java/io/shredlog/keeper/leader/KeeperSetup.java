@@ -1,5 +1,7 @@
 package io.shredlog.keeper.leader;
 
+import io.shredlog.env.NodeId;
+import java.util.function.Function;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.Env;
@@ -16,6 +18,7 @@ import java.util.function.Supplier;
  * @param loop the ledger's own, where a long task holds up no replication
  * @param cluster the cluster that owns the registry, if this keeper comes to found it
  * @param intended the nodes that should be the keepers, as far as this node knows
+ * @param names of any node, even a keeper that is being replaced
  * @param inUse the release to which the keepers' own cluster has switched
  */
 public record KeeperSetup(
@@ -26,5 +29,6 @@ public record KeeperSetup(
     long memoryBytes,
     Supplier<Release> inUse,
     Supplier<List<NodeInfo>> intended,
+    Function<NodeId, String> names,
     ShareHolder custodian,
     Consumer<Alarm> alarms) {}

@@ -143,10 +143,6 @@ record StatusReporter(
   }
 
   private String nameOf(NodeId node) {
-    return term.keepers().stream()
-        .filter(keeper -> keeper.id().equals(node))
-        .map(NodeInfo::name)
-        .findAny()
-        .orElse("node " + node);
+    return term.setup().names().apply(node);
   }
 }
