@@ -267,7 +267,8 @@ class RedundancyTest {
     cluster.awaitJoined();
 
     assertThat(cluster.ids())
-        .allMatch(id -> StreamInfo.withId(cluster.context(id).metadata().image(), stream.id()) != null);
+        .allMatch(
+            id -> StreamInfo.withId(cluster.context(id).metadata().image(), stream.id()) != null);
   }
 
   @Test

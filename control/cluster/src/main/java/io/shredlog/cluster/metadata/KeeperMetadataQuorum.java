@@ -212,7 +212,8 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
   }
 
   /**
-   * For a node that has no image: one that any of these keepers has. Most must say that none has, since half may have lost their disks.
+   * For a node that has no image: one that any of these keepers has. Most must say that none has,
+   * since half may have lost their disks.
    */
   CompletableFuture<Optional<StoredImage>> anyOf(List<NodeId> keepers) {
     return stampsOf(keepers)

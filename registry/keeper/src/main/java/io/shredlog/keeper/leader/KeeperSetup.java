@@ -1,15 +1,15 @@
 package io.shredlog.keeper.leader;
 
-import io.shredlog.env.NodeId;
-import java.util.function.Function;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
+import io.shredlog.env.NodeId;
 import io.shredlog.env.Release;
 import io.shredlog.keeper.custody.ShareHolder;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
