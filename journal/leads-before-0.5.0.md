@@ -20,7 +20,7 @@ The testers of 0.4.0, which were models, ended their reports with suspicions fro
 | An assigned event never supersedes | doesn't show | CompactionChangesTest |
 | An interrupted forced pass leaves versions | doesn't show | CompactionChangesTest, CompactionModelTest |
 | `DeliveryCheck` alarms for a record that a pass removed | cause removed with record-1 | by reading |
-| After `cut`, `kill` and `heal`, the rig's kernel delivers what the killed node had queued | not tried | |
+| After `cut`, `kill` and `heal`, the rig's kernel delivers what the killed node had queued | so it does, as a real machine's would: a kill is no power cut. `Cluster.cut` now says so. | the rig's filter, with a plain socket in a killed process |
 | **Erasures** | | |
 | `KeepWatcher` never asks; `wouldKeep` for someone erased in part | bug (trials-7), fixed | script, test |
 | Folding a purpose into the person | bug (trials-3), fixed | script, test |
@@ -73,12 +73,21 @@ The testers of 0.4.0, which were models, ended their reports with suspicions fro
 | 0.3.0 drops `advertise` | bug (legatees-14), fixed | real processes, test |
 | `Founding` switches without asking borrowed keepers | so it does; the drill serves nothing and raises `release-too-old`, and the owner is unharmed. The manual says to upgrade them first. | real processes |
 | A version 1 file that differs by a comment becomes version 2 | left: it is a new text, and `--again` needs no file | read only |
-| Not tried: 0.3.0 and `keeper.logged-notes`; offsets of a stream deleted under 0.2.0; `keys-lost` lingering; "node 101 leads"; buckets-4's keeper's state; buckets-5 and -11 after recoveries or restarts; `disk-rolled-back` on learners; `LogBounds` and a silent deputy; an emptied keeper beside a false controller | not tried | |
+| A log node of 0.3.0 misses a revocation, since new keepers lack `keeper.logged-notes` | doesn't show: the revoked user saw no stream | real processes, once, with that node alone beside upgraded keepers |
+| A stream that was deleted under 0.2.0 has its offsets used again | bug (trails-11), open | real processes |
+| `keys-lost` lingers after a recovery | no bug: it lapses 8 s after it was last raised | real processes: 7.9 s |
+| "node 101 leads" | bug (trails-7), fixed | `RootChangeTest` |
+| buckets-5 after a recovery of consumer groups | bug (trails-8), open | real processes |
+| buckets-5 after a restart | no bug found: `GroupStarts` notes the group when it next asks | by reading |
+| buckets-11 after a recovery or a restart | no verdict | no case was run. By its page, each node asks the issuer before its first login. |
+| `disk-rolled-back` on learners | doesn't show while the group has a leader | `RedundancyTest`, with an old disk that takes on replicas |
+| `LogBounds` and a silent deputy | no wrong answer: it asks the leader itself, by reading after 3 s | `DeputiesTest`, whose deputy is frozen |
+| An emptied keeper beside a false controller | bug (trails-6) with two emptied keepers, fixed; none with one | `RedundancyTest` |
 | A backup during an upgrade tears a live transaction | relics-1 | Seen once by its finder. The refusal and both ways on were run on real processes |
 | An image on its own package holds up no erasure | relics-2 | Real processes |
 | A fenced cluster calls itself a drill | relics-3 | Simulator |
-| `revoke --group` leaves `describe` on those groups | Not tried | By reading, they are two rights, and `revoke describe --group` takes the second |
-| One truncated XML reply from S3 fails a backup | Not tried | |
+| `revoke --group` leaves `describe` on those groups | no bug: they are two rights, and `revoke describe --group` takes the second | `UserAdminTest` revokes both in turn; that the first leaves the second, by reading |
+| One truncated XML reply from S3 fails a backup | bug (trails-3), fixed | `CutRepliesTest`, with a mock bucket |
 | **Keepers after a takeover, and lag** | | |
 | buckets-1 on a drill, and on a node cut off before the takeover | held; fixed | simulator |
 | A doubt about a keeper's disk never ends without its controller | held; fixed | simulator |
@@ -108,7 +117,11 @@ The testers of 0.4.0, which were models, ended their reports with suspicions fro
 | An authority's notBefore and the node's own clock; a claim's age; a transactional id over 249 characters | changed | reading only |
 | Indirect CRLs; receipts omit share groups; `group.protocol=streams` jobs | changed | still reading only |
 | A token over 16 KiB | a limit, now in the manual | not run |
-| `retention.ms=0`; DescribeUserScramCredentials; Redpanda's `delete.retention.ms=-1`; a topic deleted under 0.4.0 and remade; a moved Connect worker | not tried | |
+| `retention.ms=0` is refused | bug (trails-10), open | real processes |
+| `kafka-configs --describe --entity-type users` fails after it prints the quotas | a limit: DescribeUserScramCredentials isn't offered | seen twice by its finder; that it is still absent, by reading |
+| Redpanda's `delete.retention.ms=-1` | bug (trails-4), fixed | `TopicSettingsTest`; no Redpanda was run |
+| A topic that was deleted on both sides under 0.4.0, and made again | no loss: it isn't followed and raises no alarm, since 0.4.0 kept no id, but promotion is refused and names it | real upgrade from 0.4.0, with another cluster as the source |
+| A moved Connect worker reads old offsets | its cause went with ferries-5 | by reading; no worker was moved |
 | **Sealing and clocks** | | |
 | A slow zone expires notices; median of four | fixed by wards-1 | AgreedTimeTest |
 | mtls and policies by pattern not audited; officer lacks `purpose set` | fixed | AccessTest for the members; the officer's view has no test |
@@ -124,16 +137,20 @@ The testers of 0.4.0, which were models, ended their reports with suspicions fro
 | `TermNotes.sweep` reads every note at once | changed: it reads pages | simulator |
 | `SegmentLog.dropInPieces` deletes nothing after one failed unlink | fixed: heaps-1 | simulator |
 | Two repeated lists of erasures stop appends | open: heaps-3 | real processes; it shows on two cores, and not on four |
-| Requests that wait for keys can fill the sealing room, and hold up other streams | not tried alone | `PressureTest` only demands that all end |
+| Requests that wait for keys can fill the sealing room, and hold up other streams | bug (trails-9), open | `SealingRoomTest` |
 | **From the testers of these fixes** | | |
 | ladders-1's script showed the right lag in both of two runs, but in one `consumer-stalled` had not come 16 s into a limit of 10 s | seen once | |
 | Moves ignore a node's capacity for partitions, and its room for offsets | changed with lenders-3 | only key shards were run |
 | New streams can land on dead nodes | bug (berths-1), fixed | simulator |
 | A producer that sends offsets counts as a consumer | bug (couriers-6), fixed | real processes |
 | `lostMajority`, `DiskSpace` and `RangeTransfer` ignore the two voters that stay during a move | left: the last two ask for more than is needed, and a recovery then takes the better of that pair | reading |
-| Before the switch, a recovery promises `transaction-torn` and records nothing; some lost values stay `shredlog-lost` after their erasure | not tried | |
+| Before the switch, a recovery promises `transaction-torn` and records nothing | bug (trails-1), fixed | `TransactionTest`; real processes beside 0.4.0 |
+| Some lost values stay `shredlog-lost` after their erasure | so they do, in a backup that sealed them again without their key. They are null, and C4 asks for that mark. The manual now says so. | `KeyRecoveryTest` |
 | Two cases of `ImportedTableTest` got no offsets for a minute | seen once, on a machine with three times its load; cause unknown | seven more runs passed, six of them on three busy cores each |
-| A migration between kept purposes is refused over people with no event in that stream; `--acls` leaves out whole subjects; a withheld partition may show a lag of 1; the audit trail's masking misses a password with `/` | not tried | |
+| A migration between kept purposes is refused over people with no event in that stream | so it is, before any harm, as purposes.md says | by reading |
+| `--acls` leaves out whole subjects | bug (trails-5), fixed | `AclGrantsTest` |
+| A withheld partition may show a lag of 1 | so it may, to a client: `Withholding` shows an end one past its position, so that it waits | by reading |
+| The audit trail's masking misses a password with `/` | bug (trails-2), fixed | `AuditedLoginsTest`; real processes after the fix |
 
 ## What 0.4.0 admitted
 
@@ -171,4 +188,7 @@ The journal and the manual of 0.4.0 excused these.
 | load-2, zones-2 | no fix: retries without idempotence can't be recognised, and producers learn of a leader only by a refusal | read only |
 | admitted-12, admitted-13 | no fix here: an allowed stop, and a sound refusal | read only |
 | admitted-18, admitted-21 | not fixed: a new format, and speed | read only |
-| lead-3, lead-4, access-11, known-3 | no known cause | not tried |
+| lead-3 | no known cause | not run again: it has no script |
+| lead-4 | no known cause | thirty restarts by its finder; not run again |
+| access-11 | no known cause | 5,308 logins across eight power cuts, on its page; not run again |
+| known-3's keepers that were down after a recovery | no known cause | seen once; not run again |

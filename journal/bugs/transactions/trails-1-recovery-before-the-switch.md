@@ -2,7 +2,7 @@
 
 **Found by** the fixer who tried the testers' leads (a model).
 
-**How it showed.** In simulation, the log nodes were upgraded and a keeper was not. A shard of groups was recovered while a coordinator lacked its majority. The coordinator came back, and let its open transaction go on. No alarm named it.
+**How it showed.** In simulation, the log nodes were upgraded and a keeper was not. A shard of groups was recovered while a coordinator lacked its majority. The coordinator came back, and let its open transaction go on. No alarm named it. On real processes, after a partition's recovery, the commit was acknowledged.
 
 **Cause.** The fix of safes-10 wrote its row only after the switch, though the command's words didn't depend on that.
 

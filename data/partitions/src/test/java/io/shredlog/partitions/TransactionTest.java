@@ -613,6 +613,10 @@ class TransactionTest {
 
   @Test
   void aRecoveryAbortsThoseWhoseCoordinatorRegainsItsMajorityOnlyAfterwards() {
+    assertAMissedRecoveryAbortsAndNames();
+  }
+
+  private void assertAMissedRecoveryAbortsAndNames() {
     recoverAShardOfGroupsWithoutTheCoordinator();
     log.world.runFor(ofSeconds(15));
 
@@ -634,7 +638,7 @@ class TransactionTest {
                   Releases.forget(tx, new NodeId(104));
                 }));
 
-    aRecoveryAbortsThoseWhoseCoordinatorRegainsItsMajorityOnlyAfterwards();
+    assertAMissedRecoveryAbortsAndNames();
 
     assertThat(Releases.inUse(node().metadata().image())).isEqualTo(Release.PREVIOUS);
   }
