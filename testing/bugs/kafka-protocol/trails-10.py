@@ -7,7 +7,7 @@ from cluster import Cluster
 from confluent_kafka.admin import AdminClient, ConfigResource
 
 with tempfile.TemporaryDirectory() as work, closing(Cluster(f"{work}/cluster", 31000)) as cluster:
-    cluster.api("stream/create", name="orders", partitions=1, contents="plaintext")
+    cluster.api("stream/create", timeout=60, name="orders", partitions=1, contents="plaintext")
     admin = AdminClient(cluster.api.kafka("tool"))
     errors = {}
     for value in ("1", "0"):

@@ -24,7 +24,7 @@ def must(api, *words):
 
 
 with tempfile.TemporaryDirectory() as work, closing(Cluster(f"{work}/cluster", 31000)) as cluster:
-    cluster.api("stream/create", name="orders", partitions=1, contents="plaintext")
+    cluster.api("stream/create", timeout=60, name="orders", partitions=1, contents="plaintext")
     must(cluster.api, "consumer", "set", "billing", "--stream", "orders", "--reads", "open", "--start", "latest")
     if not os.environ.get("CONTROL"):
         cluster.kill("node-3")

@@ -12,7 +12,7 @@ OLD = os.path.abspath("testing/acceptance/.releases/0.2.0/bin/shredlog")
 
 
 def first_offset(api):
-    api("stream/create", name="orders", partitions=1, contents="plaintext")
+    api("stream/create", timeout=60, name="orders", partitions=1, contents="plaintext")
     producer, offsets = Producer(api.kafka("shop")), []
     producer.produce("orders", "event", on_delivery=lambda error, message: error or offsets.append(message.offset()))
     producer.flush(60)
