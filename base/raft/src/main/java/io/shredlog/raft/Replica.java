@@ -4,6 +4,7 @@ import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 
 /**
  * This node's member of one Raft group. Any thread may call it. Futures complete on {@link #loop},
@@ -87,13 +88,20 @@ public interface Replica<R> {
    * The operator's way out when a majority is lost for good: makes this replica the only voter, and
    * the other members learners. Whatever it lacks is lost. It is a {@code CONFLICT} while the
    * replica knows of a leader. Gives its machine's {@linkplain StateMachine#doubts doubts}.
+   *
+   * @param numbering given how many recoveries this replica would count, gives at least as many
    */
-  CompletableFuture<List<String>> recoverAlone();
+  CompletableFuture<List<String>> recoverAlone(LongFunction<CompletableFuture<Long>> numbering);
+
+  /** The same, for a group whose recoveries nobody else counts. */
+  default CompletableFuture<List<String>> recoverAlone() {
+    return recoverAlone(CompletableFuture::completedFuture);
+  }
 
   /**
    * The same for a group of which every replica is empty. It is a {@code CONFLICT} on any other.
    */
-  CompletableFuture<Void> recoverEmpty();
+  CompletableFuture<Void> recoverEmpty(LongFunction<CompletableFuture<Long>> numbering);
 
   /** Stops the replica and closes its log store. Its files stay. */
   CompletableFuture<Void> close();

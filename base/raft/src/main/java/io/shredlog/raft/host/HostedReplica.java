@@ -36,6 +36,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -319,13 +320,15 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   @Override
-  public CompletableFuture<List<String>> recoverAlone() {
+  public CompletableFuture<List<String>> recoverAlone(
+      LongFunction<CompletableFuture<Long>> numbering) {
     return machine
         .successions()
         .thenCompose(
             successions ->
                 onLoop(() -> doubts(successions))
-                    .thenCompose(doubts -> recover(false, successions).thenApply(_ -> doubts)));
+                    .thenCompose(
+                        doubts -> recover(false, successions, numbering).thenApply(_ -> doubts)));
   }
 
   private CompletableFuture<List<String>> doubts(List<Succession> successions) {
@@ -335,23 +338,37 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   @Override
-  public CompletableFuture<Void> recoverEmpty() {
-    return recover(true, List.of());
+  public CompletableFuture<Void> recoverEmpty(LongFunction<CompletableFuture<Long>> numbering) {
+    return recover(true, List.of(), numbering);
   }
 
-  private CompletableFuture<Void> recover(boolean empty, List<Succession> successions) {
+  private CompletableFuture<Void> recover(
+      boolean empty,
+      List<Succession> successions,
+      LongFunction<CompletableFuture<Long>> numbering) {
     return onLoop(
-        () -> {
-          if (core.knownLeader() != null) {
-            throw Refusal.conflict("Group " + id() + " has a leader, so it needs no recovery.");
-          }
-          if ((log.lastIndex() == 0) != empty || log.lastIndex() < log.snapshot().index()) {
-            throw Refusal.conflict(
-                "This replica of " + id() + " has no usable log. Choose another.");
-          }
-          core.recoverAlone(oneOfMany ? leastRecoveries(successions) : 0, successions);
-          return Futures.done();
-        });
+            () -> {
+              requireRecoverable(empty);
+              long next = Terms.recoveries(core.term()) + 1;
+              return numbering.apply(Math.max(next, oneOfMany ? leastRecoveries(successions) : 0));
+            })
+        .thenCompose(
+            recoveries ->
+                onLoop(
+                    () -> {
+                      requireRecoverable(empty);
+                      core.recoverAlone(recoveries, successions);
+                      return Futures.done();
+                    }));
+  }
+
+  private void requireRecoverable(boolean empty) {
+    if (core.knownLeader() != null) {
+      throw Refusal.conflict("Group " + id() + " has a leader, so it needs no recovery.");
+    }
+    if ((log.lastIndex() == 0) != empty || log.lastIndex() < log.snapshot().index()) {
+      throw Refusal.conflict("This replica of " + id() + " has no usable log. Choose another.");
+    }
   }
 
   /** More than a history that was given up counts, so that its terms are not used again. */

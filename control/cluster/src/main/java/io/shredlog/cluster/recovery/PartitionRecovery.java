@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -152,10 +153,19 @@ public final class PartitionRecovery {
     rpc.serve(
         STATUS, (_, group) -> CompletableFuture.completedFuture(recovery.hosted(group).status()));
     rpc.serve(
-        GO_ALONE, (_, group) -> recovery.hosted(group).recoverAlone().thenApply(Recovered::new));
+        GO_ALONE,
+        (_, group) ->
+            recovery
+                .hosted(group)
+                .recoverAlone(recovery.numbering(group))
+                .thenApply(Recovered::new));
     rpc.serve(
         GO_EMPTY,
-        (_, group) -> recovery.hosted(group).recoverEmpty().thenApply(_ -> Nothing.NOTHING));
+        (_, group) ->
+            recovery
+                .hosted(group)
+                .recoverEmpty(recovery.numbering(group))
+                .thenApply(_ -> Nothing.NOTHING));
     context.admin().serve(RECOVER_CONTROLLER, (_, _) -> recovery.recoverController());
     context
         .admin()
@@ -400,6 +410,10 @@ public final class PartitionRecovery {
     }
     List<NodeId> voters = answers.get(views.indexOf(ranked(views).getFirst())).voters;
     return views.stream().map(view -> voters.contains(view.id) ? view : view.removed()).toList();
+  }
+
+  private LongFunction<CompletableFuture<Long>> numbering(GroupId group) {
+    return least -> RecoveryCount.claim(context.metadata(), group, least);
   }
 
   private Replica<?> hosted(GroupId group) {

@@ -14,6 +14,7 @@ import io.shredlog.cluster.Streams.FinalOffset;
 import io.shredlog.cluster.UnclaimedGroup;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.cluster.placement.StreamOnDisk;
+import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -113,6 +114,7 @@ record StreamDeletion(
     KeptInPlace.set(tx, stream.id(), false);
     HoldStamp.forgetOverride(tx, stream.id());
     stream.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));
+    stream.groups().forEach(group -> RecoveryCount.forget(tx, group));
     Recipients.removeAll(tx, stream);
   }
 }

@@ -20,6 +20,7 @@ import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.Standing;
 import io.shredlog.raft.StateMachine;
+import io.shredlog.raft.core.Terms;
 import java.io.InputStream;
 import java.time.Duration;
 import java.util.List;
@@ -110,6 +111,37 @@ class PartitionRecoveryTest {
     world.runUntil("the survivor leads", survivor::hasLeaderLease);
   }
 
+  @Test
+  void aSecondRecoveryOverrulesAFirstThatItsSurvivorNeverSaw() {
+    Placement placement = mostlyOffTheControllers();
+    List<NodeId> nodes = placement.replicas().stream().sorted().toList();
+    NodeId first = nodes.get(0);
+    NodeId second = nodes.get(1);
+    world.runFor(Duration.ofSeconds(10));
+    nodes.subList(1, 3).forEach(node -> world.machine(node).kill());
+    long firstTerm = recoverOn(first, placement).status().term();
+    world.machine(first).kill();
+    cluster.start(second.value());
+
+    Replica<?> survivor = recoverOn(second, placement);
+    long recoveries = Terms.recoveries(survivor.status().term());
+    assertThat(recoveries).isGreaterThan(Terms.recoveries(firstTerm));
+
+    cluster.startAll();
+    world.runFor(Duration.ofSeconds(30));
+    assertThat(nodes)
+        .map(node -> replica(node, placement).status())
+        .allMatch(status -> status.membership().voters().size() == 3)
+        .allMatch(status -> Terms.recoveries(status.lastTerm()) == recoveries);
+  }
+
+  private Replica<?> recoverOn(NodeId survivor, Placement placement) {
+    world.runFor(Duration.ofSeconds(15));
+    assertThat(recover(survivor.value(), placement.number()).best()).isEqualTo("node-" + survivor);
+    world.runUntil("the survivor leads", replica(survivor, placement)::hasLeaderLease);
+    return replica(survivor, placement);
+  }
+
   private Replica<?> replica(NodeId node, Placement placement) {
     return cluster.context(node.value()).groups().find(placement.group()).orElseThrow();
   }
@@ -125,9 +157,13 @@ class PartitionRecoveryTest {
   }
 
   private Survey recover(int partition) {
+    return recover(1, partition);
+  }
+
+  private Survey recover(int node, int partition) {
     return world.await(
         cluster
-            .context(1)
+            .context(node)
             .admin()
             .call("operator", PartitionRecovery.RECOVER, new Target("orders", partition)));
   }
