@@ -351,7 +351,7 @@ public final class ClusterMember {
             new AgreedTime(env, metadata, leaders.keepers(), health),
             access,
             streams,
-            new ConsumerRouter(loop, metadata, health, access, settings.secure()),
+            new ConsumerRouter(loop, metadata, streams, health, access, settings.secure()),
             new AdminApi());
     health.dateBy(context.time());
     StreamRoutes.serve(context.admin(), metadata, streams, setup.policies());

@@ -119,9 +119,24 @@ public record ConsumerInfo(
             || generation == MOVED_BEFORE_TAKEOVER);
   }
 
-  /** The old cluster's declaration, on a restored stream that has had no cutover. */
-  public ConsumerInfo inheritedBy(StreamInfo restored, StreamInfo old) {
-    boolean goesBack = restored.contents() != StreamInfo.Contents.SEALED && hasLeftPlaintext(old);
+  /** Whether a takeover has put it back on a generation that it had left. */
+  public boolean wentBack(StreamInfo stream) {
+    return generation == MOVED_BEFORE_TAKEOVER && stream.migrating();
+  }
+
+  /** The newest generation that may have answered it, if only before a takeover. */
+  public int lastCutover(StreamInfo stream) {
+    return wentBack(stream)
+        ? stream.newestGeneration()
+        : Math.clamp(generation, stream.oldestGeneration(), stream.newestGeneration());
+  }
+
+  /**
+   * The old cluster's declaration, on a restored stream that has had no cutover.
+   *
+   * @param goesBack whether it had moved to a later generation than the backup's
+   */
+  public ConsumerInfo inheritedBy(StreamInfo restored, boolean goesBack) {
     return new ConsumerInfo(
         name,
         restored.id(),

@@ -25,6 +25,11 @@ public interface RestoreGuard {
     return false;
   }
 
+  /** Whether this is a drill, and has the stream as it was before a migration. */
+  default boolean predatesMigration(String streamId) {
+    return false;
+  }
+
   /** Tells later restores of the assignments out of quarantine that their backups lack. */
   default CompletableFuture<?> noteAssignments() {
     return Futures.done();

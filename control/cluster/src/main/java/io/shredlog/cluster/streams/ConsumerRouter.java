@@ -1,5 +1,6 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Access;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
@@ -34,6 +35,7 @@ public final class ConsumerRouter implements Consumers {
 
   private final Loop loop;
   private final Metadata metadata;
+  private final Streams streams;
   private final Alarms alarms;
   private final Access access;
   private final boolean secure;
@@ -46,9 +48,10 @@ public final class ConsumerRouter implements Consumers {
   private final AtomicBoolean recording = new AtomicBoolean();
 
   public ConsumerRouter(
-      Loop loop, Metadata metadata, Alarms alarms, Access access, boolean secure) {
+      Loop loop, Metadata metadata, Streams streams, Alarms alarms, Access access, boolean secure) {
     this.loop = loop;
     this.metadata = metadata;
+    this.streams = streams;
     this.alarms = alarms;
     this.access = access;
     this.secure = secure;
@@ -101,13 +104,19 @@ public final class ConsumerRouter implements Consumers {
     int generation =
         Math.clamp(info.generation(), stream.oldestGeneration(), stream.newestGeneration());
     boolean sealed = info.hasLeftPlaintext(stream);
-    if (sealed && generation == 0 && info.reads() == Reads.SEALED) {
-      var _ =
-          refuse(
-              consumer,
-              stream,
-              "reads sealed, and a takeover has brought the plaintext back. It waits until you finish the migration. See `shredlog migrate status`.");
-      return new Unnoted(new CompletableFuture<>());
+    if (info.reads() == Reads.SEALED && stream.migrating()) {
+      if (info.wentBack(stream)) {
+        return hold(
+            consumer,
+            stream,
+            "reads sealed, and a takeover has brought the plaintext back. It waits until you finish the migration. See `shredlog migrate status`.");
+      }
+      if (streams.restoreGuard().predatesMigration(stream.id())) {
+        return hold(
+            consumer,
+            stream,
+            "reads sealed, and this drill has in the clear what a migration has sealed since. Restore a newer backup into a new cluster, or declare it `open` here.");
+      }
     }
     if (sealed
         && info.reads() == Reads.OPEN
@@ -122,6 +131,12 @@ public final class ConsumerRouter implements Consumers {
         sealed && info.reads() == Reads.SEALED,
         info.asServedBy(stream).types(),
         quarantine);
+  }
+
+  /** Raises the alarm of a refusal, but has the client wait. */
+  private Route hold(String consumer, StreamInfo stream, String why) {
+    var _ = refuse(consumer, stream, why);
+    return new Unnoted(new CompletableFuture<>());
   }
 
   private Refused refuse(String consumer, StreamInfo stream, String why) {

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.cluster.LastSealedConsumers;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.KeptInPlace;
@@ -115,6 +116,7 @@ record StreamDeletion(
     HoldStamp.forgetOverride(tx, stream.id());
     stream.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));
     stream.groups().forEach(group -> RecoveryCount.forget(tx, group));
+    LastSealedConsumers.keep(tx, stream);
     Recipients.removeAll(tx, stream);
   }
 }

@@ -234,6 +234,11 @@ final class Catalogue {
         .max(Comparator.comparingInt(BackupFact.PolicyAttached::generation));
   }
 
+  /** Whether a stream has had a migration since that copy, which may so have more in the clear. */
+  boolean isMigratedSince(Held held) {
+    return policiesOf(held.streamId()).anyMatch(later -> later.generation() > held.generation());
+  }
+
   /** Whether the stream is deleted, and one of its name has personal data in plaintext. */
   boolean hasPersonalNamesake(String streamId) {
     return namesakeOf(streamId).filter(BackupFact.Namesake::personal).isPresent();

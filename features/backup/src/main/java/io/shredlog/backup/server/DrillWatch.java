@@ -1,5 +1,6 @@
 package io.shredlog.backup.server;
 
+import java.util.stream.Collectors;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -51,6 +52,7 @@ final class DrillWatch implements RestoreGuard {
       long askedAtNanos,
       Map<String, String> policies,
       Map<String, String> amendments,
+      Set<String> migrated,
       Set<String> unassigned,
       List<LaterAssignments.Note> assignments) {
     static Look at(
@@ -60,6 +62,7 @@ final class DrillWatch implements RestoreGuard {
           nanos,
           catalogue.laterPolicies(begun),
           catalogue.amendedPolicies(begun),
+          begun.held().stream().filter(catalogue::isMigratedSince).map(BackupFact.Held::streamId).collect(Collectors.toSet()),
           QuarantineInBackups.unassignedSince(catalogue, backup),
           assignments);
     }
@@ -122,6 +125,12 @@ final class DrillWatch implements RestoreGuard {
     }
     String amended = look.amendments.get(streamId);
     return amended != null && !amended.equals(stream.policy());
+  }
+
+  @Override
+  public boolean predatesMigration(String streamId) {
+    Look look = last;
+    return isDrill(node.metadata().image()) && (look == null || look.migrated.contains(streamId));
   }
 
   @Override

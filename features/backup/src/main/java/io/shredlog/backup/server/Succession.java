@@ -2,7 +2,6 @@ package io.shredlog.backup.server;
 
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.ClusterSettings;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
@@ -36,7 +35,7 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
    *
    * @param principal who takes over. They stay a user, as does the first administrator.
    */
-  static Succession replaceTrials(Metadata.Inheritance from, String principal) {
+  static Succession replaceTrials(Metadata.Inheritance from, Catalogue catalogue, String principal) {
     MetadataEdit tx = from.tx();
     Succession done = tx.get(TABLE, KEY);
     if (done != null) {
@@ -57,7 +56,7 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
     }
     // Release 0.4.0 took an override on a drill, where no real hold could end it.
     tx.all(StreamInfo.TABLE).forEach(stream -> HoldStamp.forgetOverride(tx, stream.id()));
-    tx.all(StreamInfo.TABLE).forEach(stream -> replaceDeclarations(tx, from.old(), stream));
+    new LastDeclarations(tx, from.old(), catalogue).inherit();
     LaterGroups.inherit(tx, from.old());
     List<String> plaintextAgain =
         tx.all(StreamInfo.TABLE).stream()
@@ -67,39 +66,6 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
     var succession = new Succession(dropped, plaintextAgain);
     tx.put(TABLE, KEY, succession);
     return succession;
-  }
-
-  /**
-   * Clients go by the name, so a namesake's count too. A stream that has only been deleted keeps
-   * the backup's.
-   */
-  private static void replaceDeclarations(MetadataEdit tx, Rows old, StreamInfo stream) {
-    StreamInfo last = old.get(StreamInfo.TABLE, stream.name());
-    if (last == null) {
-      return;
-    }
-    var standing = new TreeMap<String, ConsumerInfo>();
-    for (ConsumerInfo consumer : ConsumerInfo.of(old, last)) {
-      ConsumerInfo here = consumer.inheritedBy(stream, last);
-      if (last.id().equals(stream.id()) || !opensMore(tx, stream, here)) {
-        standing.put(here.key(), here);
-      }
-    }
-    ConsumerInfo.of(tx, stream).stream()
-        .filter(saved -> !standing.containsKey(saved.key()))
-        .forEach(removed -> Recipients.remove(tx, stream, removed));
-    for (ConsumerInfo consumer : standing.values()) {
-      Recipients.redeclare(tx, stream, consumer);
-      tx.put(ConsumerInfo.TABLE, consumer.key(), consumer);
-    }
-  }
-
-  /** Whether the consumer would get opened values of a stream that it was not declared open on. */
-  private static boolean opensMore(Rows rows, StreamInfo stream, ConsumerInfo consumer) {
-    ConsumerInfo saved = rows.get(ConsumerInfo.TABLE, consumer.key());
-    return stream.policy() != null
-        && consumer.reads() == ConsumerInfo.Reads.OPEN
-        && !(saved != null && saved.declared() && saved.reads() == ConsumerInfo.Reads.OPEN);
   }
 
   /** Whether those are the rows of a drill that has yet to get the old cluster's. */

@@ -32,6 +32,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -163,17 +164,21 @@ final class Takeover {
   /** From here on the keepers hold this cluster's metadata, for a takeover after this one. */
   private CompletableFuture<Succession> succeed(String principal) {
     return inheriting(
-        from -> {
+        (from, catalogue) -> {
           InheritedKeepers.record(from.tx(), node.leaders().keepers().hosts());
-          return Succession.replaceTrials(from, principal);
+          return Succession.replaceTrials(from, catalogue, principal);
         });
+  }
+
+  private <T> CompletableFuture<T> inheriting(Function<Metadata.Inheritance, T> edit) {
+    return inheriting((from, _) -> edit.apply(from));
   }
 
   /**
    * An edit that also takes what only adds up from the old cluster's metadata: who and what has
    * personal data. The notes are read first, since one is deleted only once that has its fact.
    */
-  private <T> CompletableFuture<T> inheriting(Function<Metadata.Inheritance, T> edit) {
+  private <T> CompletableFuture<T> inheriting(BiFunction<Metadata.Inheritance, Catalogue, T> edit) {
     return RecipientNotes.inherit(ledger, node.metadata())
         .thenCompose(_ -> Catalogue.read(ledger))
         .thenCompose(
@@ -186,7 +191,7 @@ final class Takeover {
                           Drills.requireLoaded(from.tx());
                           inheritSources(from.tx(), from.old());
                           OldImages.inherit(from.tx(), from.old());
-                          T result = edit.apply(from);
+                          T result = edit.apply(from, catalogue);
                           Recipients.inherit(from.tx(), from.old());
                           return result;
                         }));
