@@ -355,7 +355,7 @@ public final class ClusterMember {
             new AdminApi());
     health.dateBy(context.time());
     StreamRoutes.serve(context.admin(), metadata, streams, setup.policies());
-    ConsumerRoutes.serve(context.admin(), metadata, setup.policies());
+    ConsumerRoutes.serve(context.admin(), metadata, setup.policies(), env.entropy());
     AuditTrail.start(context, setup.logs());
     PartitionRecovery.serve(context);
     DiskWatch.start(context);

@@ -1,5 +1,7 @@
 package io.shredlog.cluster;
 
+import io.shredlog.env.Release;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param types the entity types that it wants; none means all
  * @param generation the generation that it has been moved to; it never reads below the oldest
  * @param habits what its declaration says of how it reads and commits
+ * @param filterId drawn when it is first given types, and {@link #NEVER_FILTERED} until then. It is null in a row that was made before the switch to 0.5.0.
  */
 public record ConsumerInfo(
     String name,
@@ -21,7 +24,8 @@ public record ConsumerInfo(
     List<String> types,
     long maxStallMillis,
     int generation,
-    Habits habits) {
+    Habits habits,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String filterId) {
 
   /** By {@link #keyOf}. */
   public static final Table<ConsumerInfo> TABLE = new Table<>("consumers", ConsumerInfo.class);
@@ -30,6 +34,8 @@ public record ConsumerInfo(
 
   /** The entity type that every policy gives a record with no value. */
   public static final String TOMBSTONES = "no_value";
+
+  public static final String NEVER_FILTERED = "";
 
   /** Below every generation, so that the consumer counts as unmoved. */
   private static final int MOVED_BEFORE_TAKEOVER = -1;
@@ -61,6 +67,11 @@ public record ConsumerInfo(
     habits = Objects.requireNonNullElse(habits, Habits.NONE);
   }
 
+  /** A consumer as releases before 0.5.0 made them. */
+  public ConsumerInfo(String name, String streamId, boolean declared, Reads reads, List<String> types, long maxStallMillis, int generation, Habits habits) {
+    this(name, streamId, declared, reads, types, maxStallMillis, generation, habits, null);
+  }
+
   /** A consumer that has declared no habits. */
   public ConsumerInfo(
       String name,
@@ -86,6 +97,20 @@ public record ConsumerInfo(
     return keyOf(streamId, name);
   }
 
+  /** What partitions note its filter's past under. A namesake that was removed had another. */
+  public String filterKey() {
+    return filterId == null ? name : name + "\n" + filterId;
+  }
+
+  public ConsumerInfo withFilterId(@Nullable String id) {
+    return new ConsumerInfo(name, streamId, declared, reads, types, maxStallMillis, generation, habits, id);
+  }
+
+  /** As a row that is new to those, and so has nothing of an earlier one of its name. */
+  public ConsumerInfo newTo(Rows rows) {
+    return withFilterId(Releases.allows(rows, Release.V0_5) ? NEVER_FILTERED : null);
+  }
+
   /** With the types that it is served. A filter never hides the deletion of a table's row. */
   public ConsumerInfo asServedBy(@Nullable StreamInfo stream) {
     if (types.isEmpty() || stream == null || !stream.compacted() || types.contains(TOMBSTONES)) {
@@ -93,7 +118,7 @@ public record ConsumerInfo(
     }
     List<String> served = Stream.concat(types.stream(), Stream.of(TOMBSTONES)).sorted().toList();
     return new ConsumerInfo(
-        name, streamId, declared, reads, served, maxStallMillis, generation, habits);
+        name, streamId, declared, reads, served, maxStallMillis, generation, habits, filterId);
   }
 
   /** The same, by the stream that these rows have. */
@@ -108,7 +133,7 @@ public record ConsumerInfo(
 
   public ConsumerInfo movedTo(int newGeneration) {
     return new ConsumerInfo(
-        name, streamId, declared, reads, types, maxStallMillis, newGeneration, habits);
+        name, streamId, declared, reads, types, maxStallMillis, newGeneration, habits, filterId);
   }
 
   /** Whether it has had its cutover from the stream's plaintext, if only before a takeover. */
@@ -145,16 +170,16 @@ public record ConsumerInfo(
         types,
         maxStallMillis,
         goesBack ? MOVED_BEFORE_TAKEOVER : 0,
-        habits);
+        habits, filterId);
   }
 
   public ConsumerInfo undeclared() {
     return new ConsumerInfo(
-        name, streamId, false, reads, types, maxStallMillis, generation, habits);
+        name, streamId, false, reads, types, maxStallMillis, generation, habits, filterId);
   }
 
   public ConsumerInfo declaredAs(Reads newReads) {
     return new ConsumerInfo(
-        name, streamId, true, newReads, types, maxStallMillis, generation, habits);
+        name, streamId, true, newReads, types, maxStallMillis, generation, habits, filterId);
   }
 }

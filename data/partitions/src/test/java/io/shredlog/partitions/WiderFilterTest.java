@@ -1,5 +1,9 @@
 package io.shredlog.partitions;
 
+import io.shredlog.cluster.streams.ConsumerRoutes;
+import io.shredlog.cluster.ConsumerInfo.Start;
+import java.util.List;
+import io.shredlog.cluster.admin.Route;
 import static io.shredlog.cluster.ConsumerInfo.Reads.OPEN;
 import static io.shredlog.partitions.LogWorld.ORDERS;
 import static io.shredlog.partitions.LogWorld.event;
@@ -50,6 +54,47 @@ class WiderFilterTest {
     trimTo(4);
     assertThat(log.fetch("billing", 1).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
     assertThat(log.fetch("billing", 3).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"declared", "discovered", "discovered, then declared"})
+  void aNamesakeIsToldOfWhatItMissed(String how) {
+    remove();
+    if (how.startsWith("discovered")) {
+      assertThat(log.read("billing", 3)).isNotEmpty();
+    }
+    if (how.endsWith("declared")) {
+      declare("order");
+    }
+    log.world.runFor(Duration.ofSeconds(1));
+
+    assertThat(log.fetch("billing", 1).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  @Test
+  void aNamesakeKeepsItsOwnPlaceUntilItIsRemovedToo() {
+    remove();
+    declare("refund");
+    trimTo(4);
+    declare("order");
+    assertThat(log.fetch("billing", 1).outcome()).isEqualTo(Outcome.OK);
+
+    remove();
+    declare("order");
+
+    assertThat(log.fetch("billing", 1).outcome()).isEqualTo(Outcome.OFFSET_OUT_OF_RANGE);
+  }
+
+  private void declare(String type) {
+    call(ConsumerRoutes.SET, new ConsumerRoutes.Declaration("billing", "orders", OPEN, List.of(type), null, Start.EARLIEST, null, null));
+  }
+
+  private void remove() {
+    call(ConsumerRoutes.REMOVE, new ConsumerRoutes.Named("billing", "orders"));
+  }
+
+  private <Q, A> void call(Route<Q, A> route, Q request) {
+    log.world.await(log.cluster.context(log.leader()).admin().call("tester", route, request));
   }
 
   @Test

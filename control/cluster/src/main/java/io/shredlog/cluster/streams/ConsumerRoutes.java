@@ -1,5 +1,6 @@
 package io.shredlog.cluster.streams;
 
+import io.shredlog.env.Entropy;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.ConsumerInfo.Habits;
 import io.shredlog.cluster.ConsumerInfo.Reads;
@@ -146,14 +147,16 @@ public final class ConsumerRoutes {
 
   private final Metadata metadata;
   private final PolicyReader policies;
+  private final Entropy entropy;
 
-  private ConsumerRoutes(Metadata metadata, PolicyReader policies) {
+  private ConsumerRoutes(Metadata metadata, PolicyReader policies, Entropy entropy) {
     this.metadata = metadata;
     this.policies = policies;
+    this.entropy = entropy;
   }
 
-  public static void serve(AdminApi admin, Metadata metadata, PolicyReader policies) {
-    var routes = new ConsumerRoutes(metadata, policies);
+  public static void serve(AdminApi admin, Metadata metadata, PolicyReader policies, Entropy entropy) {
+    var routes = new ConsumerRoutes(metadata, policies, entropy);
     admin.serve(SET, (_, one) -> routes.apply(List.of(one)).thenApply(views -> views[0]));
     admin.serve(APPLY, (_, many) -> routes.apply(many.consumers()));
     admin.serve(LIST, (_, filter) -> metadata.latest().thenApply(image -> list(image, filter)));
@@ -204,7 +207,7 @@ public final class ConsumerRoutes {
     return views;
   }
 
-  private static ConsumerInfo declare(Rows rows, Declaration wanted, StreamInfo stream) {
+  private ConsumerInfo declare(Rows rows, Declaration wanted, StreamInfo stream) {
     NameRules.requireConsumer(wanted.name());
     long maxStall =
         Objects.requireNonNullElse(wanted.maxStallMillis(), ConsumerInfo.DEFAULT_MAX_STALL_MILLIS);
@@ -225,7 +228,7 @@ public final class ConsumerRoutes {
                   + " client's auto.offset.reset says.")
               .formatted(wanted.name()));
     }
-    return new ConsumerInfo(
+    var row = new ConsumerInfo(
         wanted.name(),
         stream.id(),
         true,
@@ -234,6 +237,9 @@ public final class ConsumerRoutes {
         maxStall,
         before == null ? 0 : before.generation(),
         wanted.habits());
+    String filterId = (before == null ? row.newTo(rows) : before).filterId();
+    boolean firstFilter = !types.isEmpty() && ConsumerInfo.NEVER_FILTERED.equals(filterId);
+    return row.withFilterId(firstFilter ? entropy.hex(8) : filterId);
   }
 
   /** A misspelt type would starve a consumer in silence. */

@@ -98,10 +98,12 @@ record PartitionAnswer(
           repeated = List.of(repeat);
         }
       }
+      // Deleted events that it was let past may be of these types, and a namesake must be told.
+      long quietFrom = Math.max(afterLastEvent, state.startOffset());
       progress.sent(
           want.offset(),
           cuts.subList(0, valid),
-          new UnwantedStretches.Stretch(types, policies, afterLastEvent, end));
+          new UnwantedStretches.Stretch(types, policies, quietFrom, end));
     }
     progress.owed |= valid < cuts.size();
     var part =

@@ -74,7 +74,7 @@ final class DeletedTypes {
         image.withPrefix(ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), "")).stream()
             .filter(
                 one ->
-                    !one.types().isEmpty() || known.since(one.name(), List.of(), unread) < unread)
+                    !one.types().isEmpty() || known.since(one.filterKey(), List.of(), unread) < unread)
             .map(one -> one.asServedBy(partition.orders().stream()))
             .toList();
     if (from >= to ? !lacksConsumers() : consumers.isEmpty() && known.fromByType().isEmpty()) {
@@ -123,8 +123,8 @@ final class DeletedTypes {
     Map<String, Long> from = new TreeMap<>();
     for (ConsumerInfo one : consumers) {
       from.put(
-          one.name(),
-          Math.max(known.since(one.name(), one.types(), unread), afterLast(one.types(), found)));
+          one.filterKey(),
+          Math.max(known.since(one.filterKey(), one.types(), unread), afterLast(one.types(), found)));
     }
     return from;
   }

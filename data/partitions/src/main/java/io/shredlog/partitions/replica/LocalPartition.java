@@ -196,19 +196,23 @@ public final class LocalPartition implements Partition {
   public long skipDeleted(long offset, String consumer, List<String> types) {
     long start = state().startOffset();
     long from = offset < 0 ? offset : Math.max(offset, machine.firstOffset());
-    return from < start && from >= machine.absent().since(consumer, types, start) ? start : from;
+    return from < start && from >= missedNothingSince(rowOf(consumer), types, start) ? start : from;
   }
 
   /** The lowest offset that {@link #skipDeleted} takes to the log's start for a consumer. */
   public long earliestFor(String consumer) {
-    ConsumerInfo declared =
-        host.node
-            .metadata()
-            .image()
-            .get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(streamId, consumer));
+    ConsumerInfo declared = rowOf(consumer);
     List<String> types =
         declared == null ? List.of() : declared.asServedBy(orders().stream()).types();
-    return machine.absent().since(consumer, types, state().startOffset());
+    return missedNothingSince(declared, types, state().startOffset());
+  }
+
+  private long missedNothingSince(@Nullable ConsumerInfo consumer, List<String> types, long end) {
+    return machine.absent().since(consumer == null ? null : consumer.filterKey(), types, end);
+  }
+
+  private @Nullable ConsumerInfo rowOf(String consumer) {
+    return host.node.metadata().image().get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(streamId, consumer));
   }
 
   /** Notes a committed event that this node sealed during a migration. */

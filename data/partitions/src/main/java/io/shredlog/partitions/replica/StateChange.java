@@ -181,7 +181,7 @@ sealed interface StateChange {
    * Says, before events are dropped, from which offset on none of each of some entity types is, up
    * to another. See {@link DeletedTypes}.
    *
-   * @param fromByConsumer the same for what each consumer wanted when it was dropped. It is null
+   * @param fromByConsumer the same for what each consumer wanted when it was dropped, by its {@code filterKey}. It is null
    *     before 0.5.0.
    */
   record Absent(Map<String, Long> fromByType, long to, @Nullable Map<String, Long> fromByConsumer)
@@ -192,10 +192,10 @@ sealed interface StateChange {
      * The lowest offset from which a consumer of these types is known to have missed nothing before
      * an end.
      */
-    long since(String consumer, List<String> types, long end) {
+    long since(@Nullable String filterKey, List<String> types, long end) {
       long byType =
           types.stream().mapToLong(type -> fromByType.getOrDefault(type, end)).max().orElse(end);
-      long own = fromByConsumer == null ? end : fromByConsumer.getOrDefault(consumer, end);
+      long own = fromByConsumer == null || filterKey == null ? end : fromByConsumer.getOrDefault(filterKey, end);
       return end <= to ? Math.min(Math.min(byType, own), end) : end;
     }
   }
