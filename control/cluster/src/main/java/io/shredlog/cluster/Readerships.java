@@ -19,23 +19,52 @@ public final class Readerships {
   /** A new consumer's own row is written apart, and one of a full stream never is. */
   private static final int MOST_TRIES_WITHOUT_ROW = 20;
 
-  private record Sign(
-      String streamId, String consumer, @Nullable String group, boolean startsOver) {
-    Sign(String streamId, String consumer, @Nullable String group) {
+  private sealed interface Sign {
+    /** Its consumer's. */
+    String key();
+
+    boolean isIn(Rows rows);
+
+    void addTo(MetadataEdit tx);
+  }
+
+  private record Reads(String streamId, String consumer, @Nullable String group, boolean startsOver) implements Sign {
+    Reads(String streamId, String consumer, @Nullable String group) {
       this(streamId, consumer, group, false);
     }
 
-    Readership addedTo(Readership row) {
-      return startsOver ? row.startingOver() : row.with(group);
-    }
-
-    String key() {
+    @Override
+    public String key() {
       return ConsumerInfo.keyOf(streamId, consumer);
     }
 
-    boolean isIn(Rows rows) {
+    @Override
+    public boolean isIn(Rows rows) {
       Readership row = rows.get(Readership.TABLE, key());
       return row != null && addedTo(row).equals(row);
+    }
+
+    @Override
+    public void addTo(MetadataEdit tx) {
+      Readership row = tx.get(Readership.TABLE, key());
+      row = row == null ? new Readership(streamId, consumer, List.of(), false) : row;
+      tx.put(Readership.TABLE, key(), addedTo(row));
+    }
+
+    private Readership addedTo(Readership row) {
+      return startsOver ? row.startingOver() : row.with(group);
+    }
+  }
+
+  private record Asks(String key, String group) implements Sign {
+    @Override
+    public boolean isIn(Rows rows) {
+      return !AskedGroups.lacks(rows, key, group);
+    }
+
+    @Override
+    public void addTo(MetadataEdit tx) {
+      AskedGroups.add(tx, key, group);
     }
   }
 
@@ -65,17 +94,24 @@ public final class Readerships {
 
   /** Notes that a consumer has fetched some partition of the stream. */
   public void fetches(String consumer, String streamId) {
-    note(new Sign(streamId, consumer, null));
+    note(new Reads(streamId, consumer, null));
   }
 
   /** Notes that a group's commits on the stream are this consumer's. */
   public void commits(String consumer, String streamId, String group) {
-    note(new Sign(streamId, node.consumers().recordedName(consumer), group));
+    note(new Reads(streamId, node.consumers().recordedName(consumer), group));
   }
 
   /** Notes that a consumer has asked a group for a position on the stream, and got none. */
   public void startsOver(String consumer, String streamId) {
-    note(new Sign(streamId, node.consumers().recordedName(consumer), null, true));
+    note(new Reads(streamId, node.consumers().recordedName(consumer), null, true));
+  }
+
+  /** Notes which group a consumer has asked. A monitor asks them all, so these get half the room. */
+  public synchronized void asks(String consumer, String streamId, String group) {
+    if (pending.size() < MOST_PENDING / 2 && Releases.allows(node.metadata().image(), Release.V0_5)) {
+      note(new Asks(ConsumerInfo.keyOf(streamId, node.consumers().recordedName(consumer)), group));
+    }
   }
 
   /** Notes that a member answers for the others' commits, on the streams that it reads too. */
@@ -87,7 +123,7 @@ public final class Readerships {
       streams = known;
     }
     for (String streamId : known.byGroup.getOrDefault(group, Set.of())) {
-      var sign = new Sign(streamId, node.consumers().recordedName(consumer), group);
+      var sign = new Reads(streamId, node.consumers().recordedName(consumer), group);
       if (image.get(Readership.TABLE, sign.key()) != null) {
         note(sign);
       }
@@ -103,6 +139,10 @@ public final class Readerships {
             .toList();
     if (!keys.isEmpty() || !UnclaimedGroup.abandoned(node.metadata().image(), group).isEmpty()) {
       RequestScope.apart(() -> node.metadata().update(tx -> drop(tx, keys, group)));
+    }
+    List<String> askers = AskedGroups.keysWith(node.metadata().image(), group);
+    if (!askers.isEmpty()) {
+      RequestScope.apart(() -> node.metadata().update(tx -> askers.forEach(key -> AskedGroups.drop(tx, key, group))));
     }
   }
 
@@ -152,9 +192,7 @@ public final class Readerships {
         batch.stream().filter(sign -> tx.get(ConsumerInfo.TABLE, sign.key()) != null).toList();
     for (Sign sign : known) {
       if (!sign.isIn(tx)) {
-        Readership row = tx.get(Readership.TABLE, sign.key());
-        row = row == null ? new Readership(sign.streamId, sign.consumer, List.of(), false) : row;
-        tx.put(Readership.TABLE, sign.key(), sign.addedTo(row));
+        sign.addTo(tx);
       }
     }
     return known;

@@ -153,6 +153,7 @@ public final class Recipients {
     rememberIfSealed(tx, stream, consumer);
     tx.delete(ConsumerInfo.TABLE, consumer.key());
     tx.delete(Readership.TABLE, consumer.key());
+    AskedGroups.forget(tx, consumer.key());
     tx.delete(PURGED, consumer.key());
   }
 

@@ -36,7 +36,7 @@ public record UnclaimedGroup(String streamId, String group) {
         readers.stream().flatMap(reader -> reader.groups().stream()).collect(Collectors.toSet());
     return groups.stream()
         .filter(group -> !claimed.contains(group) && group.length() <= Readership.LONGEST_GROUP)
-        .filter(group -> rows.get(ABANDONED, ConsumerInfo.keyOf(streamId, group)) == null)
+        .filter(group -> !isAbandoned(rows, streamId, group))
         .toList();
   }
 
@@ -48,6 +48,10 @@ public record UnclaimedGroup(String streamId, String group) {
           .map(group -> new UnclaimedGroup(reader.streamId(), group))
           .forEach(row -> tx.put(ABANDONED, row.key(), row));
     }
+  }
+
+  static boolean isAbandoned(Rows rows, String streamId, String group) {
+    return rows.get(ABANDONED, ConsumerInfo.keyOf(streamId, group)) != null;
   }
 
   static List<UnclaimedGroup> abandoned(Rows rows, String group) {

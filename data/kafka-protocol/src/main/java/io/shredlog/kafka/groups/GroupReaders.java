@@ -73,10 +73,13 @@ public final class GroupReaders {
   }
 
   /** One that keeps its offsets elsewhere seeks to them, and doesn't ask its group. */
-  void startsOver(Request<?> request, String name) {
+  void asked(Request<?> request, String group, String name, boolean lackedCommit) {
     StreamInfo stream = node.metadata().image().get(StreamInfo.TABLE, name);
     if (stream != null && !GroupAudit.isJavaAdminClient(request)) {
-      readerships.startsOver(request.consumer(), stream.id());
+      readerships.asks(request.consumer(), stream.id(), group);
+      if (lackedCommit) {
+        readerships.startsOver(request.consumer(), stream.id());
+      }
     }
   }
 
@@ -87,11 +90,10 @@ public final class GroupReaders {
       StreamInfo stream = node.metadata().image().get(StreamInfo.TABLE, name);
       if (stream != null) {
         var _ =
-            positions(group, stream)
+            hasCommitted(group, stream)
                 .thenAccept(
-                    positions -> {
-                      if (positions.stream()
-                          .anyMatch(one -> one.committedLeaderEpoch() != CommittedOffsets.FIRST)) {
+                    has -> {
+                      if (has) {
                         readerships.commits(consumer, stream.id(), group);
                       }
                     });
@@ -144,7 +146,7 @@ public final class GroupReaders {
                                 asked.streamId(),
                                 asked.stream(),
                                 shard.getValue(),
-                                asked.partitions()),
+                                asked.partitions(), asked.onlyAsked()),
                             PER_TRY,
                             GroupCommits.LIMIT)
                         .exceptionally(_ -> GroupCommits.NONE))
@@ -161,12 +163,25 @@ public final class GroupReaders {
     }
     return joined(
             asked.groups().stream()
-                .map(group -> commitsOf(group, stream, asked.partitions()))
+                .map(group -> answerFor(group, stream, asked))
                 .toList())
         .exceptionally(
             _ -> {
               throw Refusal.unavailable("The groups' coordinator is changing.");
             });
+  }
+
+  private CompletableFuture<GroupCommits> answerFor(String group, StreamInfo stream, Question asked) {
+    if (asked.onlyAsked() == null || !asked.onlyAsked().contains(group)) {
+      return commitsOf(group, stream, asked.partitions());
+    }
+    return hasCommitted(group, stream)
+        .thenCompose(has -> has ? commitsOf(group, stream, asked.partitions()) : CompletableFuture.completedFuture(new GroupCommits(Map.of(group, Map.of()))));
+  }
+
+  private CompletableFuture<Boolean> hasCommitted(String group, StreamInfo stream) {
+    return positions(group, stream)
+        .thenApply(all -> all.stream().anyMatch(one -> one.committedLeaderEpoch() != CommittedOffsets.FIRST));
   }
 
   private CompletableFuture<GroupCommits> commitsOf(

@@ -379,11 +379,7 @@ public final class OffsetsApi {
                   return starts
                       .fill(request, found.groupId(), topic)
                       .thenRun(
-                          () -> {
-                            if (uncommitted) {
-                              readers.startsOver(request, topic.name());
-                            }
-                          });
+                          () -> readers.asked(request, found.groupId(), topic.name(), uncommitted));
                 })
             .toList(),
         found);

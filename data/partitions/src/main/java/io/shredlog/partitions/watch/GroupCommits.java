@@ -1,5 +1,7 @@
 package io.shredlog.partitions.watch;
 
+import java.util.TreeSet;
+import io.shredlog.cluster.AskedGroups;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Readership;
@@ -23,9 +25,11 @@ public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
   /**
    * About some partitions, or else all. A group that has committed only on others gives one of
    * those, so that it isn't taken for one that never commits.
+   *
+   * @param onlyAsked those of the groups whose declared starts don't count until they commit
    */
   public record Question(
-      String streamId, String stream, List<String> groups, @Nullable List<Integer> partitions) {}
+      String streamId, String stream, List<String> groups, @Nullable List<Integer> partitions, @Nullable List<String> onlyAsked) {}
 
   /** A node asks this of itself, and its Kafka listener asks the groups' coordinators. */
   public static final Method<Question, GroupCommits> ASK =
@@ -40,6 +44,8 @@ public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
   static CompletableFuture<GroupCommits> ask(
       NodeContext node, String streamId, String stream, @Nullable List<Integer> partitions) {
     List<String> groups = groupsOn(node, streamId);
+    var onlyAsked = new TreeSet<>(groups);
+    committing(node.metadata().image(), streamId).forEach(onlyAsked::remove);
     return groups.isEmpty()
         ? CompletableFuture.completedFuture(NONE)
         : node.env()
@@ -47,18 +53,23 @@ public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
             .call(
                 node.env().self(),
                 ASK,
-                new Question(streamId, stream, groups, partitions),
+                new Question(streamId, stream, groups, partitions, onlyAsked.isEmpty() ? null : List.copyOf(onlyAsked)),
                 LIMIT.plusSeconds(1))
             .exceptionally(_ -> NONE);
   }
 
   static List<String> groupsOn(NodeContext node, String streamId) {
     Image image = node.metadata().image();
-    return Stream.concat(
-            Readership.of(image, streamId).stream().flatMap(row -> row.groups().stream()),
-            UnclaimedGroup.on(image, streamId).stream())
+    return Stream.concat(committing(image, streamId),
+            Readership.of(image, streamId).stream().flatMap(row -> AskedGroups.countingFor(row, image).stream()))
         .distinct()
         .toList();
+  }
+
+  private static Stream<String> committing(Image image, String streamId) {
+    return Stream.concat(
+            Readership.of(image, streamId).stream().flatMap(row -> row.groups().stream()),
+            UnclaimedGroup.on(image, streamId).stream());
   }
 
   /** The answer to a {@link Question} about some of these partitions. */

@@ -1,5 +1,6 @@
 package io.shredlog.partitions.watch;
 
+import io.shredlog.cluster.AskedGroups;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Readership;
 import io.shredlog.cluster.Rows;
@@ -40,6 +41,7 @@ final class Standings {
   private final List<ConsumerInfo> consumers = new ArrayList<>();
   private final Set<String> unclaimed;
   private final Map<String, Readership> begun = new HashMap<>();
+  private final Map<String, List<String>> asked = new HashMap<>();
   private final Map<String, Map<Integer, Long>> commits;
 
   Standings(Rows rows, String streamId, GroupCommits commits) {
@@ -47,6 +49,7 @@ final class Standings {
         .map(consumer -> consumer.asServed(rows))
         .forEach(consumers::add);
     Readership.of(rows, streamId).forEach(row -> begun.put(row.consumer(), row));
+    begun.forEach((name, row) -> asked.put(name, AskedGroups.countingFor(row, rows)));
     this.commits = commits.byGroup();
     unclaimed = new TreeSet<>(UnclaimedGroup.on(rows, streamId));
     if (!unclaimed.isEmpty()) {
@@ -160,9 +163,9 @@ final class Standings {
   }
 
   private List<String> groupsOf(String consumer) {
-    return unclaimed.contains(consumer)
-        ? Stream.concat(claimedBy(consumer).stream(), Stream.of(consumer)).toList()
-        : claimedBy(consumer);
+    List<String> claimed = claimedBy(consumer);
+    List<String> own = claimed.isEmpty() ? asked.getOrDefault(consumer, List.of()) : claimed;
+    return unclaimed.contains(consumer) ? Stream.concat(own.stream(), Stream.of(consumer)).toList() : own;
   }
 
   private List<String> claimedBy(String consumer) {

@@ -192,6 +192,67 @@ class MembersLagTest extends SharedCluster {
     }
   }
 
+  @Test
+  void aJobStandsAtWhatItsProducerCommittedEvenOnceItStops() throws Exception {
+    var partition = twentyEvents("once");
+    try (var producer = Account.on(cluster, "once-out").producer("transactional.id=once");
+        var reader = readerOf(partition, "once-in")) {
+      awaitLag(reader, "once", "once-in 0");
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(Map.of(partition, new OffsetAndMetadata(18)), reader.groupMetadata());
+      producer.commitTransaction();
+    }
+
+    Program.await(() -> lags("once").contains("once-in 2"), () -> lags("once").toString());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRenamedConsumerStandsAtItsOldNamesCommit(boolean removedFirst) throws Exception {
+    String stream = "renamed-" + removedFirst;
+    var partition = twentyEvents(stream);
+    try (var old = readerOf(partition, "old")) {
+      old.commitSync(Map.of(partition, new OffsetAndMetadata(5)));
+    }
+    Program.await(() -> lags(stream).contains("old 15"), () -> lags(stream).toString());
+    if (removedFirst) {
+      cluster.shredlog().run("consumer", "remove", "old", "--stream", stream);
+    }
+    try (var reader = readerOf(partition, "new")) {
+      if (!removedFirst) {
+        assertThat(reader.position(partition)).isEqualTo(5);
+        cluster.shredlog().run("consumer", "remove", "old", "--stream", stream);
+      }
+
+      awaitLag(reader, stream, "new 15");
+    }
+  }
+
+  private static TopicPartition twentyEvents(String stream) throws Exception {
+    cluster.shredlog().run("stream", "create", stream, "--partitions", 1, "--no-personal-data");
+    try (var producer = Account.on(cluster, "w").producer()) {
+      for (int n = 0; n < 20; n++) {
+        producer.send(new ProducerRecord<>(stream, "event")).get();
+      }
+    }
+    return new TopicPartition(stream, 0);
+  }
+
+  /** A declared consumer that picks that partition, in a group that is named after the stream. */
+  private static KafkaConsumer<String, String> readerOf(TopicPartition partition, String name) {
+    cluster.shredlog().run("consumer", "set", name, "--stream", partition.topic(), "--reads", "open");
+    var reader = Account.on(cluster, name).consumer("group.id=" + partition.topic(), "auto.offset.reset=earliest", "enable.auto.commit=false");
+    reader.assign(List.of(partition));
+    return reader;
+  }
+
+  private static void awaitLag(KafkaConsumer<String, String> reader, String stream, String lag) {
+    Program.await(
+        () -> reader.poll(Polls.BRIEFLY).isEmpty() && reader.position(new TopicPartition(stream, 0)) == 20 && lags(stream).contains(lag),
+        () -> lags(stream).toString());
+  }
+
   private static KafkaConsumer<String, String> member(String name, String protocol) {
     var member =
         Account.on(cluster, name)
