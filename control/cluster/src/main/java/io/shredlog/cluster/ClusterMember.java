@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import io.shredlog.cluster.placement.UnheardNodes;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
@@ -259,6 +260,7 @@ public final class ClusterMember {
   }
 
   private void accountIfShownOld() {
+    UnheardNodes.serve(env, groups.rollback());
     groups.rollback().thenAccept(own -> account(tx -> OldImages.account(tx, own, storedAtStart)));
   }
 

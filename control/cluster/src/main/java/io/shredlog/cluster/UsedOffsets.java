@@ -70,6 +70,10 @@ public record UsedOffsets(String name, long end, long order) {
     return used == null ? 0 : used.end;
   }
 
+  public static boolean anyStreamWasDeleted(Rows rows) {
+    return !rows.all(TABLE).isEmpty();
+  }
+
   /** Records how far a stream had got, in the transaction that deletes it. */
   public static void add(MetadataEdit tx, String name, long end) {
     tx.put(TABLE, name, new UsedOffsets(name, Math.max(end, of(tx, name)), ORDER));

@@ -1,12 +1,12 @@
 package io.shredlog.migration;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.CopyHandler;
@@ -82,7 +82,6 @@ class OldImageTest {
   }
 
   @Test
-  @KnownBug("cellars-4")
   void anImageThatReachesOnlyACutOffKeeperHoldsErasuresUp() {
     SimDisk image = retireAndCutOffWithAKeeper();
     machine.replaceDisk(image);
@@ -90,12 +89,31 @@ class OldImageTest {
     quayside.world.runFor(A_WHILE);
 
     assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+    assertCleanOnceErased();
   }
 
   /** The other nodes hear just the same as in the test above. */
   @Test
-  void aZoneThatIsOnlyCutOffDoesNot() {
+  void soDoesAZoneThatIsOnlyCutOffUntilItsNodeIsWrittenOff() {
     retireAndCutOffWithAKeeper();
+    quayside.world.runFor(A_WHILE);
+    assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+    assertThat(quayside.copies()).extracting(PlaintextCopy::id).containsExactly("unheard-node-3");
+
+    quayside.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff("unheard-node-3", null));
+
+    assertThat(stateOfErasure()).isEqualTo(ErasureState.ERASED);
+    quayside.world.network().heal();
+    quayside.world.runFor(A_WHILE);
+    assertThat(quayside.copies()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLogNodeOrAKeeperAloneDoesNot(boolean keeper) {
+    quayside.append(0, Orders.history(0, 200, 20));
+    imageFromBefore(Since.RETIREMENT);
+    quayside.machine(keeper ? Quayside.KEEPERS.getFirst() : 3).kill();
     quayside.world.runFor(A_WHILE);
 
     assertThat(stateOfErasure()).isEqualTo(ErasureState.ERASED);

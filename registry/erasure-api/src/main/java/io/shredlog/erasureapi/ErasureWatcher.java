@@ -123,10 +123,9 @@ public final class ErasureWatcher implements Timer {
         .thenCompose(_ -> node.metadata().witnessed())
         .thenCompose(
             image ->
-                OldImages.listNew(node, image)
+                OldImages.review(node, image, true)
                     .thenCompose(
-                        found ->
-                            found
+                        changed -> changed
                                 ? CompletableFuture.completedFuture(erased)
                                 : declareErased(image, progress)));
   }
@@ -143,7 +142,7 @@ public final class ErasureWatcher implements Timer {
       new ErasureAlarms(node, ledger).check(false);
       listing =
           listing.isDone()
-              ? noted.listAll().thenCompose(_ -> OldImages.listNew(node, node.metadata().image()))
+              ? noted.listAll().thenCompose(_ -> OldImages.review(node, node.metadata().image(), false))
               : listing;
     }
   }

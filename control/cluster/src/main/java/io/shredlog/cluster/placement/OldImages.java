@@ -1,5 +1,7 @@
 package io.shredlog.cluster.placement;
 
+import io.shredlog.cluster.UsedOffsets;
+import java.util.Set;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
@@ -35,7 +37,7 @@ import java.util.stream.Stream;
  *
  * <p>Invariant: from when a witness has met such a disk, no erasure passes it. Either the node has
  * accounted for its files, or the controller, which asks the witnesses before it calls anyone
- * erased, lists the whole disk until the node does.
+ * erased, lists the whole disk until the node does. If it can ask neither, it lists the node as one of the {@link UnheardNodes}.
  */
 public final class OldImages {
   private static final String ID_PREFIX = "image-";
@@ -49,37 +51,63 @@ public final class OldImages {
 
   private OldImages() {}
 
-  /** Lists each old disk that a witness has met and these rows don't know of. Gives whether any. */
-  public static CompletableFuture<Boolean> listNew(NodeContext node, Rows rows) {
+  /**
+   * Lists each old disk that a witness has met and these rows don't know of, and strikes off the
+   * {@link UnheardNodes} that are no longer in doubt. Gives whether it changed the list.
+   *
+   * @param beforeErasing whether people are about to be called erased. Only then are such nodes listed.
+   */
+  public static CompletableFuture<Boolean> review(NodeContext node, Rows rows, boolean beforeErasing) {
     if (!Releases.allows(rows, Release.V0_5)) {
       return CompletableFuture.completedFuture(false);
     }
+    boolean doubtsAll = beforeErasing && hasHadPlaintext(rows);
+    List<NodeInfo> doubted =
+        UnheardNodes.candidates(rows).stream().filter(one -> doubtsAll || UnheardNodes.isListed(rows, one)).toList();
     List<NodeId> keepers = node.leaders().keepers().hosts();
-    return askWitnesses(node.env(), keepers, NodeInfo.withRole(rows, Role.CONTROLLER))
-        .thenCompose(
-            met ->
-                met.stream().allMatch(one -> isKnown(rows, one))
-                    ? CompletableFuture.completedFuture(false)
-                    : node.metadata()
-                        .update(tx -> met.forEach(one -> list(tx, one, keepers)))
-                        .thenApply(_ -> true));
+    var met = new CopyOnWriteArraySet<Rollback>();
+    return askWitnesses(node.env(), keepers, NodeInfo.withRole(rows, Role.CONTROLLER), met)
+        .thenCompose(late -> new UnheardNodes(node.env(), met).among(doubted, late))
+        .thenCompose(unheard -> record(node, rows, List.copyOf(met), unheard));
   }
 
-  private static CompletableFuture<List<Rollback>> askWitnesses(
-      Env env, List<NodeId> keepers, List<NodeInfo> controllers) {
-    var met = new CopyOnWriteArraySet<Rollback>();
+  private static CompletableFuture<Boolean> record(NodeContext node, Rows rows, List<Rollback> met, List<NodeInfo> unheard) {
+    List<String> standing = unheard.stream().map(UnheardNodes::idOf).toList();
+    List<String> settled =
+        UnheardNodes.listed(rows).stream().map(PlaintextCopy::id).filter(id -> !standing.contains(id)).toList();
+    if (settled.isEmpty()
+        && met.stream().allMatch(one -> isKnown(rows, one))
+        && unheard.stream().allMatch(one -> UnheardNodes.isListed(rows, one))) {
+      return CompletableFuture.completedFuture(false);
+    }
+    List<NodeId> keepers = node.leaders().keepers().hosts();
+    return node.metadata()
+        .update(
+            tx -> {
+              met.forEach(one -> list(tx, one, keepers));
+              unheard.forEach(one -> UnheardNodes.list(tx, one));
+              settled.forEach(id -> tx.delete(PlaintextCopy.TABLE, id));
+            })
+        .thenApply(_ -> true);
+  }
+
+  /** Adds what they have met to that set, and gives those that have not answered. */
+  private static CompletableFuture<List<NodeId>> askWitnesses(
+      Env env, List<NodeId> keepers, List<NodeInfo> controllers, Set<Rollback> met) {
+    List<NodeId> witnesses = Stream.concat(keepers.stream(), controllers.stream().map(NodeInfo::id)).toList();
+    var late = new CopyOnWriteArraySet<>(witnesses);
     var keepersHeard = new AtomicInteger();
     var over = new CompletableFuture<Void>();
     int half = Math.ceilDiv(keepers.size(), 2);
     var calls = new ArrayList<CompletableFuture<Void>>();
-    for (NodeId witness :
-        Stream.concat(keepers.stream(), controllers.stream().map(NodeInfo::id)).toList()) {
+    for (NodeId witness : witnesses) {
       calls.add(
           env.rpc()
               .call(witness, Rollback.ASK, Nothing.NOTHING, ASK_LIMIT)
               .thenAccept(
                   answer -> {
                     met.addAll(List.of(answer));
+late.remove(witness);
                     if (keepers.contains(witness) && keepersHeard.incrementAndGet() == half) {
                       env.threads().sharedLoop().after(WAIT_FOR_ALL, () -> over.complete(null));
                     }
@@ -93,7 +121,7 @@ public final class OldImages {
             throw Refusal.unavailable(
                 "Half of the keepers must say whether a node runs on an old image. Start them.");
           }
-          return List.copyOf(met);
+          return List.copyOf(late);
         });
   }
 
@@ -157,6 +185,12 @@ public final class OldImages {
   /** The keepers go on remembering the disks of a cluster that was taken over. */
   public static void inherit(MetadataEdit tx, Rows old) {
     old.all(KNOWN).forEach(rollback -> tx.put(KNOWN, idOf(rollback), rollback));
+  }
+
+  /** Nothing says what a deleted stream held. */
+  private static boolean hasHadPlaintext(Rows rows) {
+    return UsedOffsets.anyStreamWasDeleted(rows)
+        || rows.all(StreamInfo.TABLE).stream().anyMatch(stream -> !stream.isOwn() && hasHadPlaintext(rows, stream));
   }
 
   private static boolean hasHadPlaintext(Rows rows, StreamInfo stream) {
