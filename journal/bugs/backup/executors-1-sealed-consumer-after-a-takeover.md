@@ -15,6 +15,6 @@ It also did if it was declared only after the backup of the deleted stream, and 
 
 **Not taken.** `once-sealed` already outlives a deletion, but also lists consumers that were declared `open` later. They would have been given the stored form.
 
-**Test.** `SealedConsumersTest`.
+**Test.** `SealedConsumersTest`. Seed 11 of the `recovery` scenario then failed: it held the migration after a takeover, and demanded that the `sealed` consumer caught up, which is this bug. It now lets that one wait, only while the migration is held and only if the old cluster had moved it past the backup. It must still get everything in the end.
 
 **Cost.** More consumers wait for a backfill, and on such a drill they wait for good. A deleted stream leaves a row for each `sealed` consumer. Such a cutover asks the keepers once more.

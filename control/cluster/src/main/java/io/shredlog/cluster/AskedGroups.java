@@ -14,14 +14,17 @@ public record AskedGroups(String key, List<String> groups) {
   private static final int MOST = 10;
 
   /**
-   * Those whose commits say where a reader in no group stands: all if it would start over without them, and otherwise those that nobody else would be judged by.
+   * Those whose commits say where a reader in no group stands: all if it would start over without
+   * them, and otherwise those that nobody else would be judged by.
    */
   public static List<String> countingFor(Readership reader, Rows rows) {
     if (!reader.groups().isEmpty()) {
       return List.of();
     }
     return of(rows, reader.key()).stream()
-        .filter(group -> reader.startsOver() || UnclaimedGroup.isAbandoned(rows, reader.streamId(), group))
+        .filter(
+            group ->
+                reader.startsOver() || UnclaimedGroup.isAbandoned(rows, reader.streamId(), group))
         .toList();
   }
 
@@ -36,12 +39,18 @@ public record AskedGroups(String key, List<String> groups) {
   }
 
   static void add(MetadataEdit tx, String key, String group) {
-    tx.put(TABLE, key, new AskedGroups(key, Stream.concat(of(tx, key).stream(), Stream.of(group)).toList()));
+    tx.put(
+        TABLE,
+        key,
+        new AskedGroups(key, Stream.concat(of(tx, key).stream(), Stream.of(group)).toList()));
   }
 
   /** The keys of the rows that have a group. */
   static List<String> keysWith(Rows rows, String group) {
-    return rows.all(TABLE).stream().filter(row -> row.groups.contains(group)).map(AskedGroups::key).toList();
+    return rows.all(TABLE).stream()
+        .filter(row -> row.groups.contains(group))
+        .map(AskedGroups::key)
+        .toList();
   }
 
   static void drop(MetadataEdit tx, String key, String group) {

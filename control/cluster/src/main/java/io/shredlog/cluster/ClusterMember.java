@@ -1,6 +1,5 @@
 package io.shredlog.cluster;
 
-import io.shredlog.cluster.placement.UnheardNodes;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
@@ -30,6 +29,7 @@ import io.shredlog.cluster.placement.LeaderFinder;
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.cluster.placement.OldImages;
 import io.shredlog.cluster.placement.ReplicaKeeper;
+import io.shredlog.cluster.placement.UnheardNodes;
 import io.shredlog.cluster.recovery.DiskWatch;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.Vouching;

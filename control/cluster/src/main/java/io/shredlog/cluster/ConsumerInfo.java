@@ -1,7 +1,7 @@
 package io.shredlog.cluster;
 
-import io.shredlog.env.Release;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.shredlog.env.Release;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * @param types the entity types that it wants; none means all
  * @param generation the generation that it has been moved to; it never reads below the oldest
  * @param habits what its declaration says of how it reads and commits
- * @param filterId drawn when it is first given types, and {@link #NEVER_FILTERED} until then. It is null in a row that was made before the switch to 0.5.0.
+ * @param filterId drawn when it is first given types, and {@link #NEVER_FILTERED} until then. It is
+ *     null in a row that was made before the switch to 0.5.0.
  */
 public record ConsumerInfo(
     String name,
@@ -68,7 +69,15 @@ public record ConsumerInfo(
   }
 
   /** A consumer as releases before 0.5.0 made them. */
-  public ConsumerInfo(String name, String streamId, boolean declared, Reads reads, List<String> types, long maxStallMillis, int generation, Habits habits) {
+  public ConsumerInfo(
+      String name,
+      String streamId,
+      boolean declared,
+      Reads reads,
+      List<String> types,
+      long maxStallMillis,
+      int generation,
+      Habits habits) {
     this(name, streamId, declared, reads, types, maxStallMillis, generation, habits, null);
   }
 
@@ -103,7 +112,8 @@ public record ConsumerInfo(
   }
 
   public ConsumerInfo withFilterId(@Nullable String id) {
-    return new ConsumerInfo(name, streamId, declared, reads, types, maxStallMillis, generation, habits, id);
+    return new ConsumerInfo(
+        name, streamId, declared, reads, types, maxStallMillis, generation, habits, id);
   }
 
   /** As a row that is new to those, and so has nothing of an earlier one of its name. */
@@ -170,7 +180,8 @@ public record ConsumerInfo(
         types,
         maxStallMillis,
         goesBack ? MOVED_BEFORE_TAKEOVER : 0,
-        habits, filterId);
+        habits,
+        filterId);
   }
 
   public ConsumerInfo undeclared() {

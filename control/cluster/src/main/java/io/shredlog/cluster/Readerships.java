@@ -28,7 +28,8 @@ public final class Readerships {
     void addTo(MetadataEdit tx);
   }
 
-  private record Reads(String streamId, String consumer, @Nullable String group, boolean startsOver) implements Sign {
+  private record Reads(String streamId, String consumer, @Nullable String group, boolean startsOver)
+      implements Sign {
     Reads(String streamId, String consumer, @Nullable String group) {
       this(streamId, consumer, group, false);
     }
@@ -107,9 +108,12 @@ public final class Readerships {
     note(new Reads(streamId, node.consumers().recordedName(consumer), null, true));
   }
 
-  /** Notes which group a consumer has asked. A monitor asks them all, so these get half the room. */
+  /**
+   * Notes which group a consumer has asked. A monitor asks them all, so these get half the room.
+   */
   public synchronized void asks(String consumer, String streamId, String group) {
-    if (pending.size() < MOST_PENDING / 2 && Releases.allows(node.metadata().image(), Release.V0_5)) {
+    if (pending.size() < MOST_PENDING / 2
+        && Releases.allows(node.metadata().image(), Release.V0_5)) {
       note(new Asks(ConsumerInfo.keyOf(streamId, node.consumers().recordedName(consumer)), group));
     }
   }
@@ -142,7 +146,10 @@ public final class Readerships {
     }
     List<String> askers = AskedGroups.keysWith(node.metadata().image(), group);
     if (!askers.isEmpty()) {
-      RequestScope.apart(() -> node.metadata().update(tx -> askers.forEach(key -> AskedGroups.drop(tx, key, group))));
+      RequestScope.apart(
+          () ->
+              node.metadata()
+                  .update(tx -> askers.forEach(key -> AskedGroups.drop(tx, key, group))));
     }
   }
 

@@ -41,7 +41,12 @@ class ConsumersTest {
   private Consumers secure(Grant... granted) {
     Access access = (_, grant, _) -> List.of(granted).contains(grant);
     return new ConsumerRouter(
-        node.env().threads().controlLoop(), node.metadata(), node.streams(), node.alarms(), access, true);
+        node.env().threads().controlLoop(),
+        node.metadata(),
+        node.streams(),
+        node.alarms(),
+        access,
+        true);
   }
 
   @Test

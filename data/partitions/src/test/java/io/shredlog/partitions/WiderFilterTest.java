@@ -1,17 +1,17 @@
 package io.shredlog.partitions;
 
-import io.shredlog.cluster.streams.ConsumerRoutes;
-import io.shredlog.cluster.ConsumerInfo.Start;
-import java.util.List;
-import io.shredlog.cluster.admin.Route;
 import static io.shredlog.cluster.ConsumerInfo.Reads.OPEN;
 import static io.shredlog.partitions.LogWorld.ORDERS;
 import static io.shredlog.partitions.LogWorld.event;
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.ConsumerInfo.Start;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.records.Event;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,7 +86,10 @@ class WiderFilterTest {
   }
 
   private void declare(String type) {
-    call(ConsumerRoutes.SET, new ConsumerRoutes.Declaration("billing", "orders", OPEN, List.of(type), null, Start.EARLIEST, null, null));
+    call(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration(
+            "billing", "orders", OPEN, List.of(type), null, Start.EARLIEST, null, null));
   }
 
   private void remove() {

@@ -1,6 +1,5 @@
 package io.shredlog.migration;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -17,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node comes back from an image, and reaches its witnesses but not the controller. */
 class OldImageTest {

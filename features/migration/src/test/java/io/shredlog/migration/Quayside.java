@@ -185,7 +185,8 @@ final class Quayside {
                 Metadata.class.getClassLoader(), new Class<?>[] {Metadata.class}, handler);
     Loop loop = node.env().threads().sharedLoop();
     frozenRouters.put(
-        node.self().id(), new ConsumerRouter(loop, stale, node.streams(), node.alarms(), node.access(), false));
+        node.self().id(),
+        new ConsumerRouter(loop, stale, node.streams(), node.alarms(), node.access(), false));
   }
 
   private NodeContext withRoutingFaults(NodeContext node) {

@@ -125,7 +125,8 @@ public final class ErasureWatcher implements Timer {
             image ->
                 OldImages.review(node, image, true)
                     .thenCompose(
-                        changed -> changed
+                        changed ->
+                            changed
                                 ? CompletableFuture.completedFuture(erased)
                                 : declareErased(image, progress)));
   }
@@ -142,7 +143,9 @@ public final class ErasureWatcher implements Timer {
       new ErasureAlarms(node, ledger).check(false);
       listing =
           listing.isDone()
-              ? noted.listAll().thenCompose(_ -> OldImages.review(node, node.metadata().image(), false))
+              ? noted
+                  .listAll()
+                  .thenCompose(_ -> OldImages.review(node, node.metadata().image(), false))
               : listing;
     }
   }

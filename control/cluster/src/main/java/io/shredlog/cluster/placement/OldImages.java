@@ -1,7 +1,5 @@
 package io.shredlog.cluster.placement;
 
-import io.shredlog.cluster.UsedOffsets;
-import java.util.Set;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
@@ -13,6 +11,7 @@ import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -37,7 +37,8 @@ import java.util.stream.Stream;
  *
  * <p>Invariant: from when a witness has met such a disk, no erasure passes it. Either the node has
  * accounted for its files, or the controller, which asks the witnesses before it calls anyone
- * erased, lists the whole disk until the node does. If it can ask neither, it lists the node as one of the {@link UnheardNodes}.
+ * erased, lists the whole disk until the node does. If it can ask neither, it lists the node as one
+ * of the {@link UnheardNodes}.
  */
 public final class OldImages {
   private static final String ID_PREFIX = "image-";
@@ -55,15 +56,19 @@ public final class OldImages {
    * Lists each old disk that a witness has met and these rows don't know of, and strikes off the
    * {@link UnheardNodes} that are no longer in doubt. Gives whether it changed the list.
    *
-   * @param beforeErasing whether people are about to be called erased. Only then are such nodes listed.
+   * @param beforeErasing whether people are about to be called erased. Only then are such nodes
+   *     listed.
    */
-  public static CompletableFuture<Boolean> review(NodeContext node, Rows rows, boolean beforeErasing) {
+  public static CompletableFuture<Boolean> review(
+      NodeContext node, Rows rows, boolean beforeErasing) {
     if (!Releases.allows(rows, Release.V0_5)) {
       return CompletableFuture.completedFuture(false);
     }
     boolean doubtsAll = beforeErasing && hasHadPlaintext(rows);
     List<NodeInfo> doubted =
-        UnheardNodes.candidates(rows).stream().filter(one -> doubtsAll || UnheardNodes.isListed(rows, one)).toList();
+        UnheardNodes.candidates(rows).stream()
+            .filter(one -> doubtsAll || UnheardNodes.isListed(rows, one))
+            .toList();
     List<NodeId> keepers = node.leaders().keepers().hosts();
     var met = new CopyOnWriteArraySet<Rollback>();
     return askWitnesses(node.env(), keepers, NodeInfo.withRole(rows, Role.CONTROLLER), met)
@@ -71,10 +76,14 @@ public final class OldImages {
         .thenCompose(unheard -> record(node, rows, List.copyOf(met), unheard));
   }
 
-  private static CompletableFuture<Boolean> record(NodeContext node, Rows rows, List<Rollback> met, List<NodeInfo> unheard) {
+  private static CompletableFuture<Boolean> record(
+      NodeContext node, Rows rows, List<Rollback> met, List<NodeInfo> unheard) {
     List<String> standing = unheard.stream().map(UnheardNodes::idOf).toList();
     List<String> settled =
-        UnheardNodes.listed(rows).stream().map(PlaintextCopy::id).filter(id -> !standing.contains(id)).toList();
+        UnheardNodes.listed(rows).stream()
+            .map(PlaintextCopy::id)
+            .filter(id -> !standing.contains(id))
+            .toList();
     if (settled.isEmpty()
         && met.stream().allMatch(one -> isKnown(rows, one))
         && unheard.stream().allMatch(one -> UnheardNodes.isListed(rows, one))) {
@@ -94,7 +103,8 @@ public final class OldImages {
   /** Adds what they have met to that set, and gives those that have not answered. */
   private static CompletableFuture<List<NodeId>> askWitnesses(
       Env env, List<NodeId> keepers, List<NodeInfo> controllers, Set<Rollback> met) {
-    List<NodeId> witnesses = Stream.concat(keepers.stream(), controllers.stream().map(NodeInfo::id)).toList();
+    List<NodeId> witnesses =
+        Stream.concat(keepers.stream(), controllers.stream().map(NodeInfo::id)).toList();
     var late = new CopyOnWriteArraySet<>(witnesses);
     var keepersHeard = new AtomicInteger();
     var over = new CompletableFuture<Void>();
@@ -107,7 +117,7 @@ public final class OldImages {
               .thenAccept(
                   answer -> {
                     met.addAll(List.of(answer));
-late.remove(witness);
+                    late.remove(witness);
                     if (keepers.contains(witness) && keepersHeard.incrementAndGet() == half) {
                       env.threads().sharedLoop().after(WAIT_FOR_ALL, () -> over.complete(null));
                     }
@@ -190,7 +200,8 @@ late.remove(witness);
   /** Nothing says what a deleted stream held. */
   private static boolean hasHadPlaintext(Rows rows) {
     return UsedOffsets.anyStreamWasDeleted(rows)
-        || rows.all(StreamInfo.TABLE).stream().anyMatch(stream -> !stream.isOwn() && hasHadPlaintext(rows, stream));
+        || rows.all(StreamInfo.TABLE).stream()
+            .anyMatch(stream -> !stream.isOwn() && hasHadPlaintext(rows, stream));
   }
 
   private static boolean hasHadPlaintext(Rows rows, StreamInfo stream) {

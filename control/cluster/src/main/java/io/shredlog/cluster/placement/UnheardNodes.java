@@ -7,15 +7,15 @@ import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.raft.Rollback;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import io.shredlog.env.Method;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Finds the log nodes that may run on an old image of which only a silent witness knows. To the
@@ -42,12 +42,21 @@ public final class UnheardNodes {
 
   /** Call it once the node has reached the controller, which is a witness. */
   public static void serve(Env env, CompletableFuture<Rollback> own) {
-    env.rpc().serve(OWN, (_, _) -> CompletableFuture.completedFuture(own.isDone() ? new Rollback[] {own.resultNow()} : new Rollback[0]));
+    env.rpc()
+        .serve(
+            OWN,
+            (_, _) ->
+                CompletableFuture.completedFuture(
+                    own.isDone() ? new Rollback[] {own.resultNow()} : new Rollback[0]));
   }
 
-  /** Those of the nodes that don't answer, if one of those witnesses, being another node, doesn't either. */
+  /**
+   * Those of the nodes that don't answer, if one of those witnesses, being another node, doesn't
+   * either.
+   */
   CompletableFuture<List<NodeInfo>> among(List<NodeInfo> nodes, List<NodeId> lateWitnesses) {
-    List<NodeInfo> doubted = nodes.stream().filter(one -> hasOtherThan(one, lateWitnesses)).toList();
+    List<NodeInfo> doubted =
+        nodes.stream().filter(one -> hasOtherThan(one, lateWitnesses)).toList();
     if (doubted.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -58,17 +67,24 @@ public final class UnheardNodes {
                 silent.isEmpty()
                     ? CompletableFuture.completedFuture(List.of())
                     : witnesses.thenApply(
-                        away -> doubted.stream().filter(one -> silent.contains(one.id()) && hasOtherThan(one, away)).toList()));
+                        away ->
+                            doubted.stream()
+                                .filter(one -> silent.contains(one.id()) && hasOtherThan(one, away))
+                                .toList()));
   }
 
   private static boolean hasOtherThan(NodeInfo node, List<NodeId> witnesses) {
     return witnesses.stream().anyMatch(witness -> !witness.equals(node.id()));
   }
 
-  private CompletableFuture<List<NodeId>> silentOf(List<NodeId> nodes, Method<Nothing, Rollback[]> question) {
+  private CompletableFuture<List<NodeId>> silentOf(
+      List<NodeId> nodes, Method<Nothing, Rollback[]> question) {
     return Futures.all(
             nodes.stream()
-                .map(node -> env.rpc().call(node, question, Nothing.NOTHING, LIMIT)
+                .map(
+                    node ->
+                        env.rpc()
+                            .call(node, question, Nothing.NOTHING, LIMIT)
                             .thenAccept(answer -> met.addAll(List.of(answer)))
                             .handle((_, error) -> Optional.of(node).filter(_ -> error != null)))
                 .toList())

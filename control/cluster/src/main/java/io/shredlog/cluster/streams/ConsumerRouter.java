@@ -1,6 +1,5 @@
 package io.shredlog.cluster.streams;
 
-import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Access;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
@@ -13,6 +12,7 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
 import io.shredlog.env.Loop;
 import java.time.Duration;
 import java.util.HashMap;

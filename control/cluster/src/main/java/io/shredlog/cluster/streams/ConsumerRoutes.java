@@ -1,6 +1,5 @@
 package io.shredlog.cluster.streams;
 
-import io.shredlog.env.Entropy;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.ConsumerInfo.Habits;
 import io.shredlog.cluster.ConsumerInfo.Reads;
@@ -17,6 +16,7 @@ import io.shredlog.cluster.access.Revocations;
 import io.shredlog.cluster.access.Right;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.env.Entropy;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
@@ -155,7 +155,8 @@ public final class ConsumerRoutes {
     this.entropy = entropy;
   }
 
-  public static void serve(AdminApi admin, Metadata metadata, PolicyReader policies, Entropy entropy) {
+  public static void serve(
+      AdminApi admin, Metadata metadata, PolicyReader policies, Entropy entropy) {
     var routes = new ConsumerRoutes(metadata, policies, entropy);
     admin.serve(SET, (_, one) -> routes.apply(List.of(one)).thenApply(views -> views[0]));
     admin.serve(APPLY, (_, many) -> routes.apply(many.consumers()));
@@ -228,15 +229,16 @@ public final class ConsumerRoutes {
                   + " client's auto.offset.reset says.")
               .formatted(wanted.name()));
     }
-    var row = new ConsumerInfo(
-        wanted.name(),
-        stream.id(),
-        true,
-        wanted.reads(),
-        types.stream().distinct().sorted().toList(),
-        maxStall,
-        before == null ? 0 : before.generation(),
-        wanted.habits());
+    var row =
+        new ConsumerInfo(
+            wanted.name(),
+            stream.id(),
+            true,
+            wanted.reads(),
+            types.stream().distinct().sorted().toList(),
+            maxStall,
+            before == null ? 0 : before.generation(),
+            wanted.habits());
     String filterId = (before == null ? row.newTo(rows) : before).filterId();
     boolean firstFilter = !types.isEmpty() && ConsumerInfo.NEVER_FILTERED.equals(filterId);
     return row.withFilterId(firstFilter ? entropy.hex(8) : filterId);

@@ -1,9 +1,9 @@
 package io.shredlog.cluster.streams;
 
-import io.shredlog.cluster.LastSealedConsumers;
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.KeptInPlace;
+import io.shredlog.cluster.LastSealedConsumers;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Placement;

@@ -146,7 +146,8 @@ public final class GroupReaders {
                                 asked.streamId(),
                                 asked.stream(),
                                 shard.getValue(),
-                                asked.partitions(), asked.onlyAsked()),
+                                asked.partitions(),
+                                asked.onlyAsked()),
                             PER_TRY,
                             GroupCommits.LIMIT)
                         .exceptionally(_ -> GroupCommits.NONE))
@@ -161,27 +162,31 @@ public final class GroupReaders {
     if (!asked.groups().stream().allMatch(coordinator::answersFor)) {
       throw Refusal.notLeader(null);
     }
-    return joined(
-            asked.groups().stream()
-                .map(group -> answerFor(group, stream, asked))
-                .toList())
+    return joined(asked.groups().stream().map(group -> answerFor(group, stream, asked)).toList())
         .exceptionally(
             _ -> {
               throw Refusal.unavailable("The groups' coordinator is changing.");
             });
   }
 
-  private CompletableFuture<GroupCommits> answerFor(String group, StreamInfo stream, Question asked) {
+  private CompletableFuture<GroupCommits> answerFor(
+      String group, StreamInfo stream, Question asked) {
     if (asked.onlyAsked() == null || !asked.onlyAsked().contains(group)) {
       return commitsOf(group, stream, asked.partitions());
     }
     return hasCommitted(group, stream)
-        .thenCompose(has -> has ? commitsOf(group, stream, asked.partitions()) : CompletableFuture.completedFuture(new GroupCommits(Map.of(group, Map.of()))));
+        .thenCompose(
+            has ->
+                has
+                    ? commitsOf(group, stream, asked.partitions())
+                    : CompletableFuture.completedFuture(new GroupCommits(Map.of(group, Map.of()))));
   }
 
   private CompletableFuture<Boolean> hasCommitted(String group, StreamInfo stream) {
     return positions(group, stream)
-        .thenApply(all -> all.stream().anyMatch(one -> one.committedLeaderEpoch() != CommittedOffsets.FIRST));
+        .thenApply(
+            all ->
+                all.stream().anyMatch(one -> one.committedLeaderEpoch() != CommittedOffsets.FIRST));
   }
 
   private CompletableFuture<GroupCommits> commitsOf(

@@ -74,7 +74,8 @@ final class DeletedTypes {
         image.withPrefix(ConsumerInfo.TABLE, ConsumerInfo.keyOf(partition.streamId(), "")).stream()
             .filter(
                 one ->
-                    !one.types().isEmpty() || known.since(one.filterKey(), List.of(), unread) < unread)
+                    !one.types().isEmpty()
+                        || known.since(one.filterKey(), List.of(), unread) < unread)
             .map(one -> one.asServedBy(partition.orders().stream()))
             .toList();
     if (from >= to ? !lacksConsumers() : consumers.isEmpty() && known.fromByType().isEmpty()) {
@@ -124,7 +125,8 @@ final class DeletedTypes {
     for (ConsumerInfo one : consumers) {
       from.put(
           one.filterKey(),
-          Math.max(known.since(one.filterKey(), one.types(), unread), afterLast(one.types(), found)));
+          Math.max(
+              known.since(one.filterKey(), one.types(), unread), afterLast(one.types(), found)));
     }
     return from;
   }

@@ -212,7 +212,10 @@ public final class LocalPartition implements Partition {
   }
 
   private @Nullable ConsumerInfo rowOf(String consumer) {
-    return host.node.metadata().image().get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(streamId, consumer));
+    return host.node
+        .metadata()
+        .image()
+        .get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(streamId, consumer));
   }
 
   /** Notes a committed event that this node sealed during a migration. */

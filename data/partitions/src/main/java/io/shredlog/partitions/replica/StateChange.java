@@ -181,8 +181,8 @@ sealed interface StateChange {
    * Says, before events are dropped, from which offset on none of each of some entity types is, up
    * to another. See {@link DeletedTypes}.
    *
-   * @param fromByConsumer the same for what each consumer wanted when it was dropped, by its {@code filterKey}. It is null
-   *     before 0.5.0.
+   * @param fromByConsumer the same for what each consumer wanted when it was dropped, by its {@code
+   *     filterKey}. It is null before 0.5.0.
    */
   record Absent(Map<String, Long> fromByType, long to, @Nullable Map<String, Long> fromByConsumer)
       implements StateChange {
@@ -195,7 +195,10 @@ sealed interface StateChange {
     long since(@Nullable String filterKey, List<String> types, long end) {
       long byType =
           types.stream().mapToLong(type -> fromByType.getOrDefault(type, end)).max().orElse(end);
-      long own = fromByConsumer == null || filterKey == null ? end : fromByConsumer.getOrDefault(filterKey, end);
+      long own =
+          fromByConsumer == null || filterKey == null
+              ? end
+              : fromByConsumer.getOrDefault(filterKey, end);
       return end <= to ? Math.min(Math.min(byType, own), end) : end;
     }
   }

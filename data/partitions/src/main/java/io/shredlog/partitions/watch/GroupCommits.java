@@ -1,6 +1,5 @@
 package io.shredlog.partitions.watch;
 
-import java.util.TreeSet;
 import io.shredlog.cluster.AskedGroups;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -12,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +29,11 @@ public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
    * @param onlyAsked those of the groups whose declared starts don't count until they commit
    */
   public record Question(
-      String streamId, String stream, List<String> groups, @Nullable List<Integer> partitions, @Nullable List<String> onlyAsked) {}
+      String streamId,
+      String stream,
+      List<String> groups,
+      @Nullable List<Integer> partitions,
+      @Nullable List<String> onlyAsked) {}
 
   /** A node asks this of itself, and its Kafka listener asks the groups' coordinators. */
   public static final Method<Question, GroupCommits> ASK =
@@ -53,23 +57,30 @@ public record GroupCommits(Map<String, Map<Integer, Long>> byGroup) {
             .call(
                 node.env().self(),
                 ASK,
-                new Question(streamId, stream, groups, partitions, onlyAsked.isEmpty() ? null : List.copyOf(onlyAsked)),
+                new Question(
+                    streamId,
+                    stream,
+                    groups,
+                    partitions,
+                    onlyAsked.isEmpty() ? null : List.copyOf(onlyAsked)),
                 LIMIT.plusSeconds(1))
             .exceptionally(_ -> NONE);
   }
 
   static List<String> groupsOn(NodeContext node, String streamId) {
     Image image = node.metadata().image();
-    return Stream.concat(committing(image, streamId),
-            Readership.of(image, streamId).stream().flatMap(row -> AskedGroups.countingFor(row, image).stream()))
+    return Stream.concat(
+            committing(image, streamId),
+            Readership.of(image, streamId).stream()
+                .flatMap(row -> AskedGroups.countingFor(row, image).stream()))
         .distinct()
         .toList();
   }
 
   private static Stream<String> committing(Image image, String streamId) {
     return Stream.concat(
-            Readership.of(image, streamId).stream().flatMap(row -> row.groups().stream()),
-            UnclaimedGroup.on(image, streamId).stream());
+        Readership.of(image, streamId).stream().flatMap(row -> row.groups().stream()),
+        UnclaimedGroup.on(image, streamId).stream());
   }
 
   /** The answer to a {@link Question} about some of these partitions. */

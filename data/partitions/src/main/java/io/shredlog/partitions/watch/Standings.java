@@ -165,7 +165,9 @@ final class Standings {
   private List<String> groupsOf(String consumer) {
     List<String> claimed = claimedBy(consumer);
     List<String> own = claimed.isEmpty() ? asked.getOrDefault(consumer, List.of()) : claimed;
-    return unclaimed.contains(consumer) ? Stream.concat(own.stream(), Stream.of(consumer)).toList() : own;
+    return unclaimed.contains(consumer)
+        ? Stream.concat(own.stream(), Stream.of(consumer)).toList()
+        : own;
   }
 
   private List<String> claimedBy(String consumer) {

@@ -1,6 +1,5 @@
 package io.shredlog.backup.server;
 
-import java.util.stream.Collectors;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,7 +62,10 @@ final class DrillWatch implements RestoreGuard {
           nanos,
           catalogue.laterPolicies(begun),
           catalogue.amendedPolicies(begun),
-          begun.held().stream().filter(catalogue::isMigratedSince).map(BackupFact.Held::streamId).collect(Collectors.toSet()),
+          begun.held().stream()
+              .filter(catalogue::isMigratedSince)
+              .map(BackupFact.Held::streamId)
+              .collect(Collectors.toSet()),
           QuarantineInBackups.unassignedSince(catalogue, backup),
           assignments);
     }

@@ -6,7 +6,6 @@ import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
@@ -35,7 +34,8 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
    *
    * @param principal who takes over. They stay a user, as does the first administrator.
    */
-  static Succession replaceTrials(Metadata.Inheritance from, Catalogue catalogue, String principal) {
+  static Succession replaceTrials(
+      Metadata.Inheritance from, Catalogue catalogue, String principal) {
     MetadataEdit tx = from.tx();
     Succession done = tx.get(TABLE, KEY);
     if (done != null) {

@@ -166,7 +166,10 @@ public final class MigrationAdmin {
             (name, grant) -> node.access().allows(name, grant, survey.stream().name()));
   }
 
-  /** A leader that is cut off from the controller would go on giving such a consumer plaintext, and so would a takeover that knew nothing of the cutover. */
+  /**
+   * A leader that is cut off from the controller would go on giving such a consumer plaintext, and
+   * so would a takeover that knew nothing of the cutover.
+   */
   CompletableFuture<Void> enforceIfSealed(String name, @Nullable List<String> names) {
     Rows rows = node.metadata().image();
     StreamInfo stream = StreamInfo.require(rows, name);
@@ -175,7 +178,14 @@ public final class MigrationAdmin {
             ? ConsumerInfo.of(rows, stream).stream()
                 .anyMatch(one -> one.reads() != ConsumerInfo.Reads.OPEN)
             : anyReadsSealed(rows, stream, names);
-    return anySealed ? timed(Part.SPREAD, () -> node.metadata().awaitEnforced().thenCompose(_ -> node.metadata().awaitSavedByKeepers())) : Futures.done();
+    return anySealed
+        ? timed(
+            Part.SPREAD,
+            () ->
+                node.metadata()
+                    .awaitEnforced()
+                    .thenCompose(_ -> node.metadata().awaitSavedByKeepers()))
+        : Futures.done();
   }
 
   /** An open consumer gets the same bytes from either stream, so it can't tell when it moved. */

@@ -200,7 +200,8 @@ class MembersLagTest extends SharedCluster {
       awaitLag(reader, "once", "once-in 0");
       producer.initTransactions();
       producer.beginTransaction();
-      producer.sendOffsetsToTransaction(Map.of(partition, new OffsetAndMetadata(18)), reader.groupMetadata());
+      producer.sendOffsetsToTransaction(
+          Map.of(partition, new OffsetAndMetadata(18)), reader.groupMetadata());
       producer.commitTransaction();
     }
 
@@ -241,15 +242,25 @@ class MembersLagTest extends SharedCluster {
 
   /** A declared consumer that picks that partition, in a group that is named after the stream. */
   private static KafkaConsumer<String, String> readerOf(TopicPartition partition, String name) {
-    cluster.shredlog().run("consumer", "set", name, "--stream", partition.topic(), "--reads", "open");
-    var reader = Account.on(cluster, name).consumer("group.id=" + partition.topic(), "auto.offset.reset=earliest", "enable.auto.commit=false");
+    cluster
+        .shredlog()
+        .run("consumer", "set", name, "--stream", partition.topic(), "--reads", "open");
+    var reader =
+        Account.on(cluster, name)
+            .consumer(
+                "group.id=" + partition.topic(),
+                "auto.offset.reset=earliest",
+                "enable.auto.commit=false");
     reader.assign(List.of(partition));
     return reader;
   }
 
   private static void awaitLag(KafkaConsumer<String, String> reader, String stream, String lag) {
     Program.await(
-        () -> reader.poll(Polls.BRIEFLY).isEmpty() && reader.position(new TopicPartition(stream, 0)) == 20 && lags(stream).contains(lag),
+        () ->
+            reader.poll(Polls.BRIEFLY).isEmpty()
+                && reader.position(new TopicPartition(stream, 0)) == 20
+                && lags(stream).contains(lag),
         () -> lags(stream).toString());
   }
 

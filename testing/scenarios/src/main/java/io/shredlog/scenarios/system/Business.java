@@ -128,7 +128,12 @@ final class Business {
   private void demandReadersCatchUp() {
     long[] ends = IntStream.range(0, truth.partitions()).mapToLong(truth::end).toArray();
     Supplier<List<Follower>> behind =
-        () -> followers.stream().filter(one -> !one.hasReached(ends[one.partition()])).toList();
+        () ->
+            followers.stream()
+                .filter(
+                    one -> one.kind() != Reader.Kind.WAREHOUSE || !migrator.keepsWarehouseWaiting())
+                .filter(one -> !one.hasReached(ends[one.partition()]))
+                .toList();
     site.demand(
         "readers catch up",
         () -> behind.get().isEmpty(),

@@ -6,8 +6,10 @@ import io.shredlog.backup.client.BackupJob;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.RestoreJob;
 import io.shredlog.backup.client.TakeoverJob;
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
@@ -207,11 +209,22 @@ final class Catastrophes {
   private void takeOver(int from, int at) {
     timeline.advanceTo(from, AMPLE);
     note(Kind.TAKEOVER.from(timeline.name()));
+    int saved =
+        site.images().stream()
+            .flatMap(rows -> rows.all(StreamInfo.TABLE).stream())
+            .filter(stream -> stream.name().equals(Orders.STREAM))
+            .mapToInt(StreamInfo::newestGeneration)
+            .max()
+            .orElse(0);
     List<Long> ends = ends();
     var terminal = new Terminal(site);
     new BackupJob(terminal, repository, terminal).run(List.of(), false);
     goOnUntil(at, AMPLE);
     note(Kind.TAKEOVER.at(timeline.name()));
+    boolean warehouseMoved =
+        site.images().stream()
+            .flatMap(rows -> rows.all(ConsumerInfo.TABLE).stream())
+            .anyMatch(one -> one.reads() == ConsumerInfo.Reads.SEALED && one.generation() > saved);
     for (SimMachine machine : allButKeepers()) {
       site.remove(machine.id());
       machine.replaceDisk(new SimDisk());
@@ -224,7 +237,7 @@ final class Catastrophes {
     job.fence(repository, repository.newest(), null);
     job.complete();
     site.handOverTo(heir);
-    business.migrator().beginAfresh();
+    business.migrator().beginAfresh(warehouseMoved);
   }
 
   /** Erasures go on, so the root may be changing. */

@@ -22,6 +22,7 @@ final class Migrator {
   private MigrationStatus status = MigrationStatus.none(Orders.STREAM);
   private boolean held = true;
   private boolean keysMayBeLost;
+  private boolean warehouseWentBack;
 
   /** It begins held. */
   Migrator(Site site, Truth truth, int migrations) {
@@ -37,8 +38,13 @@ final class Migrator {
     held = hold;
   }
 
-  /** A cluster that has taken over counts migrations anew. One must end there. */
-  void beginAfresh() {
+  /**
+   * A cluster that has taken over counts migrations anew. One must end there.
+   *
+   * @param warehouseMoved whether the sealed consumer had a cutover that the backup is too old for
+   */
+  void beginAfresh(boolean warehouseMoved) {
+    warehouseWentBack = warehouseMoved;
     status = MigrationStatus.none(Orders.STREAM);
     migrations = 1;
   }
@@ -46,6 +52,11 @@ final class Migrator {
   /** From now on a sealed copy may lack its key, which is a mismatch. */
   void expectLostKeys() {
     keysMayBeLost = true;
+  }
+
+  /** Whether the sealed consumer must wait for a cutover that this is held from ordering. */
+  boolean keepsWarehouseWaiting() {
+    return warehouseWentBack && held;
   }
 
   boolean isDone() {
