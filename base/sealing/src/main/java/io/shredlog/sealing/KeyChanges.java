@@ -3,13 +3,14 @@ package io.shredlog.sealing;
 import io.shredlog.records.EventBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,13 +22,15 @@ public final class KeyChanges {
   /**
    * The keys that some value needs, and those that it would need.
    *
-   * @param whole whether all of its event would be sealed as one, being damaged or assigned
+   * @param from none, if it is clear
+   * @param isDeclared whether the policy itself would give it those keys. If not, it gets them for
+   *     want of an owner, as when it is undeclared, or its event is damaged or assigned.
    */
-  public record Change(long offset, List<OwnedKey> from, List<OwnedKey> to, boolean whole) {}
+  public record Change(long offset, List<OwnedKey> from, List<OwnedKey> to, boolean isDeclared) {}
 
-  private record Span(int end, List<KeyId> keys) {}
+  private record Span(int end, List<KeyId> keys, boolean hasValue) {}
 
-  private record Pair(List<KeyId> from, List<KeyId> to) {}
+  private record Pair(List<KeyId> from, List<KeyId> to, boolean isDeclared) {}
 
   private final SealPlan before = SealPlan.forWindows();
   private final SealPlan after = SealPlan.forWindows();
@@ -56,32 +59,51 @@ public final class KeyChanges {
 
   private List<Change> changesIn(int event, Predicate<KeyId> matters) {
     NavigableMap<Integer, Span> had = spansOf(before, event);
-    var pairs = new LinkedHashSet<Pair>();
-    spansOf(after, event)
-        .forEach(
-            (start, span) ->
-                had
-                    .subMap(Objects.requireNonNullElse(had.floorKey(start), start), span.end)
-                    .values()
-                    .stream()
-                    .filter(old -> old.end > start)
-                    .forEach(old -> pairs.add(new Pair(old.keys, span.keys))));
-    pairs.removeIf(
-        pair -> pair.to.stream().filter(id -> !pair.from.contains(id)).noneMatch(matters));
-    if (pairs.isEmpty()) {
+    NavigableMap<Integer, Span> has = spansOf(after, event);
+    var gaining = new TreeMap<Integer, List<List<KeyId>>>();
+    has.forEach(
+        (start, span) -> {
+          List<KeyId> needed = span.keys.stream().filter(matters).toList();
+          List<List<KeyId>> parts = keysOfParts(had, start, span);
+          parts.removeIf(keys -> keys.containsAll(needed));
+          if (!parts.isEmpty()) {
+            gaining.put(start, parts);
+          }
+        });
+    if (gaining.isEmpty()) {
       return List.of();
     }
-    Function<KeyId, OwnedKey> then = keysOf(before, event);
-    Function<KeyId, OwnedKey> later = keysOf(after, event);
+    var then = new Reading(before, event);
+    var later = new Reading(after, event);
+    var pairs = new LinkedHashSet<Pair>();
+    gaining.forEach(
+        (start, parts) -> {
+          List<KeyId> to = Objects.requireNonNull(has.get(start)).keys;
+          parts.forEach(from -> pairs.add(new Pair(from, to, later.declared.contains(start))));
+        });
+    long offset = after.events().offset(event);
     return pairs.stream()
-        .map(
-            pair ->
-                new Change(
-                    after.events().offset(event),
-                    pair.from.stream().map(then).toList(),
-                    pair.to.stream().map(later).toList(),
-                    after.verdicts.damaged.get(event) || after.verdicts.isAssigned(event)))
+        .map(one -> new Change(offset, then.owned(one.from), later.owned(one.to), one.isDeclared))
         .toList();
+  }
+
+  /** The keys that each part of a span had. A part that was clear had none. */
+  private static List<List<KeyId>> keysOfParts(
+      NavigableMap<Integer, Span> had, int start, Span span) {
+    var parts = new ArrayList<List<KeyId>>();
+    int clearBytes = span.end - start;
+    int first = Objects.requireNonNullElse(had.floorKey(start), start);
+    for (Map.Entry<Integer, Span> old : had.subMap(first, span.end).entrySet()) {
+      int shared = Math.min(old.getValue().end, span.end) - Math.max(old.getKey(), start);
+      if (shared > 0) {
+        parts.add(old.getValue().keys);
+        clearBytes -= shared;
+      }
+    }
+    if (clearBytes > 0 && span.hasValue) {
+      parts.add(List.of());
+    }
+    return parts;
   }
 
   /** By where they start. */
@@ -93,27 +115,54 @@ public final class KeyChanges {
       if (holes.owner(hole) != PersonalSpans.NOBODY && !plan.isEmpty(hole)) {
         List<KeyId> keys =
             keysByOwner.computeIfAbsent(holes.owner(hole), owner -> plan.keysOf(event, owner));
-        spans.put(holes.start(hole), new Span(holes.start(hole) + holes.length(hole), keys));
+        int start = holes.start(hole);
+        boolean hasValue = !holes.kind(hole).isName() && !holes.isBlank(hole, plan.events().bytes());
+        spans.put(start, new Span(start + holes.length(hole), keys, hasValue));
       }
     }
     return spans;
   }
 
-  /** A plan doesn't keep whose each key is, so the event is read once more. */
-  private static Function<KeyId, OwnedKey> keysOf(SealPlan plan, int event) {
-    var found = new Attribution(plan.rules());
-    found.attribute(plan.events(), event, plan.form(), new PersonalSpans());
-    var people = new ArrayList<>(found.walk.cast.ownIds.values());
-    people.addAll(plan.rules().assigned().ownersAt(plan.events().offset(event)));
-    Map<KeyId, OwnedKey> keys = new HashMap<>();
-    for (Purpose purpose : plan.rules().policy().purposes()) {
-      for (KeyId own : people) {
-        KeyId id = purpose.idOf(own);
-        keys.put(id, new OwnedKey(id, own, purpose));
-        KeyId former = found.formerIds().getOrDefault(id, id);
-        keys.put(former, new OwnedKey(former, own, purpose));
+  /** A plan doesn't keep whose each key is, or why a value has it, so the event is read again. */
+  private static final class Reading {
+    /** Where the values start that are declared for someone whom the event names. */
+    final Set<Integer> declared = new HashSet<>();
+
+    private final Map<KeyId, OwnedKey> keys = new HashMap<>();
+
+    Reading(SealPlan plan, int event) {
+      var found = new Attribution(plan.rules());
+      found.attribute(plan.events(), event, plan.form(), new PersonalSpans());
+      var people = new ArrayList<>(found.walk.cast.ownIds.values());
+      people.addAll(plan.rules().assigned().ownersAt(plan.events().offset(event)));
+      found.formerIds().forEach((id, former) -> keys.put(former, new OwnedKey(former, id, null)));
+      for (Purpose purpose : plan.rules().policy().purposes()) {
+        for (KeyId own : people) {
+          KeyId id = purpose.idOf(own);
+          keys.put(id, new OwnedKey(id, own, purpose));
+          KeyId former = found.formerIds().getOrDefault(id, id);
+          keys.put(former, new OwnedKey(former, own, purpose));
+        }
+      }
+      if (!plan.verdicts.isAssigned(event) && (found.reason == null || !found.reason.isDamage())) {
+        noteDeclared(found);
       }
     }
-    return id -> keys.getOrDefault(id, new OwnedKey(id, id, null));
+
+    private void noteDeclared(Attribution found) {
+      PersonalSpans holes = found.walk.found.holes;
+      for (int hole = 0; hole < holes.size(); hole++) {
+        if (!holes.isLength(hole)
+            && holes.owner(hole) >= 0
+            && found.walk.cast.person(holes.owner(hole)) >= 0
+            && !found.missingIds.mayBeIn(hole)) {
+          declared.add(holes.start(hole));
+        }
+      }
+    }
+
+    List<OwnedKey> owned(List<KeyId> ids) {
+      return ids.stream().map(id -> keys.getOrDefault(id, new OwnedKey(id, id, null))).toList();
+    }
   }
 }

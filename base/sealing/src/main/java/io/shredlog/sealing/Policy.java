@@ -258,11 +258,6 @@ public final class Policy {
     return PurposeMoves.between(earlier.compiled, compiled);
   }
 
-  /** See {@link PurposeMoves#addsKeys}. */
-  public boolean addsKeysTo(Policy earlier) {
-    return PurposeMoves.addsKeys(earlier.compiled, compiled);
-  }
-
   /** Whether it makes one person of spellings that the earlier policy told apart. */
   public boolean joinsSpellingsOf(Policy earlier) {
     return ignoresCase() && !earlier.ignoresCase();

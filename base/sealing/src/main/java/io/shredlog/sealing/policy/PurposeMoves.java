@@ -42,21 +42,6 @@ public final class PurposeMoves {
     return moves;
   }
 
-  /** Whether some entity names its people for a purpose, or for none, as it did not before. */
-  public static boolean addsKeys(CompiledPolicy earlier, CompiledPolicy later) {
-    return later.entities().stream()
-        .anyMatch(
-            after ->
-                Succession.forerunners(earlier, later, after).stream()
-                    .anyMatch(before -> addsKeys(before, after)));
-  }
-
-  private static boolean addsKeys(Entity before, Entity after) {
-    return !(before.purposes().isEmpty() && after.purposes().isEmpty())
-        && after.roles().stream()
-            .anyMatch(role -> before.roles().stream().noneMatch(role::hasPurposeOf));
-  }
-
   private void compareEntities() {
     compare(earlier.key(), later.key());
     compare(earlier.value(), later.value());

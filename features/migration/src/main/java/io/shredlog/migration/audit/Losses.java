@@ -25,6 +25,9 @@ import java.util.stream.Stream;
  * Judges the changes of key that a policy would make: which of them destroy a value that is to
  * stay.
  *
+ * <p>A readable value may get a key that has gone in two cases. It turns out to be that of someone
+ * else, who is erased. Or the policy declares it for that key, and no hold or keep is against that.
+ *
  * @param joinsSpellings whether it would begin to ignore letter case
  * @param kept the purposes that an erasure would keep
  * @param held the ids under a legal hold
@@ -36,8 +39,12 @@ record Losses(
     boolean joinsSpellings,
     List<String> kept,
     Set<KeyId> held) {
+  private static final String UNDECLARED =
+      "It would get a key of one of its people that has gone, as when a purpose is withdrawn. A damaged or assigned event, or an undeclared field, goes with any of its keys. Declare the field, leave that person's purposes as they are, or wait until they are wholly erased or the event is deleted.";
   private static final String WITHDRAWN =
-      "It would get a key of one of its people that has gone, as when a purpose is withdrawn. A damaged or assigned event, or an undeclared field, goes with any of its keys. Give its entity no further purpose, or wait until the person is erased or the event is deleted.";
+      "Its person is under a legal hold, and their key for those values' new purpose has gone. Leave the values as they are until the hold is released.";
+  private static final String STRANDED =
+      "They are kept for someone who is erased in part, and has no key for their new purpose. Leave them with their present one until that has gone.";
   private static final String HELD =
       "Its person is under a legal hold, and another spelling of their id is erased. Keep `ids: match-case` until the hold is released.";
 
@@ -58,8 +65,9 @@ record Losses(
     var joinings = new ArrayList<Joining>();
     for (Change change : changes) {
       if (erasedAmong(change.from()).isEmpty()) {
-        if (isTakenAlong(change)) {
-          return found(change, WITHDRAWN);
+        Optional<String> why = whyOwed(change);
+        if (why.isPresent()) {
+          return found(change, why.get());
         } else if (joinsSpellings && takesTheHeld(change)) {
           return found(change, HELD);
         } else if (joinsSpellings) {
@@ -76,23 +84,36 @@ record Losses(
     return CompletableFuture.completedFuture(Optional.of(new Loss(change.offset(), why)));
   }
 
-  /**
-   * Whether it would go with a key that the policy doesn't give it to, though nobody new is erased.
-   */
-  private boolean isTakenAlong(Change change) {
+  /** Why a readable value may not go, if one of its new keys has gone. */
+  private Optional<String> whyOwed(Change change) {
     List<OwnedKey> erased = erasedAmong(change.to());
     List<KeyId> owners = change.from().stream().map(OwnedKey::own).toList();
-    boolean isUndeclared =
-        change.to().containsAll(change.from())
-            && change.from().stream().allMatch(key -> key.purpose() != null);
-    return (change.whole() || isUndeclared)
-        && !erased.isEmpty()
-        && erased.stream().allMatch(key -> !isErased(key.own()) || owners.contains(key.own()));
+    boolean isKept = owners.stream().anyMatch(this::isErased);
+    if (erased.isEmpty()) {
+      return Optional.empty();
+    } else if (erased.stream().anyMatch(key -> isErased(key.own()) && !owners.contains(key.own()))) {
+      // Once case is ignored, its own person has another id, and passes for someone else.
+      return Optional.of(UNDECLARED).filter(_ -> joinsSpellings && isKept && !change.isDeclared());
+    } else if (!change.isDeclared()) {
+      return Optional.of(UNDECLARED);
+    } else if (Stream.concat(change.from().stream(), change.to().stream()).anyMatch(this::isHeld)) {
+      return Optional.of(WITHDRAWN);
+    }
+    return Optional.of(STRANDED).filter(_ -> isKept && erased.stream().allMatch(this::isForKeeping));
+  }
+
+  private boolean isHeld(OwnedKey key) {
+    return held.contains(key.own()) || held.contains(key.id());
+  }
+
+  private boolean isForKeeping(OwnedKey key) {
+    Purpose purpose = key.purpose();
+    return purpose != null && kept.contains(purpose.name());
   }
 
   private boolean takesTheHeld(Change change) {
     return change.from().stream()
-        .filter(from -> held.contains(from.own()))
+        .filter(this::isHeld)
         .anyMatch(from -> erasedAmong(change.to()).stream().anyMatch(to -> livesFor(from, to)));
   }
 

@@ -49,18 +49,17 @@ record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
    * its original.
    */
   CompletableFuture<?> requireOfAmendment(Policy next) {
-    return (stream.migrating()
-            && Restoring.find(rows) == null
-            && !next.text().equals(stream.policy()))
-        ? requireOf(next)
-        : Futures.done();
+    return stream.migrating() && Restoring.find(rows) == null ? requireOf(next) : Futures.done();
   }
 
   private CompletableFuture<?> requireOf(Policy next) {
+    if (next.text().equals(stream.policy())) {
+      return Futures.done();
+    }
     Policy present = Policy.parse(Objects.requireNonNull(stream.policy()));
-    boolean changesKeys = next.addsKeysTo(present) || next.joinsSpellingsOf(present);
-    if (next.purposes().isEmpty() && !next.addsKeysTo(present)) {
-      return changesKeys
+    // Without purposes, a person has one key. With them, only the events can tell what would move.
+    if (next.purposes().isEmpty() && present.purposes().isEmpty()) {
+      return next.joinsSpellingsOf(present)
           ? new LegalHolds(node)
               .latest()
               .thenCompose(
@@ -81,7 +80,7 @@ record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
         .thenCompose(
             kept ->
                 requireKeptSurvive(next, kept)
-                    .thenCompose(_ -> changesKeys ? search(next, kept) : Futures.done()));
+                    .thenCompose(_ -> search(next, kept)));
   }
 
   private CompletableFuture<Void> search(Policy next, List<String> kept) {
