@@ -84,6 +84,35 @@ class RenamedIdsTest {
         event(bytes("{'buyer':1," + sound + "}")), event(bytes("{'buyer':1," + renamed + "}")));
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          $.trip.courier_id | 'trip':{},'trip_note':7           | 'trip':{},'courier_id':7
+          $.trip.courier_id | 'trip':{},'courier':{}            | 'trip':{},'courier':{'id':7}
+          $.trip.courier_id | 'trip':{'courier_id':null},'id':7 | 'trip':{},'driver_id':7
+          $.trip.courier_id | 'trip':{'paid':7}                 | 'trip':{'courierid':7}
+          $.trip.courier_id | 'trip':{'couriers':[]}            | 'trip':{'couriers':[7]}
+          $.courier_id      | 'trip':{'courier_id':null}        | 'trip':{'courier_id':7}
+          header:courier_id | 'gift':7                          | 'courier_id':7
+          key:$.courier     | 'gift':7                          | 'courier':7
+          """)
+  void norIsOneThatHasMoved(String id, String sound, String moved) {
+    stream = new FramedStream(NAMED.formatted(BUYER + "{id: '" + id + "', owns: [$.trip.phone]}"));
+    assertRefusesOnlyTheSecond(
+        event(bytes("{'buyer':1," + sound + "}")), event(bytes("{'buyer':1," + moved + "}")));
+  }
+
+  @Test
+  void evenIntoAHeader() {
+    stream = new FramedStream(NAMED.formatted(BUYER + "{id: $.courier_id, owns: [$.phone]}"));
+    byte[] value = bytes("{'buyer':1}");
+    assertRefusesOnlyTheSecond(
+        withHeader(value, "request-id", "7"), withHeader(value, "courier-id", "7"));
+  }
+
   @Test
   @KnownBug("drift-1")
   void norIsOneWhoseNewNameIsLikeAnyFields() {

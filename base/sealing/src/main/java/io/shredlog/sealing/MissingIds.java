@@ -17,6 +17,8 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  *   <li>If the key's or the value's schema has no place for the id, anything undeclared, and a
  *       stand-in that has the rest of the id's path, whoever owns it.
  *   <li>If no schema vouches for the id's place, an undeclared stand-in that is or has something
- *       {@linkplain IdNames named like it}.
+ *       {@linkplain IdNames named like it}. So may such a member anywhere else in the event.
  * </ul>
  */
 final class MissingIds {
@@ -54,6 +56,9 @@ final class MissingIds {
   private boolean wouldBeAnonymous;
   private boolean schemaLacksRole;
   private boolean turnsOnStandIn;
+
+  /** Whether a null, an empty header or a schema shows that the role's id has not moved. */
+  private boolean isLeftOut;
 
   /** All that counts until the switch to 0.5.0, since a node of 0.4.0 may be the auditor. */
   private boolean valuesSchemaLacksEveryId;
@@ -96,6 +101,15 @@ final class MissingIds {
     } else if (isUndeclared && (schemaLacksRole || wouldBeAnonymous)) {
       return isValue(hole) && (schemaLacksRole || !isJsonThatNamesNobody(hole));
     }
+    // Only its name makes a header a stand-in, so that must not go with another person's erasure.
+    boolean namesNext =
+        holes.kind(hole) == Kind.HEADER_NAME
+            && hole + 1 < holes.size()
+            && holes.kind(hole + 1) == Kind.HEADER_VALUE;
+    return isInStandIn(isUndeclared && namesNext ? hole + 1 : hole);
+  }
+
+  private boolean isInStandIn(int hole) {
     int start = holes.start(hole) - eventStart;
     return !standIns.isEmpty()
         && isValue(hole)
@@ -114,6 +128,7 @@ final class MissingIds {
 
   private void search(List<FieldPath> ids, EventBatch events, int event, int headers) {
     Payload value = classifier.value;
+    isLeftOut = !in(Area.KEY, ids).isEmpty() && events.keyLength(event) >= 0;
     List<FieldPath> inValue = in(Area.JSON, ids);
     valuesSchemaLacksEveryId |= inValue.size() == ids.size() && lacksAll(value, ids);
     if (!inValue.isEmpty() && value.isPresent()) {
@@ -132,43 +147,112 @@ final class MissingIds {
         && (wouldBeAnonymous || walk.entity.headers().other().value().isUndeclared())) {
       searchHeaders(inHeaders, events, event, headers);
     }
+    if (!isLeftOut
+        && walk.cast.people.size() > 0
+        && hasUndeclared()
+        && !hasHeader(inHeaders, events, event, headers)) {
+      searchElsewhere(ids, events, event, headers);
+    }
+  }
+
+  /** Headers such as {@code request-id} are everywhere, so one must have the person's name. */
+  private void searchElsewhere(List<FieldPath> ids, EventBatch events, int event, int headers) {
+    List<Step> names = ids.stream().flatMap(id -> IdNames.endOf(id.steps()).stream()).toList();
+    var undeclared = new BitSet();
+    for (int hole = 0; hole < holes.size(); hole++) {
+      if (!holes.isLength(hole) && holes.owner(hole) == FoundHoles.UNDECLARED && isValue(hole)) {
+        int start = holes.start(hole) - eventStart;
+        undeclared.set(start, start + holes.length(hole));
+      }
+    }
+    if (classifier.value.isPresent() && walk.entity.json()) {
+      if (classifier.result == null) {
+        classifier.result = classifier.value.scan(events.bytes(), false);
+      }
+      searchMembers(classifier.value.document(), names, undeclared, walk.entity.value());
+    }
+    Payload key = walk.keyOnTape();
+    if (key != null) {
+      searchMembers(key.document(), names, undeclared, walk.entity.key());
+    }
+    if (walk.entity.headers().other().value().isUndeclared()) {
+      noteHeaders(name -> IdNames.namesPersonOf(name, names), events, event, headers);
+    }
+  }
+
+  private void searchMembers(Document document, List<Step> names, BitSet undeclared, Place root) {
+    Tape tape = document.tape();
+    for (int member = 1; member < tape.after(0); member++) {
+      int start = document.inRecord(tape.start(member));
+      if (tape.isMember(member)
+          && start >= eventStart
+          && IdNames.mayStandFor(tape.name(member), names)) {
+        boolean isUndeclared = undeclared.get(start - eventStart);
+        // In another event of this shape, an empty one may have a value.
+        turnsOnStandIn |= isUndeclared || tape.isNull(member) || tape.isEmpty(member);
+        if (isUndeclared && mayNameSomeone(document, member)) {
+          int end = document.inRecord(tape.start(member) + tape.length(member));
+          standIns.add(new StandIn(start, end, root.path()));
+        }
+      }
+    }
+  }
+
+  private boolean mayNameSomeone(Document document, int value) {
+    Tape tape = document.tape();
+    return !tape.isNull(value)
+        && !tape.isEmpty(value)
+        && (tape.isContainer(value) || (walk.ids.read(document, value) && !walk.ids.namesNobody()));
   }
 
   private void search(List<FieldPath> ids, Payload payload, Place root) {
     boolean lacksAll = lacksAll(payload, ids);
     schemaLacksRole |= lacksAll;
     if (!wouldBeAnonymous && !lacksAll && payload.encoding() == Payload.Encoding.BINARY) {
+      isLeftOut = true;
       return;
     }
     int before = standIns.size();
     for (FieldPath id : ids) {
       if (new Descent(id.steps(), payload, lacksAll).finds(payload.document(), 0, root, 0)) {
         standIns.subList(before, standIns.size()).clear();
+        isLeftOut = true;
         return;
       }
     }
   }
 
   private void searchHeaders(List<FieldPath> ids, EventBatch events, int event, int headers) {
-    var unnamed = new ArrayList<StandIn>();
+    if (!hasHeader(ids, events, event, headers)) {
+      noteHeaders(
+          name ->
+              wouldBeAnonymous || ids.stream().anyMatch(id -> IdNames.mayStandFor(name, id.steps())),
+          events,
+          event,
+          headers);
+    }
+  }
+
+  private static boolean hasHeader(List<FieldPath> ids, EventBatch events, int event, int headers) {
+    return IntStream.range(0, headers)
+        .mapToObj(header -> OwnHeaders.servedName(events, event, header))
+        .anyMatch(name -> ids.stream().anyMatch(id -> name.equals(id.steps().getFirst().name())));
+  }
+
+  private void noteHeaders(Predicate<String> mayStandIn, EventBatch events, int event, int headers) {
     for (int header = 0; header < headers; header++) {
       String name = OwnHeaders.servedName(events, event, header);
-      if (ids.stream().anyMatch(id -> name.equals(id.steps().getFirst().name()))) {
-        return;
-      }
       int start = events.headerValueStart(event, header);
       int length = events.headerValueLength(event, header);
       if (length > 0
           && walk.entity.headers().named().get(name) == null
-          && (wouldBeAnonymous
-              || ids.stream().anyMatch(id -> IdNames.mayStandFor(name, id.steps())))
+          && mayStandIn.test(name)
           && !OwnHeaders.isCopied(events, event, header)
           && !classifier.isTypeHeader(events, event, header)
           && !Framing.isHeader(events, event, header)) {
-        unnamed.add(new StandIn(start, start + length, "header"));
+        standIns.add(new StandIn(start, start + length, "header"));
       }
     }
-    standIns.addAll(unnamed);
   }
 
   private static List<FieldPath> in(Area area, List<FieldPath> ids) {
@@ -260,6 +344,7 @@ final class MissingIds {
           document.outer() == null
               && payload.encoding() == Payload.Encoding.BINARY
               && payload.declares(steps.subList(0, depth + 1));
+      isLeftOut |= !schemaLacksId && !takesAnyMember(depth);
       int before = standIns.size();
       noteStandIns(document, value, place, depth, isInSchema);
       return isInSchema && standIns.size() == before;
@@ -285,14 +370,6 @@ final class MissingIds {
           standIns.add(new StandIn(start, end, place.path()));
         }
       }
-    }
-
-    private boolean mayNameSomeone(Document document, int value) {
-      Tape tape = document.tape();
-      return !tape.isNull(value)
-          && !tape.isEmpty(value)
-          && (tape.isContainer(value)
-              || (walk.ids.read(document, value) && !walk.ids.namesNobody()));
     }
 
     private boolean isLookalike(Document document, int value, Place parent, int depth) {
