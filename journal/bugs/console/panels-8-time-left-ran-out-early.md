@@ -11,3 +11,5 @@
 **Test.** `ConsoleAnswersTest.theTimeLeftCountsDownWhileARangeTakesMinutes`.
 
 **Cost.** None.
+
+**Expected to fail.** `LimitedBackfillTest.itTakesAboutTheTimeThatItsLimitImplies`. Giving idle nodes' shares to the busy ones would mend it, and was not tried.
