@@ -116,7 +116,8 @@ public final class KeyChanges {
         List<KeyId> keys =
             keysByOwner.computeIfAbsent(holes.owner(hole), owner -> plan.keysOf(event, owner));
         int start = holes.start(hole);
-        boolean hasValue = !holes.kind(hole).isName() && !holes.isBlank(hole, plan.events().bytes());
+        boolean hasValue =
+            !holes.kind(hole).isName() && !holes.isBlank(hole, plan.events().bytes());
         spans.put(start, new Span(start + holes.length(hole), keys, hasValue));
       }
     }

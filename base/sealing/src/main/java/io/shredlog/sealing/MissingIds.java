@@ -226,7 +226,8 @@ final class MissingIds {
     if (!hasHeader(ids, events, event, headers)) {
       noteHeaders(
           name ->
-              wouldBeAnonymous || ids.stream().anyMatch(id -> IdNames.mayStandFor(name, id.steps())),
+              wouldBeAnonymous
+                  || ids.stream().anyMatch(id -> IdNames.mayStandFor(name, id.steps())),
           events,
           event,
           headers);
@@ -239,7 +240,8 @@ final class MissingIds {
         .anyMatch(name -> ids.stream().anyMatch(id -> name.equals(id.steps().getFirst().name())));
   }
 
-  private void noteHeaders(Predicate<String> mayStandIn, EventBatch events, int event, int headers) {
+  private void noteHeaders(
+      Predicate<String> mayStandIn, EventBatch events, int event, int headers) {
     for (int header = 0; header < headers; header++) {
       String name = OwnHeaders.servedName(events, event, header);
       int start = events.headerValueStart(event, header);

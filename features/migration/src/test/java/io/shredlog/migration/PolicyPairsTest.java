@@ -56,7 +56,10 @@ class PolicyPairsTest {
           text.append(
               "      - {id: $.%s, %sowns: [$.%1$s_%s%s]}\n"
                   .formatted(
-                      role, key.equals(OWN) ? "" : "purpose: " + key + ", ", key, paths(role, key)));
+                      role,
+                      key.equals(OWN) ? "" : "purpose: " + key + ", ",
+                      key,
+                      paths(role, key)));
         }
       }
       return text.toString();
@@ -211,7 +214,10 @@ class PolicyPairsTest {
         quayside.read("app", 0, 0).stream()
             .map(event -> String.valueOf(event.valueText()))
             .collect(joining());
-    return orders.stream().flatMap(Order::values).filter(one -> all.contains(one.member())).toList();
+    return orders.stream()
+        .flatMap(Order::values)
+        .filter(one -> all.contains(one.member()))
+        .toList();
   }
 
   private void eraseWholly(String person) {

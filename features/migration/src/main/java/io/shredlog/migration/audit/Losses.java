@@ -91,7 +91,8 @@ record Losses(
     boolean isKept = owners.stream().anyMatch(this::isErased);
     if (erased.isEmpty()) {
       return Optional.empty();
-    } else if (erased.stream().anyMatch(key -> isErased(key.own()) && !owners.contains(key.own()))) {
+    } else if (erased.stream()
+        .anyMatch(key -> isErased(key.own()) && !owners.contains(key.own()))) {
       // Once case is ignored, its own person has another id, and passes for someone else.
       return Optional.of(UNDECLARED).filter(_ -> joinsSpellings && isKept && !change.isDeclared());
     } else if (!change.isDeclared()) {
@@ -99,7 +100,8 @@ record Losses(
     } else if (Stream.concat(change.from().stream(), change.to().stream()).anyMatch(this::isHeld)) {
       return Optional.of(WITHDRAWN);
     }
-    return Optional.of(STRANDED).filter(_ -> isKept && erased.stream().allMatch(this::isForKeeping));
+    return Optional.of(STRANDED)
+        .filter(_ -> isKept && erased.stream().allMatch(this::isForKeeping));
   }
 
   private boolean isHeld(OwnedKey key) {

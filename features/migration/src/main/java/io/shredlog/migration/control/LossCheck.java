@@ -77,10 +77,7 @@ record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
                     .filter(Purposes.Setting::isKept)
                     .map(Purposes.Setting::name)
                     .toList())
-        .thenCompose(
-            kept ->
-                requireKeptSurvive(next, kept)
-                    .thenCompose(_ -> search(next, kept)));
+        .thenCompose(kept -> requireKeptSurvive(next, kept).thenCompose(_ -> search(next, kept)));
   }
 
   private CompletableFuture<Void> search(Policy next, List<String> kept) {
