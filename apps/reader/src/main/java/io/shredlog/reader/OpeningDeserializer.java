@@ -65,6 +65,7 @@ public final class OpeningDeserializer<T> implements Deserializer<T> {
               Importance.MEDIUM,
               "Saves a round trip for each record, where no pause can stop the machine's clock.");
 
+  private final StateStores stores = new StateStores();
   private @Nullable SealedReader reader;
   private @Nullable Deserializer<T> delegate;
   private boolean ignoresKeys;
@@ -109,14 +110,7 @@ public final class OpeningDeserializer<T> implements Deserializer<T> {
   @Override
   public T deserialize(String topic, Headers headers, byte[] value) {
     Objects.requireNonNull(reader, "not configured");
-    if (StateStores.callerDropsHeaders() && reader.isServedSealed(topic)) {
-      throw new ReaderException(
-          ("A state store keeps the values of '%s' without their headers, so sealed ones can't be opened."
-                  + " Set dsl.store.format=HEADERS, or use a store that keeps headers. Or declare the consumer `open`, and use your own deserializer. Then delete the job's state folder.")
-              .formatted(topic),
-          false,
-          null);
-    }
+    stores.check(reader, topic, headers, value);
     GivenEvent event = KafkaRecords.given(-1, 0, null, value, headers);
     Event opened = reader.openWithoutKey(topic, event, !ignoresKeys);
     // If the delegate throws, Kafka hands the application these headers with the sealed value.

@@ -30,12 +30,16 @@ import io.shredlog.sealing.lending.Lending.SourceReply;
 import io.shredlog.sealing.schema.Schema;
 import io.shredlog.sealing.schema.Type;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
 import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeader;
@@ -43,8 +47,10 @@ import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.serialization.LongDeserializer;
 import org.apache.kafka.common.serialization.StringDeserializer;
 import org.apache.kafka.streams.state.StandInStores;
+import org.apache.kafka.streams.state.StandInThread;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -699,6 +705,33 @@ class SealedReaderTest {
                 StandInStores.WithHeaders.read(deserializer, "s", note.value()),
                 deserializer.deserialize("s", new RecordHeaders(), note.value())))
         .containsOnly(note.valueText());
+  }
+
+  @Test
+  void soIsOneThatWasFilledBeforeItKeptThemUntilItsFolderIsDeleted(@TempDir Path state)
+      throws Exception {
+    var deserializer = new OpeningDeserializer<>(reader, new StringDeserializer());
+    Event blank = seal(note("a"));
+    Callable<String> read = () -> StandInStores.WithHeaders.read(deserializer, "s", blank.value());
+    Path store = Files.createDirectories(state.resolve("job/global/rocksdb/notes"));
+    Path options = store.resolve("OPTIONS-000007");
+    String withHeaders = "[CFOptions \"keyValueWithTimestampAndHeaders\"]\n";
+    Files.writeString(options, "[CFOptions \"keyValueWithTimestamp\"]\n" + withHeaders);
+
+    try (var job = Executors.newSingleThreadExecutor(work -> new StandInThread(state, "job", work))) {
+      assertThatThrownBy(job.submit(read)::get).hasMessageContaining("delete its state folder");
+      assertThatThrownBy(read::call).as("a query").hasMessageContaining("delete its state folder");
+      assertThat(StandInStores.WithHeaders.read(deserializer, "plain", blank.value()))
+          .isEqualTo(blank.valueText());
+
+      Files.writeString(options, withHeaders);
+      assertThatThrownBy(job.submit(read)::get).hasMessageContaining("delete its state folder");
+
+      Files.move(store, state.resolve("deleted"));
+      Files.createDirectory(store);
+      Files.writeString(options, withHeaders);
+      assertThat(job.submit(read).get()).isEqualTo(blank.valueText());
+    }
   }
 
   @Test
