@@ -31,6 +31,7 @@ Added cases, moved helpers and changed signatures are left out.
 | `RollingUpgradeTest`, `MixedCommandsTest`, `UpgradeTest` | Start from 0.4.0 too. | It is released. | Stricter. The cases for 0.3.0 are the same. |
 | `CompactionWalkTest` | A held person's tombstones must stay too. | It passed over them. | Stricter. |
 | `AclGrantsTest`, `CompactionTest`, `@KnownBug` | Two marks are gone, and a marked test must now fail. | final-5 and final-6 are fixed. | Stricter. |
+| `FieldOrderTest` | Leaves the seal's last four bytes out of its comparison, once it has shown them to be the checksum of the rest. | couriers-5 | As strict, by its author only. |
 | `deskcheck.py`, H5 | A migration excuses no failed backup. | admitted-13 | Stricter. |
 | The simulation's `Inspector` | Excuses nobody who was asked for once the disk was found old. | annals-1 | Stricter. |
 | `PurposeScenario` | Excuses no lost `tax` value after the readers step. | That is a loss. | Stricter. |

@@ -12,4 +12,13 @@
 
 **Cost.** The holes of such records, and of those with partly sealed keys, are read again.
 
-**What stays.** A record with no `shredlog-row` has no checksum, and its seal doesn't say what a binary placeholder is. So a derived Avro or Protobuf value keeps its key, but still gets the false mark. Telling them apart takes a checksum in every seal, which is a new stored format, and wasn't tried. `anErasureMarksNoDerivedAvroValue` is expected to fail.
+## Avro and Protobuf
+
+A seal doesn't say what a binary placeholder is, so a derived value still got the false mark. Each seal with binary holes now ends with the checksum that was written only after keys were lost. Earlier readers and stored blocks already allow for it. Where no envelope opens, the library goes by it, so an erasure no longer changes its verdict. It costs 4 stored bytes for each such event. The test is `anErasureMarksNoDerivedAvroValue`.
+
+| tried or weighed | verdict |
+|---|---|
+| Append the checksum when serving, to cover old records | Built, and wrong: the seal's length is authenticated, so nothing opened. |
+| Serve it in a header after the seal | 0.4.0's library would hand that header to every program. |
+
+**What stays.** Earlier binary seals have no checksum, and their archived copies can't be given one. Nor has JSON's, so a derived value with nulls at the very same bytes is still marked. The same checksum would mend that, at 4 bytes on every event, and wasn't tried. `norAJsonValueThatHasANullInTheSamePlace` is expected to fail.

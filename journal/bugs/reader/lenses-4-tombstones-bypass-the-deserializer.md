@@ -12,4 +12,10 @@
 
 **Cost.** None.
 
-**Considered.** Serving those keys as null would hide the deletion instead, and break 0.4.0's `SealedReader`. Demanding a key deserializer of ours would stop every present program, though few have such keys. Refusing at the start can't work, since the deserializer isn't told the streams.
+**Why no fix keeps present programs working.** There are three places to act.
+
+| place | what stops it |
+|---|---|
+| The server | This consumer sends the same requests as one that uses 0.4.0's `SealedReader`, which needs that key and that null value. A null key would hide the deletion from both, another value fails authentication, and a refusal stops both. |
+| The library, at the record | None of its code runs. A key deserializer or an interceptor would, but only the program can install one, and demanding it stops every present program. |
+| The library, at the start | It isn't told the streams. Going by the consumer's declarations would stop a service that rightly reads such a stream with `SealedReader` and another with the deserializer, under one name. It would also miss a policy that is attached later. |

@@ -11,8 +11,9 @@
 | tried or weighed | verdict |
 |---|---|
 | Leave a header on each opened record, and refuse stored nulls that have none | Built. It passed its unit tests and stopped a sound job on real processes: Streams 4.4's `KTableSource` stores live updates with new, empty headers. |
+| Take the folder from the thread's settings | Real processes showed that only the global thread has them. |
 | Ask the cluster whether the value looks sealed | A row whose personal fields really are null has the same bytes. |
 
 **Test.** `SealedReaderTest.soIsOneThatWasFilledBeforeItKeptThemUntilItsFolderIsDeleted`.
 
-**Cost.** A walk of the folder for each thread, and a read of the options of each store of the old format for each such value. It depends on Streams' names for its column families, and takes the folder from its thread by reflection. A store that had no timestamps either has no family of its own, so its conversion isn't seen.
+**Cost.** A walk of the folder for each thread, and a read of the options of each store of the old format for each such value. It depends on Streams' names for its column families, and takes the folder from its thread by reflection. A store that had no timestamps either has no family of its own, so its conversion isn't seen (scribes-1).

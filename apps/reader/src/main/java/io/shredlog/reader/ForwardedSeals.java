@@ -1,6 +1,7 @@
 package io.shredlog.reader;
 
 import io.shredlog.records.Event;
+import io.shredlog.sealing.RowMarks;
 import io.shredlog.sealing.UnopenableException;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
@@ -16,13 +17,23 @@ import java.util.stream.Stream;
  * like any other, which a job may forward with a key or value of its own.
  */
 final class ForwardedSeals {
+  /** How well a value is known to be the one that its seal was made for. */
+  enum Match {
+    UNKNOWN,
+
+    /** By its placeholders or a row's mark, where its seal has no checksum. */
+    LIKELY,
+
+    /** By an envelope that opens, or by the seal's checksum. */
+    SURE
+  }
+
   /**
    * A record, opened as if its seal were its own.
    *
-   * @param authenticated whether an envelope vouches for its value
    * @param fits whether nothing in its key or value says otherwise
    */
-  record Opened(Event event, boolean authenticated, boolean fits) {}
+  record Opened(Event event, Match match, boolean fits) {}
 
   private final Function<List<GivenEvent>, List<Opened>> opener;
 
@@ -57,7 +68,7 @@ final class ForwardedSeals {
   }
 
   private static Event own(Opened opened) {
-    if (opened.authenticated() && !opened.fits()) {
+    if (opened.match() == Match.SURE && !opened.fits()) {
       throw altered(opened.event(), "its key was altered");
     }
     return opened.event();
@@ -67,29 +78,26 @@ final class ForwardedSeals {
   private Event derived(GivenEvent given) {
     Event event = given.event();
     byte[] value = event.value();
-    Optional<Event> keyless =
-        event.key() == null ? Optional.empty() : authenticated(given.with(null, value));
-    if (keyless.isPresent()) {
-      return new Event(
-          event.offset(),
-          event.timestamp(),
-          event.key(),
-          keyless.get().value(),
-          keyless.get().headers());
+    byte[] key = event.key();
+    if (key != null) {
+      Optional<Event> keyless = matching(given.with(null, value), Match.LIKELY);
+      if (keyless.isPresent()) {
+        return RowMarks.underOwnKey(keyless.get(), key);
+      }
     }
     if (value != null
         && Stream.of(respaced(value, false), respaced(value, true))
             .filter(other -> !Arrays.equals(other, value))
-            .anyMatch(other -> authenticated(given.with(null, other)).isPresent())) {
+            .anyMatch(other -> matching(given.with(null, other), Match.SURE).isPresent())) {
       throw altered(event, "its JSON was spaced differently when it was copied");
     }
     return event;
   }
 
-  private Optional<Event> authenticated(GivenEvent given) {
+  private Optional<Event> matching(GivenEvent given, Match least) {
     try {
       return opener.apply(List.of(given)).stream()
-          .filter(Opened::authenticated)
+          .filter(opened -> opened.match().compareTo(least) >= 0)
           .map(Opened::event)
           .findFirst();
     } catch (ReaderException e) {

@@ -1,6 +1,7 @@
 package io.shredlog.reader;
 
 import io.shredlog.env.Clock;
+import io.shredlog.reader.ForwardedSeals.Match;
 import io.shredlog.reader.ForwardedSeals.Opened;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
@@ -10,6 +11,8 @@ import io.shredlog.sealing.KeyBatch.Outcome;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.RowMarks;
+import io.shredlog.sealing.SealChecksums;
+import io.shredlog.sealing.SealChecksums.Verdict;
 import io.shredlog.sealing.SealFit;
 import io.shredlog.sealing.UnopenableException;
 import io.shredlog.sealing.lending.Lending;
@@ -169,7 +172,8 @@ public final class SealedReader implements AutoCloseable {
     int[] positions =
         IntStream.range(0, all.count()).filter(event -> Opening.isSealed(all, event)).toArray();
     var result =
-        new ArrayList<>(events.stream().map(event -> new Opened(event, false, true)).toList());
+        new ArrayList<>(
+            events.stream().map(event -> new Opened(event, Match.UNKNOWN, true)).toList());
     if (positions.length == 0) {
       return result;
     }
@@ -188,6 +192,7 @@ public final class SealedReader implements AutoCloseable {
         result.set(
             positions[i],
             judged(
+                sealed,
                 i,
                 events.get(positions[i]),
                 new Event(event.offset(), event.timestamp(), key, event.value(), headers)));
@@ -201,13 +206,20 @@ public final class SealedReader implements AutoCloseable {
     }
   }
 
-  private Opened judged(int event, Event given, Event opened) {
-    boolean authenticated = opening.isAuthenticated(event);
-    boolean fits =
-        authenticated
-            ? SealFit.fitsKey(opening, event)
-            : SealFit.fitsRecord(opening, event) && !RowMarks.marksAnotherValue(given);
-    return new Opened(opened, authenticated, fits && !RowMarks.marksAnotherKey(given));
+  private Opened judged(EventBatch sealed, int event, Event given, Event opened) {
+    Verdict verdict =
+        opening.isAuthenticated(event) ? Verdict.ITS_OWN : SealChecksums.of(sealed, event);
+    boolean sameRow = !RowMarks.marksAnotherKey(given);
+    return switch (verdict) {
+      case OTHERS -> throw new UnopenableException(given.offset(), "it was altered");
+      case ITS_OWN -> new Opened(opened, Match.SURE, sameRow && SealFit.fitsKey(opening, event));
+      case HAS_NONE -> {
+        boolean fits = SealFit.fitsRecord(opening, event) && !RowMarks.marksAnotherValue(given);
+        boolean telling =
+            given.headerText(RowMarks.ROW) != null || SealFit.hasJsonHoles(opening, event);
+        yield new Opened(opened, fits && telling ? Match.LIKELY : Match.UNKNOWN, sameRow && fits);
+      }
+    };
   }
 
   /** In a table, the rest of such a key could be another row's. */

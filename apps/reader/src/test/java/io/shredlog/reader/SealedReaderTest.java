@@ -666,7 +666,6 @@ class SealedReaderTest {
   }
 
   @Test
-  @KnownBug("couriers-5")
   void anErasureMarksNoDerivedAvroValue() {
     var record = new Type(Type.Kind.RECORD, "Note");
     Schema schema = Schema.avro(record.add(new Type.Member("by", new Type(Type.Kind.STRING, ""))));
@@ -674,11 +673,49 @@ class SealedReaderTest {
     cluster.rules = new StreamRules(policy, HASHER, RULES.quarantineKey()).with(_ -> schema);
     byte[] value = HexFormat.of().parseHex("00000000010261");
     Event sealed = seal(cluster.rules, new Event(0, 0, null, value, List.of()));
+    assertThat(open(sealed).value()).isEqualTo(value);
     var derived =
         List.of(new Event(0, 0, null, HexFormat.of().parseHex("000000000200"), sealed.headers()));
     cluster.erase("a");
 
     assertThat(reader.openEvents("plain", derived)).isEqualTo(derived);
+    assertThatThrownBy(() -> reader.openEvents(derived)).hasMessageContaining("altered");
+    assertThat(open(sealed).headerText("shredlog-erased")).isEqualTo("[\"$.by\"]");
+  }
+
+  @Test
+  @KnownBug("couriers-5")
+  void norAJsonValueThatHasANullInTheSamePlace() {
+    Event sealed = seal(note("a"));
+    byte[] other = "{\"id\":\"7\",\"paid\":null}".getBytes(UTF_8);
+    var derived = List.of(new Event(0, 0, null, other, sealed.headers()));
+    cluster.erase("a");
+
+    assertThat(reader.openEvents("plain", derived)).isEqualTo(derived);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void anErasedCopyUnderAnotherKeyIsMarkedOnlyForItsValue(boolean checksum, boolean seller) {
+    var policy =
+        Policy.parse(
+            "{entities: {e: {clear: ['key:$.shop'], people: [{id: 'key:$.by', owns: [$.n]}, {id: $.s}]}}}");
+    String value = seller ? "{\"n\":%s,\"s\":3}" : "{\"n\":%s}";
+    if (checksum) {
+      cluster.rekeyed.add(HASHER.hash(PersonId.parse("someone")));
+    }
+    Event cart =
+        seal(
+            new StreamRules(policy, HASHER, RULES.quarantineKey()),
+            Event.of(0, "{\"shop\":1,\"by\":2}", value.formatted(1)));
+    cluster.erase("2");
+
+    for (String key : List.of("own", "a key that is longer than the sealed one")) {
+      var copy = new Event(0, cart.timestamp(), key.getBytes(UTF_8), cart.value(), cart.headers());
+      assertThat(reader.openEvents("plain", List.of(copy)))
+          .containsExactly(
+              Event.of(0, key, value.formatted("null")).withHeader("shredlog-erased", "[\"$.n\"]"));
+    }
   }
 
   @Test
@@ -718,7 +755,8 @@ class SealedReaderTest {
     String withHeaders = "[CFOptions \"keyValueWithTimestampAndHeaders\"]\n";
     Files.writeString(options, "[CFOptions \"keyValueWithTimestamp\"]\n" + withHeaders);
 
-    try (var job = Executors.newSingleThreadExecutor(work -> new StandInThread(state, "job", work))) {
+    try (var job =
+        Executors.newSingleThreadExecutor(work -> new StandInThread(state, "job", work))) {
       assertThatThrownBy(job.submit(read)::get).hasMessageContaining("delete its state folder");
       assertThatThrownBy(read::call).as("a query").hasMessageContaining("delete its state folder");
       assertThat(StandInStores.WithHeaders.read(deserializer, "plain", blank.value()))

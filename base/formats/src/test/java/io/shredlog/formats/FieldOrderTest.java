@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.records.Cursor;
 import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.SealChecksums;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -27,11 +29,19 @@ class FieldOrderTest {
   private static final String POLICY =
       "{version: 2, entities: {result: {clear: [$.id, $.at], people: [{id: $.id, owns: [$]}]}}}";
 
+  /** What follows them must be only the checksum of the rest. */
+  private static int endOfTags(Event sealed) {
+    assertThat(SealChecksums.of(EventBatch.of(List.of(sealed)), 0))
+        .isEqualTo(SealChecksums.Verdict.ITS_OWN);
+    return sealed.headers().getLast().value().length - Integer.BYTES;
+  }
+
   /** All that can be read of the record without its key. */
   private static String readable(Event sealed, int ciphertextBytes) {
     byte[] header = sealed.headers().getLast().value();
     return HexFormat.of().formatHex(sealed.value())
-        + HexFormat.of().formatHex(Arrays.copyOf(header, header.length - ciphertextBytes));
+        + HexFormat.of()
+            .formatHex(Arrays.copyOf(header, endOfTags(sealed) - ciphertextBytes));
   }
 
   @ParameterizedTest
@@ -136,7 +146,7 @@ class FieldOrderTest {
     cursor.reset(header, 1, header.length);
     cursor.skip((int) cursor.varlong());
     var readable = new StringBuilder(HexFormat.of().formatHex(sealed.value()));
-    int end = header.length;
+    int end = endOfTags(sealed);
     for (long envelopes = cursor.varlong(); envelopes > 0; envelopes--) {
       end -= (int) cursor.varlong() + 16;
       int keys = cursor.skip(16 * (int) cursor.varlong());

@@ -159,7 +159,7 @@ final class EnvelopeWriter {
   int write(
       String type, byte[] plaintext, KeyBatch keys, IntRows keyEntries, Bytes out, int keyEnd) {
     int sealedBytes = writeDirectory(type, keys, keyEntries);
-    boolean checked = keys.keysWereLost() && envelopes.size() > 0;
+    boolean checked = (keys.keysWereLost() || format == BINARY_FORMAT) && envelopes.size() > 0;
     sealedBytes += checked ? RecordChecksum.SIZE : 0;
     out.putField(OwnHeaders.SEALED, 0, OwnHeaders.SEALED.length);
     out.putVarint((long) directory.size() + sealedBytes);

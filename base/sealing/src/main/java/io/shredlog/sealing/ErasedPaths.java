@@ -191,6 +191,19 @@ final class ErasedPaths {
     }
   }
 
+  void addAllBut(String prefix, ErasedPaths others) {
+    others.paths.forEach(
+        (path, _) -> {
+          if (path.indexOf(prefix) != 0) {
+            add(path.toString());
+          }
+        });
+  }
+
+  boolean isEmpty() {
+    return count == 0;
+  }
+
   boolean startsAny(String prefix) {
     return paths.hasPrefix(prefix);
   }

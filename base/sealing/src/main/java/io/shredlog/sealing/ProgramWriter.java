@@ -84,6 +84,10 @@ final class ProgramWriter {
         cipher.useKeys(keys, keyEntries, firstPerson + layout.owners()[envelope], 1);
         cipher.encrypt(out, next[envelope] - lengths[envelope], lengths[envelope]);
       }
+      if (layout.isBinary()) {
+        RecordChecksum.write(out, keyEnd, end, false);
+        end += RecordChecksum.SIZE;
+      }
     }
     body.setSize(end);
     return end - sealedStart;
@@ -228,7 +232,8 @@ final class ProgramWriter {
           Gcm.NONCE_SIZE
               + Bytes.varintSize(layout.storedHoles())
               + placesSize
-              + layout.notes().length;
+              + layout.notes().length
+              + (layout.isBinary() ? RecordChecksum.SIZE : 0);
     }
     int at = putField(OwnHeaders.SEALED, 0, OwnHeaders.SEALED.length, out, start);
     at = put(layout.opening(), 0, layout.opening().length, out, Bytes.writeVarint(out, at, size));

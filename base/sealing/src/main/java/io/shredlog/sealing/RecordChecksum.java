@@ -4,8 +4,8 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * The checksum that ends a record sealed after keys were lost. With it, a record that is intact and
- * has no key can be told from one that was altered.
+ * The checksum that ends a record sealed after keys were lost, or with binary holes. With it, a
+ * record that is intact and has no key can be told from one that was altered.
  */
 final class RecordChecksum {
   static final int SIZE = Integer.BYTES;

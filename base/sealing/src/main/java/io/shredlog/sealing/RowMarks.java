@@ -5,7 +5,9 @@ import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.policy.CompiledPolicy;
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
 import java.util.zip.CRC32C;
@@ -88,6 +90,27 @@ public final class RowMarks {
         out.add(events, event);
       }
     }
+  }
+
+  /** An opened event under a key that was never sealed, and so has nothing erased or lost. */
+  public static Event underOwnKey(Event opened, byte[] key) {
+    EventBatch batch = EventBatch.of(List.of(opened));
+    var headers = new ArrayList<Event.Header>();
+    for (int nth = 0; nth < batch.headerCount(0); nth++) {
+      Event.Header header = opened.headers().get(nth);
+      if (batch.headerIs(0, nth, OwnHeaders.ERASED) || batch.headerIs(0, nth, OwnHeaders.LOST)) {
+        var tape = new JsonTape();
+        var left = new ErasedPaths(batch, 0, -1, tape);
+        left.addAllBut("key", new ErasedPaths(batch, 0, nth, tape));
+        if (!left.isEmpty()) {
+          headers.add(
+              new Event.Header(header.name(), left.toJson().getBytes(StandardCharsets.UTF_8)));
+        }
+      } else {
+        headers.add(header);
+      }
+    }
+    return new Event(opened.offset(), opened.timestamp(), key, opened.value(), headers);
   }
 
   private static boolean listsKey(EventBatch events, int event, byte[] name) {

@@ -33,6 +33,13 @@ public final class SealFit {
                 (sealsValue && opening.holes.kind(hole) == Kind.KEY) || fits(opening, event, hole));
   }
 
+  /** Whether its value has holes whose placeholders are known, so that fitting them says much. */
+  public static boolean hasJsonHoles(Opening opening, int event) {
+    return holes(opening, event)
+        .mapToObj(opening.holes::kind)
+        .anyMatch(kind -> kind.isJson() && !kind.isInKey());
+  }
+
   private static IntStream holes(Opening opening, int event) {
     opening.findHoles(event);
     return IntStream.range(0, opening.holes.size());

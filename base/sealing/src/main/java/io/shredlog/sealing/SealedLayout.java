@@ -38,6 +38,10 @@ record SealedLayout(
     int storedHoles,
     Stencil stencil) {
 
+  boolean isBinary() {
+    return opening[0] == EnvelopeWriter.BINARY_FORMAT;
+  }
+
   /** The layouts that one program has needed lately. Threads may lose each other's. */
   static final class Cache {
     /** A prime, so that single bits get different slots. */

@@ -4,7 +4,7 @@ package io.shredlog.sealing;
 public final class UnopenableException extends RuntimeException {
   private final long offset;
 
-  UnopenableException(long offset, String cause) {
+  public UnopenableException(long offset, String cause) {
     super("The sealed event at offset " + offset + " cannot be opened: " + cause + ".");
     this.offset = offset;
   }
