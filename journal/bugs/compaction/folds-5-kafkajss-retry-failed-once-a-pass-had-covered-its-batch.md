@@ -14,5 +14,5 @@ At first only the leader had the hash, so the retry still failed under the next.
 
 **Cost.** A pass reads each such producer's last batch twice, and calls each replica.
 
-**Still open.** The error is final if no replica has the hash any more: all have restarted or lost their lease, a policy was attached, or someone in the batch was erased. After an erasure no fix is possible, since whatever tells that batch from another also tests a guess at the erased values. For restarts the hash would have to be stored under the keys of all the batch's people, and scrubbed where the stream is plaintext. That was not tried.
+**Still open.** The error is final if no replica has the hash any more: all have restarted or lost their lease, a policy was attached, or someone in the batch was erased. After an erasure no fix is possible: the retry must be acknowledged, and a batch that differs only in the covered record's erased value must not be, so whatever tells them apart tests a guess at that value. For restarts the hash would have to be stored under the keys of all the batch's people, and scrubbed where the stream is plaintext. That was not tried.
 `CompactionTest.kafkajssRetryOfACoveredBatchSucceedsAfterEveryReplicaHasRestarted` is expected to fail.

@@ -17,4 +17,6 @@
 
 **Cost.** Each move sends one event again, and a new leader may search history for it. In a partition with no event for the consumer, a program that waits for `position()` to reach `highwater()` must call `end_offsets()`.
 
-**Still open.** One that asks for the end of such a partition gets the blank record. That client moves only on a batch with a record, and deserializes every record, so it must either wait for ever or be handed one that nobody sent. `testing/bugs/kafka-protocol/guilds-1.py` shows it.
+**Still open.** One that asks for the end of such a partition gets the blank record. In kafka-python 2.0.2's `fetcher.py`, an answer moves the position in only two ways. One is a batch: each of its records is deserialized, and an answer with none raises `IndexError`. The other is `OFFSET_OUT_OF_RANGE`, which raises if the consumer has no reset policy, and otherwise sends it to the start, or past events that have come meanwhile. So with a true end it must wait for ever or be handed a record that nobody sent. Giving it the start as the end would avoid both, but is itself a wrong answer to whatever measures lag.
+
+`testing/bugs/kafka-protocol/guilds-1.py` shows it, after checking the mended cases: a filtered tail, an aborted one, and a restart at each.

@@ -25,3 +25,5 @@ At first the Java client was never told, since it resumed its TLS session. Inval
 **Test.** `CertificateLoginTest.oneThatHasExpiredHindersNoPassword`.
 
 **Limit.** Two clients that show one certificate can't be told apart in the handshake. If one has tried it alone within 3 s, and the node has never seen it beside SASL, the other is refused too.
+
+No server can mend that and keep the refusal. The two handshakes are alike, and one must fail while the other passes. A source address would part only those on different hosts. `SharedCertificateTest` is expected to fail.

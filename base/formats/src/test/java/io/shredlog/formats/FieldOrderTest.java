@@ -40,8 +40,7 @@ class FieldOrderTest {
   private static String readable(Event sealed, int ciphertextBytes) {
     byte[] header = sealed.headers().getLast().value();
     return HexFormat.of().formatHex(sealed.value())
-        + HexFormat.of()
-            .formatHex(Arrays.copyOf(header, endOfTags(sealed) - ciphertextBytes));
+        + HexFormat.of().formatHex(Arrays.copyOf(header, endOfTags(sealed) - ciphertextBytes));
   }
 
   @ParameterizedTest
