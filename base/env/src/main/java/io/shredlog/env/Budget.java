@@ -48,7 +48,7 @@ public enum Budget {
   ARRIVING_MESSAGES(Kind.WORK, 8, 64, 1),
   /** Large requests to the admin port, until they are answered. */
   ADMIN_REQUESTS(Kind.WORK, 32, 64, 3),
-  /** Backups' chunks on their way through the admin port. */
+  /** Backups' chunks and exports on their way through the admin port. */
   ADMIN_ANSWERS(Kind.WORK, 16, 64, 2),
   /** Backups' chunks that a leader is making, or has made. */
   BACKUP_CHUNKS(Kind.WORK, 8, 96, 1),

@@ -206,8 +206,8 @@ public final class BatchWriter {
 
   private void resetBatch() {
     if (compression != Compression.NONE) {
-      records.clear();
-      tails.clear();
+      records.release();
+      tails.release();
     }
     count = 0;
     producer(-1, (short) -1, -1);

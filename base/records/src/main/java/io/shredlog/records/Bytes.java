@@ -5,6 +5,12 @@ import java.util.Arrays;
 
 /** A growing byte array, kept for reuse. Growth replaces {@link #array}. Not thread-safe. */
 public final class Bytes {
+  /** From this size on, an array grows by small steps, and is not worth keeping for reuse. */
+  private static final int LARGE_BYTES = 16 << 20;
+
+  /** A few bytes mostly follow a large span, and would otherwise have it copied once more. */
+  private static final int LARGE_SLACK_BYTES = 64 << 10;
+
   private byte[] array;
   private int size;
 
@@ -34,11 +40,26 @@ public final class Bytes {
     size = 0;
   }
 
+  /** As {@link #clear}, but lets go of a large array. */
+  void release() {
+    size = 0;
+    if (array.length >= LARGE_BYTES) {
+      array = new byte[0];
+    }
+  }
+
   /** Makes room for that many more bytes, and returns the array. */
   public byte[] reserve(int more) {
     if (more > array.length - size) {
       int needed = Math.addExact(size, more);
-      array = Arrays.copyOf(array, Math.max(needed, array.length + (array.length >> 1)));
+      array =
+          Arrays.copyOf(
+              array,
+              needed < LARGE_BYTES
+                  ? Math.max(needed, array.length + (array.length >> 1))
+                  : Math.max(
+                      needed,
+                      Math.max(needed + LARGE_SLACK_BYTES, array.length + (array.length >> 3))));
     }
     return array;
   }

@@ -64,6 +64,13 @@ public final class EventBatch {
     return this;
   }
 
+  /** Forgets the events, and keeps the memory unless there is very much. */
+  public void release() {
+    clear();
+    data.release();
+    cursor.reset(data.array(), 0, 0);
+  }
+
   /** Appends the events of every batch from the buffer's position to its limit. */
   public EventBatch readAll(ByteBuffer batches) {
     while (batches.hasRemaining()) {

@@ -111,6 +111,7 @@ public final class EventPage {
 
   /** A copy for the wire, of the page that was asked for from that offset. */
   public ViewPage encode(long baseOffset) {
+    spare.release();
     byte[] batch = BatchWriter.uncompressed(events, endOffset - 1);
     return new ViewPage(
         baseOffset, endOffset, ByteBuffer.wrap(batch), new ArrayList<>(types), ticket);

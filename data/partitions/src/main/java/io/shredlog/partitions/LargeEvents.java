@@ -9,6 +9,7 @@ import io.shredlog.records.LargeEventException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 
 /**
  * Bounds the memory that a node's readers of stored events spend on very large ones. A batch can be
@@ -21,6 +22,8 @@ public final class LargeEvents {
 
   /** Counts the events' own bytes. Work on one takes about six times as much. */
   private final ByteBudget room;
+
+  private final ByteBudget.Share sealing = new ByteBudget.Share();
 
   public LargeEvents(Workers workers, Room room) {
     this.room = new ByteBudget(workers, room);
@@ -45,6 +48,14 @@ public final class LargeEvents {
    */
   public <T> CompletableFuture<T> run(Workers workers, IntFunction<CompletableFuture<T>> work) {
     return repeatIfShort(workers.compose(() -> work.apply(ORDINARY_BYTES)), workers, work);
+  }
+
+  /**
+   * Runs the sealing of a request that is too large for its own budget, while no large event is
+   * read. Each may overfill its budget, and a small heap has no room for both.
+   */
+  public <T> CompletableFuture<T> sealAlone(long bytes, Supplier<CompletableFuture<T>> work) {
+    return room.run(sealing, bytes, Runnable::run, work);
   }
 
   private <T> CompletableFuture<T> repeatIfShort(

@@ -75,6 +75,25 @@ class LargeEventsTest {
     assertThat(log.world.await(search).offset()).isZero();
   }
 
+  @Test
+  void aRequestThatOutweighsTheRoomForSealingWaitsForReadersOfLargeEventsAndSmallOnesDoNot() {
+    log.attach(1, LogWorld.POLICY);
+    log.startSealing(1);
+    var reader = new CompletableFuture<Void>();
+    fillBudget(log.leader(), reader);
+
+    var huge =
+        LogWorld.send(
+            log.appender(),
+            LogWorld.batch(LogWorld.order("ada").replace("Oslo", "o".repeat(7 << 20))));
+    log.append(LogWorld.order("ben"));
+    log.world.runFor(Duration.ofSeconds(3));
+    assertThat(huge).isNotDone();
+
+    reader.complete(null);
+    assertThat(log.world.await(huge).outcome()).isEqualTo(Outcome.OK);
+  }
+
   private void fillBudget(int node, CompletableFuture<Void> until) {
     var admitted = new CompletableFuture<Void>();
     var _ =

@@ -322,6 +322,25 @@ class ErasureTest {
     assertFalse(export(quayside, "7").toString().contains(Orders.SECRET));
   }
 
+  @Test
+  void aLargeEventIsExportedOnceAndOnlyFromAPlaceOfItsOwn() {
+    var quayside = new Quayside(27, 1);
+    String large = Orders.order(1, 7, 7).valueText().replace("city-", "c".repeat(5 << 20));
+    List<Event> events = List.of(Orders.refund(0, 7), Orders.event(1, large), Orders.refund(2, 7));
+    quayside.append(0, events);
+    quayside.readers(Orders.POLICY).writers();
+
+    var start = new ExportRoutes.Place("orders", 0, 0, null);
+    var first = quayside.call(ExportRoutes.EXPORT, new ExportRoutes.Search("7", start));
+
+    assertEquals(
+        List.of(0L, 2L), first.events().stream().map(ExportRoutes.Exported::offset).toList());
+    assertEquals(List.of(new ExportRoutes.Place("orders", 0, 1, 2L)), first.next());
+    assertEquals(
+        events.stream().map(Event::valueText).sorted().toList(),
+        export(quayside, "7").stream().sorted().toList());
+  }
+
   private static List<String> export(Quayside quayside, String id) {
     var values = new ArrayList<String>();
     var left =

@@ -10,7 +10,9 @@ import io.shredlog.migration.api.ExportRoutes.Search;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -22,6 +24,7 @@ import picocli.CommandLine.Parameters;
     description = "Print every event that names a person, with other people's values left out.")
 final class ExportCommand extends ClusterCommand {
   static final int PARTITIONS_AT_ONCE = 64;
+  private static final int LARGE_EVENTS_AT_ONCE = 2;
 
   record Export(
       String id,
@@ -47,8 +50,11 @@ final class ExportCommand extends ClusterCommand {
     for (List<Place> left = first.next(); !left.isEmpty(); ) {
       progress(
           "%,d events found; %,d partitions left to search".formatted(events.size(), left.size()));
+      Map<Boolean, List<Place>> large =
+          left.stream().collect(Collectors.partitioningBy(Place::coversOneOffset));
       List<Found> answers =
-          left.stream().gather(Gatherers.mapConcurrent(PARTITIONS_AT_ONCE, this::search)).toList();
+          new ArrayList<>(search(large.getOrDefault(false, List.of()), PARTITIONS_AT_ONCE));
+      answers.addAll(search(large.getOrDefault(true, List.of()), LARGE_EVENTS_AT_ONCE));
       answers.forEach(answer -> events.addAll(answer.events()));
       unattributed += answers.stream().mapToLong(Found::unattributed).sum();
       lost += answers.stream().mapToLong(Found::lost).sum();
@@ -68,6 +74,10 @@ final class ExportCommand extends ClusterCommand {
             first.otherForms(),
             first.formsUnknown());
     print(export, () -> describe(export));
+  }
+
+  private List<Found> search(List<Place> places, int atOnce) {
+    return places.stream().gather(Gatherers.mapConcurrent(atOnce, this::search)).toList();
   }
 
   private Found search(Place place) {

@@ -10,7 +10,9 @@ import io.shredlog.env.Budget;
 import io.shredlog.env.FairRoom;
 import io.shredlog.env.NodeMemory;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.env.Rpc;
+import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.node.Documents.Encoding;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -39,6 +41,7 @@ final class Bodies {
   private static final Set<Route<?, ?>> CHUNKS = Set.of(BackupRoutes.EVENTS, BackupRoutes.KEYS);
 
   private static final int CHUNK_BYTES = 4 << 20;
+  private static final int LARGEST_EVENT_BYTES = 48 << 20;
 
   /** A request, whose room is held until it is closed. */
   record Held<Q>(Q request, FairRoom.@Nullable Claim claim) implements AutoCloseable {
@@ -79,8 +82,9 @@ final class Bodies {
           start.length == 0
               ? Encoding.JSON.read("{}".getBytes(UTF_8), route.request())
               : encodingOf(exchange).read(start, route.request());
+      int answerBytes = answerBytes(route, request);
       return new Held<>(
-          request, CHUNKS.contains(route) ? take(answers, principal, CHUNK_BYTES, in) : null);
+          request, answerBytes > 0 ? take(answers, principal, answerBytes, in) : null);
     }
     FairRoom.Claim claim = take(requests, principal, Math.min(length, LARGEST), in);
     long keptBytes = 0;
@@ -96,7 +100,14 @@ final class Bodies {
     }
   }
 
-  private static FairRoom.Claim take(FairRoom room, String principal, long bytes, InputStream body)
+  private static <Q> int answerBytes(Route<Q, ?> route, Q request) {
+    if (request instanceof ExportRoutes.Search(_, ExportRoutes.Place from) && from != null) {
+      return from.coversOneOffset() ? LARGEST_EVENT_BYTES : CHUNK_BYTES;
+    }
+    return CHUNKS.contains(route) ? CHUNK_BYTES : 0;
+  }
+
+  private FairRoom.Claim take(FairRoom room, String principal, long bytes, InputStream body)
       throws IOException {
     FairRoom.Claim claim = room.claim(principal, bytes);
     for (int waited = 0; waited < PATIENCE_SECONDS && !claim.granted().isDone(); waited++) {
@@ -108,6 +119,13 @@ final class Bodies {
     }
     claim.close();
     discard(body);
+    if (room.equals(answers)) {
+      // However long the queue is, it moves, so a command must not take this for an outage.
+      throw Refusal.because(
+          Refusal.Kind.UNAVAILABLE,
+          "This node is busy with other large answers.",
+          RefusalReason.UNFINISHED);
+    }
     throw Refusal.unavailable("This node is busy with other large requests. Try again.");
   }
 

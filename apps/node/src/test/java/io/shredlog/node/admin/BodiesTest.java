@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Budget;
 import io.shredlog.env.NodeMemory;
 import io.shredlog.env.Room;
+import io.shredlog.migration.api.ExportRoutes;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -25,9 +27,30 @@ class BodiesTest {
 
   @Test
   void aLargeRequestOfUndeclaredLengthHoldsItsOwnSizeUntilItIsAnswered() throws Exception {
+    assertHolds(BackupRoutes.LIST, BODY, Budget.ADMIN_REQUESTS, BODY.length);
+  }
+
+  @Test
+  void anExportHoldsRoomForItsAnswer() throws Exception {
+    String search =
+        "{\"id\":\"7\",\"from\":{\"stream\":\"s\",\"partition\":0,\"offset\":1,\"end_offset\":END}}";
+    assertHolds(
+        ExportRoutes.EXPORT,
+        search.replace("END", "9").getBytes(UTF_8),
+        Budget.ADMIN_ANSWERS,
+        4 << 20);
+    assertHolds(
+        ExportRoutes.EXPORT,
+        search.replace("END", "2").getBytes(UTF_8),
+        Budget.ADMIN_ANSWERS,
+        48 << 20);
+  }
+
+  private static void assertHolds(Route<?, ?> route, byte[] body, Budget budget, int bytes)
+      throws Exception {
     var memory = NodeMemory.usual();
     var bodies = new Bodies(memory);
-    Room room = memory.room(Budget.ADMIN_REQUESTS);
+    Room room = memory.room(budget);
     var arrived = new CompletableFuture<HttpExchange>();
     var server =
         HttpServer.create(
@@ -37,12 +60,12 @@ class BodiesTest {
     try {
       var request =
           HttpRequest.newBuilder(URI.create("http://127.0.0.1:" + server.getAddress().getPort()))
-              .POST(HttpRequest.BodyPublishers.ofByteArrays(List.of(BODY)));
+              .POST(HttpRequest.BodyPublishers.ofByteArrays(List.of(body)));
       var _ = client.sendAsync(request.build(), HttpResponse.BodyHandlers.discarding());
 
-      var held = bodies.read(arrived.get(1, TimeUnit.MINUTES), "ada", BackupRoutes.LIST);
+      var held = bodies.read(arrived.get(1, TimeUnit.MINUTES), "ada", route);
 
-      assertThat(room.usedBytes()).isEqualTo(BODY.length);
+      assertThat(room.usedBytes()).isEqualTo(bytes);
       held.close();
       assertThat(room.usedBytes()).isZero();
     } finally {

@@ -17,6 +17,9 @@ final class SodiumGcm implements Gcm {
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
+  /** A longer span is used where it lies, since a copy of the largest takes a tenth of a heap. */
+  private static final int MOST_BYTES_STAGED = 64 << 10;
+
   // Pointers that are always null are declared as longs.
   private static final MethodHandle ENCRYPT =
       Sodium.function(
@@ -37,7 +40,6 @@ final class SodiumGcm implements Gcm {
    */
   private static final class Stage {
     private static final int USUAL_BYTES = 1024;
-    private static final int MOST_BYTES_KEPT = 64 << 10;
 
     byte[] array;
     MemorySegment segment;
@@ -50,7 +52,7 @@ final class SodiumGcm implements Gcm {
     /** Copies a span in, and makes sure of that much room after it. */
     MemorySegment put(byte[] from, int start, int length, int room) {
       int needed = length + room;
-      if (needed > array.length || array.length / 2 > Math.max(needed, MOST_BYTES_KEPT)) {
+      if (needed > array.length) {
         array = new byte[Math.max(USUAL_BYTES, needed + needed / 4)];
         segment = MemorySegment.ofArray(array);
       }
@@ -63,17 +65,23 @@ final class SodiumGcm implements Gcm {
   private final Stage nonce = new Stage(NONCE_SIZE);
   private final Stage data = new Stage(0);
   private final Stage text = new Stage(0);
+  private MemorySegment associated = data.segment;
   private long dataLength;
 
   @Override
   public void associate(byte[] bytes, int start, int length) {
-    data.put(bytes, start, length, 0);
+    associated =
+        length > MOST_BYTES_STAGED
+            ? slice(bytes, start, length)
+            : data.put(bytes, start, length, 0);
     dataLength = length;
   }
 
   @Override
   public void encrypt(byte[] keys, int keyStart, byte[] once, byte[] bytes, int start, int length) {
-    MemorySegment staged = text.put(bytes, start, length, TAG_SIZE);
+    boolean inPlace = length > MOST_BYTES_STAGED;
+    MemorySegment staged =
+        inPlace ? slice(bytes, start, length + TAG_SIZE) : text.put(bytes, start, length, TAG_SIZE);
     stage(keys, keyStart, once);
     int status;
     try {
@@ -84,7 +92,7 @@ final class SodiumGcm implements Gcm {
                   0L,
                   staged,
                   (long) length,
-                  data.segment,
+                  associated,
                   dataLength,
                   0L,
                   nonce.segment,
@@ -97,7 +105,9 @@ final class SodiumGcm implements Gcm {
     if (status != 0) {
       throw new IllegalStateException("Encryption failed");
     }
-    System.arraycopy(text.array, 0, bytes, start, length + TAG_SIZE);
+    if (!inPlace) {
+      System.arraycopy(text.array, 0, bytes, start, length + TAG_SIZE);
+    }
   }
 
   @Override
@@ -110,19 +120,24 @@ final class SodiumGcm implements Gcm {
       int length,
       byte[] out,
       int outStart) {
-    MemorySegment staged = text.put(bytes, start, length + TAG_SIZE, 0);
+    boolean inPlace = length > MOST_BYTES_STAGED;
+    MemorySegment staged =
+        inPlace
+            ? slice(bytes, start, length + TAG_SIZE)
+            : text.put(bytes, start, length + TAG_SIZE, 0);
+    MemorySegment opened = inPlace ? slice(out, outStart, length) : staged;
     stage(keys, keyStart, once);
     int status;
     try {
       status =
           (int)
               DECRYPT.invokeExact(
-                  staged,
+                  opened,
                   0L,
                   0L,
                   staged,
                   (long) length + TAG_SIZE,
-                  data.segment,
+                  associated,
                   dataLength,
                   nonce.segment,
                   key.segment);
@@ -131,12 +146,16 @@ final class SodiumGcm implements Gcm {
     } finally {
       wipeKey();
     }
-    if (status == 0) {
-      System.arraycopy(text.array, 0, out, outStart, length);
-    } else {
+    if (status != 0) {
       Arrays.fill(out, outStart, outStart + length, (byte) 0);
+    } else if (!inPlace) {
+      System.arraycopy(text.array, 0, out, outStart, length);
     }
     return status == 0;
+  }
+
+  private static MemorySegment slice(byte[] bytes, int start, int length) {
+    return MemorySegment.ofArray(bytes).asSlice(start, length);
   }
 
   /** By words, since a load has to wait for the masked store that a short array copy uses. */

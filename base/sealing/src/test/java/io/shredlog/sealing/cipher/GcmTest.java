@@ -3,6 +3,8 @@ package io.shredlog.sealing.cipher;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.sun.management.ThreadMXBean;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
@@ -48,6 +50,37 @@ class GcmTest {
             .isFalse();
       }
     }
+  }
+
+  @Test
+  void longSpansAreNotCopiedAndGiveTheSameBytes() {
+    assumeTrue(Sodium.isAvailable());
+    int length = 8 << 20;
+    var random = new Random(2);
+    byte[] key = bytes(random, 32);
+    byte[] nonce = bytes(random, 12);
+    byte[] plain = bytes(random, 2 * length + Gcm.TAG_SIZE);
+    byte[] expected = plain.clone();
+    var jdk = new JdkGcm();
+    jdk.associate(expected, 1, length - 1);
+    jdk.encrypt(key, 0, nonce, expected, length, length);
+    byte[] sealed = plain.clone();
+    byte[] out = new byte[1 + length];
+    var gcm = new SodiumGcm();
+    var thread = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = thread.getCurrentThreadAllocatedBytes();
+
+    gcm.associate(sealed, 1, length - 1);
+    gcm.encrypt(key, 0, nonce, sealed, length, length);
+    boolean authentic = gcm.decrypt(key, 0, nonce, sealed, length, length, out, 1);
+
+    assertThat(thread.getCurrentThreadAllocatedBytes() - before).isLessThan(length);
+    assertThat(authentic).isTrue();
+    assertThat(Arrays.mismatch(sealed, expected)).isNegative();
+    assertThat(Arrays.mismatch(out, 1, 1 + length, plain, length, 2 * length)).isNegative();
+    sealed[1] ^= 1;
+    assertThat(gcm.decrypt(key, 0, nonce, sealed, length, length, out, 1)).isFalse();
+    assertThat(Arrays.mismatch(out, new byte[out.length])).isNegative();
   }
 
   private static byte[] bytes(Random random, int count) {

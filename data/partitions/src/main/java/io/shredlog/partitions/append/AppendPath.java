@@ -43,6 +43,8 @@ public final class AppendPath {
   /** Large requests queue here first, by connection, so that small ones never wait behind them. */
   private final ByteBudget memoryOfLarge;
 
+  private final long ceilingBytes;
+
   final EntryRoom entries;
 
   public AppendPath(NodeContext node, Keys keys, Replicas replicas) {
@@ -50,6 +52,7 @@ public final class AppendPath {
     this.keys = keys;
     outagePacing = new OutagePacing(env.threads().sharedLoop(), keys);
     Room sealing = node.memory().room(Budget.SEALING);
+    ceilingBytes = sealing.ceilingBytes();
     memory = new ByteBudget(env.threads().live(), sealing);
     memoryOfLarge = new ByteBudget(env.threads().live(), sealing.ceilingBytes() * 4 / 5);
     entries = new EntryRoom(node.memory().room(Budget.ENTRIES), LEAST_ROOM_BYTES);
@@ -106,10 +109,16 @@ public final class AppendPath {
     Supplier<CompletableFuture<Attempt>> work = () -> prepareWithin(room, claim, batches);
     long bytes = room + DRAFT_BYTES * Math.max(0, batches.size() - 1);
     Workers atOnce = room == LEAST_ROOM_BYTES ? env.threads().nearby() : env.threads().live();
+    Supplier<CompletableFuture<Attempt>> inTurn =
+        () ->
+            room == LEAST_ROOM_BYTES && bytes <= 2 * LEAST_ROOM_BYTES
+                ? memory.run(bytes, atOnce, work)
+                : memoryOfLarge.run(
+                    share, bytes, atOnce, () -> memory.run(bytes, Runnable::run, work));
     CompletableFuture<Attempt> tried =
-        room == LEAST_ROOM_BYTES && bytes <= 2 * LEAST_ROOM_BYTES
-            ? memory.run(bytes, atOnce, work)
-            : memoryOfLarge.run(share, bytes, atOnce, () -> memory.run(bytes, Runnable::run, work));
+        room > Math.max(ceilingBytes, Appender.MAX_BATCH_BYTES)
+            ? replicas.largeEvents.sealAlone(bytes, inTurn)
+            : inTurn.get();
     return tried.thenCompose(
         attempt ->
             switch (attempt) {

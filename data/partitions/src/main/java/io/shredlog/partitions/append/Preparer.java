@@ -90,8 +90,11 @@ final class Preparer {
     final EventBatch events = new EventBatch();
     final SealPlan plan = new SealPlan();
 
+    /** What the events took, which the plan may still refer to once they are released. */
+    long decodedBytes;
+
     long heldBytes() {
-      return Math.max(events.heldBytes(), plan.weightBytes());
+      return Math.max(decodedBytes, plan.weightBytes());
     }
   }
 
@@ -288,7 +291,8 @@ final class Preparer {
         .read(
             batch.bytes.duplicate(),
             (int) Math.max(0, Math.min(roomBytes, MAX_DECODED_BYTES) - decodedBytes));
-    decodedBytes += draft.events.heldBytes();
+    draft.decodedBytes = draft.events.heldBytes();
+    decodedBytes += draft.decodedBytes;
     if (partition.expiresByTime() && hasUntimed(draft.events)) {
       batch.reject(UNTIMED);
     } else if (partition.isCompacted()
@@ -498,13 +502,20 @@ final class Preparer {
       }
     }
     var tally = new Tally(lateWrites, drifted, plan.findings().size());
+    boolean keeps =
+        !batch.isLoad()
+            && batch.partition.reads().isFollowedOpen()
+            && JustSealed.isSmall(checked.draft().events, plan);
+    if (!keeps) {
+      checked.draft().events.release();
+    }
     var entry =
         EventsEntry.of(
             encode(sealed, forSealed, MIN_COMPRESSED_SEALED_BYTES),
             Form.SEALED,
             batch.offer().origin(),
             tally);
-    if (!batch.isLoad() && batch.partition.reads().isFollowedOpen()) {
+    if (keeps) {
       justSealed.keep(entry, checked.draft().events, plan, sealing.ticket(), sealed);
     }
     batch.ready(new Offer.Ready(entry, checked.policy()));

@@ -73,9 +73,7 @@ public final class JustSealed {
    */
   public void keep(
       EventsEntry entry, EventBatch events, SealPlan plan, ErasureGuard ticket, EventBatch spare) {
-    if (!plan.findings().isEmpty()
-        || events.heldBytes() + plan.growthBytes() > LARGEST_BYTES
-        || !hasRoom()) {
+    if (!plan.findings().isEmpty() || !isSmall(events, plan) || !hasRoom()) {
       return;
     }
     EventBatch open = events;
@@ -90,6 +88,11 @@ public final class JustSealed {
     var opened = ByteBuffer.wrap(BatchWriter.uncompressed(open, 0));
     int weight = opened.remaining() + entry.command().length + OVERHEAD_BYTES;
     put(Key.of(entry.batch().bytes()), new Kept(opened, types, ticket, weight, clock.nanos()));
+  }
+
+  /** Whether the events are of a size to be kept. */
+  public static boolean isSmall(EventBatch events, SealPlan plan) {
+    return events.heldBytes() + plan.growthBytes() <= LARGEST_BYTES;
   }
 
   private synchronized boolean hasRoom() {

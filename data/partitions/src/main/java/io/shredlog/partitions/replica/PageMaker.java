@@ -5,6 +5,7 @@ import io.shredlog.env.Workers;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.EventPage;
+import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.StoredEvents;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.View;
@@ -335,8 +336,9 @@ final class PageMaker {
   private CompletableFuture<Void> withKeys(
       Order order, Keys.Need need, Function<ErasureGuard, CompletableFuture<Void>> next) {
     CompletableFuture<ErasureGuard> resolved = keys.resolve(people, need, order.priority().urgency);
+    // A large event goes on in another task, since this one's callers still hold its stored form.
     CompletableFuture<Void> made =
-        resolved.isDone()
+        resolved.isDone() && order.largestEventBytes() <= LargeEvents.ORDINARY_BYTES
             ? resolved.thenCompose(next)
             : resolved.thenComposeAsync(next, order.workers());
     return made.whenComplete((_, _) -> people.clear());

@@ -62,7 +62,7 @@ public final class Replicas {
   public final JustSealed justSealed;
   final PolicyCache policyCache;
   final Pool<PageMaker> pageMakers;
-  final LargeEvents largeEvents;
+  public final LargeEvents largeEvents;
   final PassMemory passMemory;
   final PassRoom passRoom;
   volatile Runnable onEvents = () -> {};

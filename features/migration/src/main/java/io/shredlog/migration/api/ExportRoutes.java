@@ -23,7 +23,15 @@ public final class ExportRoutes {
   }
 
   /** Part of a partition. Without an end, it is all that the partition has when first asked. */
-  public record Place(String stream, int partition, long offset, @Nullable Long endOffset) {}
+  public record Place(String stream, int partition, long offset, @Nullable Long endOffset) {
+    /**
+     * Only the answer for such a place can hold a large event. So the node that relays an answer
+     * knows beforehand how much room to make.
+     */
+    public boolean coversOneOffset() {
+      return endOffset != null && endOffset == offset + 1;
+    }
+  }
 
   /**
    * Some of the answer.

@@ -59,6 +59,8 @@ final class PartitionSearch {
   private final SealPlan plan = SealPlan.forWindows();
   private final List<Exported> found = new ArrayList<>();
   private final List<ErasureGuard> tickets = new ArrayList<>();
+  private final boolean takesLarge;
+  private final List<Place> left = new ArrayList<>();
   private long next;
   private long foundBytes;
   private long unattributed;
@@ -79,6 +81,7 @@ final class PartitionSearch {
       throw Refusal.unavailable("The partition has yet to attach its policy. Try again.");
     }
     this.env = env;
+    this.takesLarge = place.coversOneOffset();
     this.page = new EventPage(largestEventBytes);
     this.keys = keys;
     this.partition = partition;
@@ -128,18 +131,39 @@ final class PartitionSearch {
       }
 
       boolean quarantined = plan.names(event, rules.quarantineKey());
-      unattributed += unclear.get(event) || quarantined ? 1 : 0;
       if (names(event) && !unclear.get(event)) {
+        if (leavesForLater(events.offset(event), events.bodyLength(event))) {
+          continue;
+        }
         if (!isMasked) {
           maskEveryoneElse();
           isMasked = true;
         }
-        found.add(text.of(partition.id(), masked.event(event), plan.type(event)));
-        foundBytes += BYTES_PER_FIND + masked.bodyLength(event) + decodedChars(found.getLast());
+        Exported find = text.of(partition.id(), masked.event(event), plan.type(event));
+        long bytes = masked.bodyLength(event) + decodedChars(find);
+        if (leavesForLater(find.offset(), bytes)) {
+          continue;
+        }
+        found.add(find);
+        foundBytes += BYTES_PER_FIND + bytes;
       } else if (hasLostValues(events, event)) {
         lost++;
       }
+      unattributed += unclear.get(event) || quarantined ? 1 : 0;
     }
+  }
+
+  /** A large find gets a place of its own. */
+  private boolean leavesForLater(long offset, long bytes) {
+    boolean leaves = !takesLarge && bytes > ENOUGH_BYTES;
+    if (leaves) {
+      leave(offset, offset + 1);
+    }
+    return leaves;
+  }
+
+  private void leave(long from, long to) {
+    left.add(new Place(partition.id().stream(), partition.id().index(), from, to));
   }
 
   /** What a schema decodes may be far longer than its bytes. */
@@ -178,8 +202,10 @@ final class PartitionSearch {
     if (erasedMeanwhile()) {
       throw Refusal.unavailable("An erasure may have overtaken the search. Try again.");
     }
-    var rest = new Place(partition.id().stream(), partition.id().index(), next, end);
-    return new Found(found, next < end ? List.of(rest) : List.of(), List.of(), unattributed, lost);
+    if (next < end) {
+      leave(next, end);
+    }
+    return new Found(found, left, List.of(), unattributed, lost);
   }
 
   private boolean erasedMeanwhile() {

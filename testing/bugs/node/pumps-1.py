@@ -1,4 +1,4 @@
-"""bilges-3: three exports of people with large events, at once, run nodes out of heap.
+"""pumps-1: one export of a person with events of 45 MB runs a node of 1,024 MB out of heap.
 CONTROL=1 stores the same bytes in events of 500 KB."""
 import json, os, re, shutil, signal, subprocess, sys, tempfile, time, traceback
 
@@ -130,17 +130,16 @@ def run(case, port, *options, **settings):
         os._exit(code)
 
 
-import base64
-PARTS = int(os.environ.get("PARTS", 24))
-SIZE, EXPORTS, TOTAL = (int(os.environ.get(k, v)) for k, v in (("SIZE", 500_000 if CONTROL else 16_000_000), ("EXPORTS", 3), ("TOTAL", 384_000_000)))
+PARTS = int(os.environ.get("PARTS", 3))
+SIZE, EXPORTS, TOTAL = (int(os.environ.get(k, v)) for k, v in (("SIZE", 500_000 if CONTROL else 45_000_000), ("EXPORTS", 1), ("TOTAL", 135_000_000)))
 
 
 def case(c):
     c.api("stream/create", name="big", partitions=PARTS, contents="sealed", policy=POLICY, timeout=60)
     need(until(c.healthy, 60), "not healthy")
-    p = c.producer(message_max_bytes=SIZE + 100_000)
+    p = c.producer(message_max_bytes=SIZE + 100_000, compression_type="lz4")
     for n in range(TOTAL // SIZE):
-        p.produce("big", b'{"user":%d,"n":%d,"name":"%s"}' % (n % EXPORTS, n, base64.b64encode(os.urandom(SIZE * 3 // 4))), partition=n // EXPORTS % PARTS)
+        p.produce("big", b'{"user":%d,"n":%d,"name":"%s"}' % (n % EXPORTS, n, b"x" * SIZE), partition=n // EXPORTS % PARTS)
     need(not p.flush(60) and not c.died(), "not produced")
     say("exporting")
     exports = [subprocess.Popen([c.api.launcher, "person", "export", str(n)], env={**os.environ, "SHREDLOG_PROFILE": c.api.profile},
