@@ -65,7 +65,7 @@ public enum Budget {
   MEMBERS(Kind.STORED, 64, 0, 1),
   /** Idempotent producers: half for their windows, and half for the idle ones' shelves. */
   PRODUCERS(Kind.STORED, 8, 0, 1),
-  TRANSACTIONAL_IDS(Kind.STORED, 16, 0, 1),
+  TRANSACTIONAL_IDS(Kind.STORED, 16, 1, 1),
   /** Replies that Kafka clients have yet to read. */
   UNREAD_REPLIES(Kind.NATIVE, 16, 128, 1),
   /** Messages that other nodes have yet to take. */
