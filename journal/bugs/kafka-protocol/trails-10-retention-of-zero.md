@@ -1,11 +1,13 @@
-# trails-10: a retention of 0 is refused
+# trails-10: a retention of 0 was refused
 
-**Found by** the fixer who tried the testers' leads (a model). **Open.**
+**Found by** the fixer who tried the testers' leads (a model).
 
-**How it showed.** `retention.ms=0` gets "must be a positive number, or -1", though the manual says that it works as in Kafka. Nothing is changed, and 1 is accepted.
+**How it showed.** `retention.ms=0` got "must be a positive number, or -1", though the manual says that it works as in Kafka.
 
-**Cause.** To a stream, 0 means no limit, so `TopicConfigs` refuses it for both limits.
+**Cause.** To a stream, 0 means no limit, so `TopicConfigs` refused it for both limits.
 
-**Weighed, and not tried.** It could store 1, as an import does, and show 0. `TopicUpkeepTest.aSettingIsHonouredOrRefused` demands the refusal, and must be replaced first.
+**Fix.** It is stored as 1, as an import stores it.
 
-**Test.** `testing/bugs/run trails-10`, which is expected to fail.
+**Cost.** It reads back as 1.
+
+**Test.** `TopicUpkeepTest.aRetentionOfZeroIsTheShortestAndNotNone`. `aSettingIsHonouredOrRefused` demanded the refusal, and now tries a value that Kafka refuses too.

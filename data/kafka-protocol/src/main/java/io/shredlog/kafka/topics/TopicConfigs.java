@@ -170,7 +170,7 @@ public final class TopicConfigs {
     String offered =
         switch (name) {
           case RETENTION_MS_CONFIG, RETENTION_BYTES_CONFIG ->
-              (long) parsed > 0 || (long) parsed == -1 ? null : "a positive number, or -1";
+              (long) parsed >= -1 ? null : "-1 or more";
           case MAX_MESSAGE_BYTES_CONFIG ->
               (int) parsed <= Appender.MAX_BATCH_BYTES
                   ? null
@@ -204,9 +204,10 @@ public final class TopicConfigs {
     }
   }
 
-  /** To Kafka no limit is -1, and to a stream 0. */
+  /** To Kafka no limit is -1, and to a stream 0. So Kafka's 0 becomes 1. */
   private static long parseLimit(@Nullable String value) {
-    return value == null || value.isEmpty() ? 0 : Math.max(0, Long.parseLong(value));
+    long limit = value == null || value.isEmpty() ? -1 : Long.parseLong(value);
+    return limit < 0 ? 0 : Math.max(1, limit);
   }
 
   private static String show(long limit) {

@@ -100,7 +100,7 @@ class TopicUpkeepTest extends SharedCluster {
         List.of(
             "cleanup.policy=shred",
             "segment.bytes=large",
-            "retention.ms=0",
+            "retention.ms=-2",
             "min.insync.replicas=3",
             "message.timestamp.type=LogAppendTime",
             "compression.type=brotli")) {
@@ -110,6 +110,16 @@ class TopicUpkeepTest extends SharedCluster {
           .hasCauseInstanceOf(InvalidConfigurationException.class)
           .hasMessageContaining(parts[0]);
     }
+  }
+
+  @Test
+  void aRetentionOfZeroIsTheShortestAndNotNone() throws Exception {
+    create("purged", Map.of("retention.ms", "0", "retention.bytes", "0"));
+
+    var topic = new ConfigResource(ConfigResource.Type.TOPIC, "purged");
+    var shown = admin.describeConfigs(List.of(topic)).all().get().get(topic);
+    assertThat(shown.get("retention.ms").value()).isEqualTo("1");
+    assertThat(shown.get("retention.bytes").value()).isEqualTo("1");
   }
 
   @Test
