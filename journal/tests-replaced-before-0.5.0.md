@@ -31,7 +31,13 @@ Added cases, moved helpers and changed signatures are left out.
 | `RollingUpgradeTest`, `MixedCommandsTest`, `UpgradeTest` | Start from 0.4.0 too. | It is released. | Stricter. The cases for 0.3.0 are the same. |
 | `CompactionWalkTest` | A held person's tombstones must stay too. | It passed over them. | Stricter. |
 | `AclGrantsTest`, `CompactionTest`, `@KnownBug` | Two marks are gone, and a marked test must now fail. | final-5 and final-6 are fixed. | Stricter. |
-| `FieldOrderTest` | Leaves the seal's last four bytes out of its comparison, once it has shown them to be the checksum of the rest. | couriers-5 | As strict, by its author only. |
+| `FieldOrderTest` | Leaves the seal's last four bytes out of its comparison, once it has shown them to be the checksum of the rest. | couriers-5 | As strict. |
+| `OldImageTest.aZoneThatIsOnlyCutOffDoesNot` | Its successor demands a wait, and `erased` after a write-off. | cellars-4's fix gives up what it demanded. The test was not wrong. | Stricter on safety, and looser on progress. |
+| The `recovery` scenario | A `sealed` consumer that had moved need not catch up after a takeover, while the migration is held. | It demanded executors-1. | As strict otherwise. It allows the wait, and doesn't demand it. |
+| `KafkaServerTest` | Reads the answers that free the room before it sends its last append. | It raced with their release, and once failed CI. | As strict. |
+| `WholeTransactionsTest` | Deletes events below the guard that refuses trims during a backup. | cellars-6 | As strict. |
+| `TopicUpkeepTest` | Refuses `retention.ms=-2`, and demands that 0 works. | It demanded trails-10. | The second reader asked for such a replacement, and has not seen it. |
+| The scripts of bilges-1, bilges-3 and sextons-3 | Quick tests replace them. | They are fixed. | Less strict: no real heap, and no real Streams. |
 | `deskcheck.py`, H5 | A migration excuses no failed backup. | admitted-13 | Stricter. |
 | The simulation's `Inspector` | Excuses nobody who was asked for once the disk was found old. | annals-1 | Stricter. |
 | `PurposeScenario` | Excuses no lost `tax` value after the readers step. | That is a loss. | Stricter. |
