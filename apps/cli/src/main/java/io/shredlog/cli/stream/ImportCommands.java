@@ -191,15 +191,15 @@ public final class ImportCommands {
     }
 
     /**
-     * Makes and removes all but the grants of readers whose streams are yet to be made. Those are
-     * declared first, so that a grant with no declaration is never an interrupted command's.
+     * Makes and removes all but the grants on topics that no import has: a stream of such a name
+     * may never have been the source's. Readers are declared first, so that a grant with no
+     * declaration is never an interrupted command's.
      */
     private void carry(List<UserRoutes.Change> grants, Imports imports) {
       var streams = Set.copyOf(imports.imports().stream().map(Status::name).toList());
       List<UserRoutes.Change> ready =
           grants.stream()
-              .filter(
-                  grant -> readerOf(grant).allMatch(reader -> streams.contains(reader.stream())))
+              .filter(grant -> grant.stream() == null || streams.contains(grant.stream()))
               .toList();
       declare(new LinkedHashSet<>(ready.stream().flatMap(Start::readerOf).toList()));
       for (UserRoutes.Change change : ready) {

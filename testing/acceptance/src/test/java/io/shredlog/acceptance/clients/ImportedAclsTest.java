@@ -112,6 +112,28 @@ class ImportedAclsTest extends Importing {
         .doesNotContain("r.undeclared");
   }
 
+  @Test
+  void aTopicThatWasLeftOutGivesNoRightToItsName() throws Exception {
+    var topics = new ResourcePattern(ResourceType.TOPIC, "s.", PatternType.PREFIXED);
+    for (String user : List.of("User:ANONYMOUS", "User:shop")) {
+      var entry = new AccessControlEntry(user, "*", AclOperation.ALL, AclPermissionType.ALLOW);
+      source.createAcls(List.of(new AclBinding(topics, entry))).all().get();
+    }
+    for (String topic : List.of("s.taken", "s.out.own", "s.out.unmade")) {
+      create(topic, 1);
+    }
+    shredlog.run("stream", "create", "s.out.own", "--no-personal-data");
+    addUser("shop");
+    String from = kafka.account("").bootstrap();
+    shredlog.run("stream", "import", "--from", from, "--match", "s.*", "--match", "!s.out.*");
+
+    importWithAcls("s.*");
+
+    assertThat(shredlog.json("user", "list").toString())
+        .contains("s.taken")
+        .doesNotContain("s.out");
+  }
+
   private static Account addUser(String name) {
     String password = shredlog.json("user", "add", name).get("password").asString();
     return Account.on(cluster, name)
