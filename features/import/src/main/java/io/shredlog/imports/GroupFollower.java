@@ -244,7 +244,7 @@ final class GroupFollower implements ImportTask {
     // A group may have moved here, and been deleted, while the source was being asked.
     List<Committed> offsets =
         byStream.values().stream()
-            .flatMap(of -> of.offsets.stream().filter(at -> !of.moved.has(at.group())))
+            .flatMap(of -> of.offsets.stream().filter(at -> !of.hasLeftSource(at.group())))
             .toList();
     for (Committed missed :
         source.await(book.follow(offsets, at -> owner.apply(at).due.contains(at.group())))) {
@@ -287,6 +287,10 @@ final class GroupFollower implements ImportTask {
       var _ = keeping.note(here.assigned());
     }
 
+    boolean hasLeftSource(String group) {
+      return moved.mayHaveDeleted(group) || (moved.has(group) && here.moved().contains(group));
+    }
+
     void want(String group) {
       groups.add(group);
       due.add(group);
@@ -304,7 +308,7 @@ final class GroupFollower implements ImportTask {
     void ask(Set<String> placed, Map<String, List<TopicPartition>> asked) {
       groups.addAll(placed);
       groups.addAll(expected());
-      groups.removeIf(moved::has);
+      groups.removeIf(this::hasLeftSource);
       groups.forEach(
           group -> asked.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(partitions()));
     }
@@ -314,7 +318,7 @@ final class GroupFollower implements ImportTask {
         Map<String, String> unanswered,
         Set<String> active) {
       doubts.putAll(unanswered);
-      doubts.keySet().removeIf(moved::has);
+      doubts.keySet().removeIf(this::hasLeftSource);
       List<Committed> found = new ArrayList<>();
       groups.stream()
           .filter(positions::containsKey)

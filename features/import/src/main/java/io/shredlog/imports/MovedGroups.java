@@ -2,16 +2,30 @@ package io.shredlog.imports;
 
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Release;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The groups that have moved to an imported stream here, by one of two signs. */
 record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
-  record Moved(String group) {}
+  /**
+   * One group's sign.
+   *
+   * @param deleted whether a client has asked to delete its commits. Absent for the other sign, and
+   *     where releases before 0.5.0, which don't say, may have deleted them.
+   */
+  record Moved(String group, @Nullable Boolean deleted) {
+    boolean addsTo(@Nullable Moved known) {
+      return known == null
+          || (deleted != null && (known.deleted == null || (deleted && !known.deleted)));
+    }
+  }
 
   /** Both are by stream id and group. */
   private static final Table<Moved> COMMITTED = new Table<>("import-moves", Moved.class);
@@ -38,17 +52,46 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
     return metadata.image().get(table, row.keyOf(group)) != null;
   }
 
+  /**
+   * Otherwise only its shard can say whether it has a position of its own: that may have gone back
+   * to before the move, while the keepers brought this sign forward.
+   */
+  boolean mayHaveDeleted(String group) {
+    Moved moved = metadata.image().get(table, row.keyOf(group));
+    return moved != null && !Boolean.FALSE.equals(moved.deleted);
+  }
+
   CompletableFuture<Void> note(Collection<String> groups) {
-    List<String> news = groups.stream().filter(group -> !has(group)).toList();
+    Boolean deleted =
+        (table.equals(COMMITTED) && Releases.allows(metadata.image(), Release.V0_5)) ? false : null;
+    return add(groups.stream().map(group -> new Moved(group, deleted)).toList());
+  }
+
+  CompletableFuture<Void> noteDeletion(String group) {
+    return add(List.of(new Moved(group, true)));
+  }
+
+  private CompletableFuture<Void> add(List<Moved> signs) {
+    List<Moved> news = newsAmong(metadata.image(), signs);
     return news.isEmpty()
         ? Futures.done()
-        : metadata.update(tx -> noteIn(tx, news)).thenRun(() -> {});
+        : metadata.update(tx -> addIn(tx, news)).thenRun(() -> {});
   }
 
   void noteIn(MetadataEdit tx, Collection<String> groups) {
+    addIn(tx, groups.stream().map(group -> new Moved(group, null)).toList());
+  }
+
+  private void addIn(MetadataEdit tx, List<Moved> signs) {
     if (row.isStillIn(tx)) {
-      groups.forEach(group -> tx.put(table, row.keyOf(group), new Moved(group)));
+      newsAmong(tx, signs).forEach(sign -> tx.put(table, row.keyOf(sign.group), sign));
     }
+  }
+
+  private List<Moved> newsAmong(Rows rows, List<Moved> signs) {
+    return signs.stream()
+        .filter(sign -> sign.addsTo(rows.get(table, row.keyOf(sign.group))))
+        .toList();
   }
 
   /** Returns at once. */

@@ -101,10 +101,10 @@ final class Positions implements GroupGate.Voucher {
                         .filter(
                             row ->
                                 here.getOrDefault(row.stream(), Standing.none())
-                                    .moved()
-                                    .contains(group))
-                        .map(
-                            row -> MovedGroups.committed(node.metadata(), row).note(List.of(group)))
+                                        .moved()
+                                        .contains(group)
+                                    || MovedGroups.committed(node.metadata(), row).has(group))
+                        .map(row -> MovedGroups.committed(node.metadata(), row).noteDeletion(group))
                         .toList()));
   }
 
@@ -112,7 +112,7 @@ final class Positions implements GroupGate.Voucher {
   public CompletableFuture<Boolean> vouches(String group, String stream) {
     Image image = node.metadata().image();
     Import row = Import.of(image, stream);
-    if (row == null || MovedGroups.committed(node.metadata(), row).has(group)) {
+    if (row == null || MovedGroups.committed(node.metadata(), row).mayHaveDeleted(group)) {
       return completedFuture(true);
     }
     return book.movedAmong(Set.of(group), stream)
@@ -126,7 +126,11 @@ final class Positions implements GroupGate.Voucher {
 
   private boolean judge(Import row, String group, Pass pass) {
     // Promotion vouched for the groups that had left the source, which may since have gone away.
-    boolean settled = row.finalOffsets() != null && !row.groups().leftBehind().contains(group);
+    // One that had committed here is judged only if its shard has lost that.
+    boolean settled =
+        row.finalOffsets() != null
+            && !row.groups().leftBehind().contains(group)
+            && !MovedGroups.committed(node.metadata(), row).has(group);
     String doubt = pass.failure() == null || settled ? pass.doubts().get(group) : pass.failure();
     String message =
         "Group '%s' waits, since its position at the source isn't known. %s To go on from its position here, run `shredlog stream accept-positions`."
