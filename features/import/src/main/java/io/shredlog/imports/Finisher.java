@@ -74,7 +74,7 @@ final class Finisher {
               Stream.concat(rows.stream().map(Import::topic), earlier.stream().map(Sighting::topic))
                   .collect(Collectors.toSet()));
       Set<String> onDisks = source.catalog().topicsOnDisks();
-      Map<Import, String> needed = new Leftovers(source, topics).reasonsToKeep(image, rows);
+      Map<Import, String> needed = new Leftovers(source, topics).reasonsToKeep(node, rows);
       BiConsumer<Sighting, String> clear =
           (seen, advice) -> {
             if (exists(topics, seen.topic()) || onDisks.contains(seen.topic())) {

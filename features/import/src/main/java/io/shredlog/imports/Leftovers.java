@@ -1,6 +1,6 @@
 package io.shredlog.imports;
 
-import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
 import java.util.HashMap;
 import java.util.List;
@@ -38,9 +38,9 @@ record Leftovers(Source source, Function<String, TopicDescription> topics) {
   }
 
   /** For each whose topic should not be deleted yet, why. */
-  Map<Import, String> reasonsToKeep(Rows rows, List<Import> promoted) {
+  Map<Import, String> reasonsToKeep(NodeContext node, List<Import> promoted) {
     Map<List<String>, String> followers = new HashMap<>();
-    Import.started(rows).stream()
+    Import.started(node.metadata().image()).stream()
         .filter(row -> row.finalOffsets() == null)
         .forEach(row -> followers.put(List.of(row.topic(), row.topicId()), row.stream()));
     Map<Import, String> reasons = new HashMap<>();
@@ -52,25 +52,30 @@ record Leftovers(Source source, Function<String, TopicDescription> topics) {
                 reasons.put(row, refusal.getMessage());
               }
             });
-    growth(promoted, unanswered)
-        .forEach(
-            (row, offsets) -> {
-              String follower = followers.get(List.of(row.topic(), row.topicId()));
-              if (isRemade(row)) {
-                reasons.put(
-                    row,
-                    "The topic was deleted and made again, and nothing of the new one is here. Import that into a new stream before you delete it.");
-              } else if (follower != null) {
-                reasons.put(
-                    row,
-                    "Stream '%s' still follows the topic. Promote or delete that before you delete the topic."
-                        .formatted(follower));
-              } else if (offsets > 0) {
-                reasons.put(
-                    row,
-                    "The topic has events that are not here. Send them here before you delete it.");
-              }
-            });
+    Map<Import, Long> growth = growth(promoted, unanswered);
+    Map<Import, Shortfall> shortfalls = Shortfall.ask(node, List.copyOf(growth.keySet()));
+    growth.forEach(
+        (row, offsets) -> {
+          String follower = followers.get(List.of(row.topic(), row.topicId()));
+          Shortfall shortfall = shortfalls.getOrDefault(row, Shortfall.UNHEARD);
+          if (isRemade(row)) {
+            reasons.put(
+                row,
+                "The topic was deleted and made again, and nothing of the new one is here. Import that into a new stream before you delete it.");
+          } else if (follower != null) {
+            reasons.put(
+                row,
+                "Stream '%s' still follows the topic. Promote or delete that before you delete the topic."
+                    .formatted(follower));
+          } else if (offsets > 0) {
+            reasons.put(
+                row,
+                "The topic has events that are not here. Send them here before you delete it.");
+          }
+          if (shortfall != Shortfall.NONE && !isRemade(row)) {
+            reasons.merge(row, shortfall.advice(), (one, other) -> one + " " + other);
+          }
+        });
     return reasons;
   }
 }

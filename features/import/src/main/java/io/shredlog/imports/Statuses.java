@@ -73,7 +73,7 @@ record Statuses(NodeContext node) {
                       ends.apply(row.topic()),
                       settings.apply(row.topic()).notCarriedTo(stream)));
             });
-    var needed = leftovers.reasonsToKeep(node.metadata().image(), promoted);
+    var needed = leftovers.reasonsToKeep(node, promoted);
     for (Import row : promoted) {
       List<String> notCarried = found.getOrDefault(row.stream(), AtSource.UNASKED).notCarried;
       found.put(row.stream(), new AtSource(needed.get(row), null, notCarried));

@@ -4,6 +4,7 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import io.shredlog.raft.GroupId;
 import java.util.concurrent.CompletableFuture;
@@ -33,6 +34,12 @@ public record RecoveryCount(long highest) {
           tx.put(TABLE, group.name(), new RecoveryCount(number));
           return number;
         });
+  }
+
+  /** It is 0 until the group's first recovery, and rises before each takes effect. */
+  public static long of(Rows rows, GroupId group) {
+    RecoveryCount count = rows.get(TABLE, group.name());
+    return count == null ? 0 : count.highest;
   }
 
   /** For a group that is deleted. */
