@@ -12,6 +12,9 @@ public interface CarriedRows {
   /** It is done before the stream takes appends, and may be repeated. */
   void restore(MetadataEdit tx, byte[] saved);
 
+  /** As {@link #restore}, but only what keeps events from consumers: a drill has no sources. */
+  void restoreOnDrill(MetadataEdit tx, byte[] saved);
+
   /**
    * As {@link #restore}, for a stream that may have been fed from a source when a release before
    * 0.3.0 backed it up, and saved nothing of that.

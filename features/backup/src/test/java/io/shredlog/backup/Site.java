@@ -321,6 +321,9 @@ final class Site implements AdminCalls, JobHost {
     }
 
     @Override
+    public void restoreOnDrill(MetadataEdit tx, byte[] saved) {}
+
+    @Override
     public void restoreUnsaved(
         MetadataEdit tx, StreamInfo stream, String source, List<Long> startOffsets) {
       tx.put(TABLE, stream.name(), source + " from " + startOffsets);

@@ -5,6 +5,7 @@ import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Release;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -89,7 +90,32 @@ public record CheckProgress(
 
   /** Release 0.3.0 didn't tell holes from transactions' gaps, so all that it met count. */
   Holes holesOf(Import row) {
-    return holes != null ? holes : new Holes(metGaps(row) ? through : 0, 0);
+    Holes all = holes != null ? holes : new Holes(metGaps(row) ? through : 0, 0);
+    long limit = row.limit(partition);
+    return all.end <= limit ? all : new Holes(limit, all.harmlessTo, all.unjudged);
+  }
+
+  /** For each partition whose holes are in doubt, a comparison that has yet to begin. */
+  static List<CheckProgress> doubtsOf(Rows rows, Import row) {
+    return Reach.recorded(rows, row).checks().stream()
+        .filter(checked -> checked.holesOf(row).areInDoubt())
+        .map(
+            checked ->
+                new CheckProgress(
+                    checked.streamId,
+                    checked.partition,
+                    row.startOffsets().get(checked.partition),
+                    Map.of(),
+                    0,
+                    null,
+                    checked.holesOf(row)))
+        .toList();
+  }
+
+  /** Whether it vouches for offsets past a log's end. */
+  boolean isAheadOf(Import row, long logEnd) {
+    return Math.max(through, holesOf(row).harmlessTo)
+        > Math.max(logEnd, row.startOffsets().get(partition));
   }
 
   /** Adds to what is known of the holes. */

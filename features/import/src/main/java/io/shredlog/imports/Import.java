@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param stoppedForGood whether an operator can't resume it
  * @param finalOffsets where each partition ended at promotion; null before that
  * @param mismatchedType the entity type that differs from the source, if that is why it stopped
+ * @param limits where a cluster that was taken over had promoted it. That gave the later offsets to
+ *     events of its own, so the source's are not copied.
  */
 public record Import(
     String stream,
@@ -43,7 +46,8 @@ public record Import(
     boolean stoppedForGood,
     @Nullable List<Long> finalOffsets,
     Groups groups,
-    @Nullable String mismatchedType) {
+    @Nullable String mismatchedType,
+    @Nullable List<Long> limits) {
 
   public Import {
     groups = Objects.requireNonNullElse(groups, Groups.UNTOLD);
@@ -118,6 +122,7 @@ public record Import(
         false,
         null,
         Groups.UNTOLD,
+        null,
         null);
   }
 
@@ -146,7 +151,23 @@ public record Import(
 
   /** A position at the source, as one here. Past the promotion, offsets name other events. */
   long positionHere(int partition, long offset) {
-    return finalOffsets == null ? offset : Math.min(offset, finalOffsets.get(partition));
+    return Math.min(offset, finalOffsets == null ? limit(partition) : finalOffsets.get(partition));
+  }
+
+  /** The offset from which nothing of the source's partition is copied. */
+  long limit(int partition) {
+    return limits == null
+        ? Long.MAX_VALUE
+        : Math.max(offsetIn(limits, partition), offsetIn(startOffsets, partition));
+  }
+
+  private static long offsetIn(List<Long> offsets, int partition) {
+    return partition < offsets.size() ? offsets.get(partition) : 0;
+  }
+
+  /** How far partitions that end there at the source are to be copied. */
+  List<Long> withinLimits(List<Long> ends) {
+    return IntStream.range(0, ends.size()).mapToObj(n -> Math.min(ends.get(n), limit(n))).toList();
   }
 
   /** Whether the same import still has a row, however that has changed. */
@@ -218,7 +239,18 @@ public record Import(
   Import following(String id, Address address, String presentTopicId) {
     String topic = topicId.isEmpty() ? presentTopicId : topicId;
     return new Import(
-        stream, id, claimedAtMillis, address, topic, startOffsets, null, false, null, groups, null);
+        stream,
+        id,
+        claimedAtMillis,
+        address,
+        topic,
+        startOffsets,
+        null,
+        false,
+        null,
+        groups,
+        null,
+        limits);
   }
 
   Import at(Address address, List<Long> starts) {
@@ -233,7 +265,24 @@ public record Import(
         stoppedForGood,
         finalOffsets,
         groups,
-        mismatchedType);
+        mismatchedType,
+        limits);
+  }
+
+  Import limitedTo(@Nullable List<Long> ends) {
+    return new Import(
+        stream,
+        streamId,
+        claimedAtMillis,
+        source,
+        topicId,
+        startOffsets,
+        stopped,
+        stoppedForGood,
+        finalOffsets,
+        groups,
+        mismatchedType,
+        ends);
   }
 
   Import stoppedBy(ImportStopped cause) {
@@ -278,6 +327,7 @@ public record Import(
         forGood,
         ends,
         told,
-        type);
+        type,
+        limits);
   }
 }

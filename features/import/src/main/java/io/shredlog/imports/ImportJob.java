@@ -221,17 +221,19 @@ public record ImportJob(
 
   /**
    * Carries it over from the cluster that was taken over, unless it is here already. A topic whose
-   * stream was lost counts as never taken.
+   * stream was lost counts as never taken, and keeps that stream's policy.
    */
   void inherit(MetadataEdit tx, Rows old) {
     if (tx.get(TABLE, clusterId) == null) {
       tx.put(TABLE, clusterId, this);
-      old.withPrefix(TOPICS, clusterId + "/").stream()
-          .filter(
-              topic ->
-                  Import.of(old, topic.name) == null
-                      || tx.get(StreamInfo.TABLE, topic.name) != null)
-          .forEach(topic -> put(tx, topic));
+      for (Topic topic : old.withPrefix(TOPICS, clusterId + "/")) {
+        if (Import.of(old, topic.name) == null || tx.get(StreamInfo.TABLE, topic.name) != null) {
+          put(tx, topic);
+        } else {
+          String last = StreamInfo.require(old, topic.name).policy();
+          put(tx, Topic.waiting(topic.name, Turn.EXPECTED, last).keepingPolicyOf(topic));
+        }
+      }
     }
   }
 

@@ -23,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Runs this node's part of every import, as the metadata says. */
@@ -111,8 +112,9 @@ public final class ImportService implements KafkaService.Imports {
     var byEnd =
         image.all(Import.TABLE).stream()
             .collect(Collectors.partitioningBy(row -> finished(image, row)));
-    byEnd.getOrDefault(false, List.of()).stream()
-        .flatMap(row -> row.alarms().stream())
+    Stream.concat(
+            byEnd.getOrDefault(false, List.of()).stream().flatMap(row -> row.alarms().stream()),
+            DrillDoubts.alarms(image))
         .forEach(alarm -> node.alarms().raise(alarm, Duration.ofSeconds(5)));
     List<Import> rows = byEnd.getOrDefault(true, List.of());
     List<ImportJob> jobs =

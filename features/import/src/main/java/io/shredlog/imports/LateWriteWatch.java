@@ -11,7 +11,10 @@ record LateWriteWatch(Source source, LedPartitions led, Alarms alarms) implement
   @Override
   public void step(Setbacks setbacks) throws InterruptedException {
     List<Import> promoted =
-        led.firstOf().stream().filter(row -> row.finalOffsets() != null).toList();
+        led.firstOf().stream()
+            .map(LostPromotions::asItWas)
+            .filter(row -> row.finalOffsets() != null)
+            .toList();
     var topics = source.describe(Import.topicsOf(promoted).keySet());
     new Leftovers(source, topics).growth(promoted, setbacks).forEach(this::report);
     Thread.sleep(Duration.ofSeconds(2));

@@ -149,7 +149,12 @@ final class Promoter implements AutoCloseable {
     patterns.ifPresent(this::requireEveryTopic);
     requireFeatures(without);
     requireGapsCanBeJudged();
-    ends.putAll(sourceEnds());
+    Map<String, List<Long>> atSource = sourceEnds();
+    rows.forEach(
+        row ->
+            ends.put(
+                row.stream(),
+                row.withinLimits(Objects.requireNonNull(atSource.get(row.stream())))));
     lap("asking the source");
     awaitCaughtUp();
     // Catching up may have brought a doubt to light.
@@ -162,7 +167,7 @@ final class Promoter implements AutoCloseable {
     barrier.raise(setbacks);
     requireNoRefusal();
     lap("closing");
-    requireNoGrowth();
+    requireNoGrowth(atSource);
     Reach.ask(node, rows, LEADER_WAIT)
         .forEach(reach -> setbacks.attempt(reach.row(), () -> requireSameEnds(reach)));
     requireNoRefusal();
@@ -343,12 +348,14 @@ final class Promoter implements AutoCloseable {
     source.requireWhole(some, setbacks);
   }
 
-  private void requireNoGrowth() {
+  private void requireNoGrowth(Map<String, List<Long>> before) {
     Map<String, List<Long>> now = sourceEnds();
     atEachSource(
         (source, some) -> {
           List<Import> grown =
-              some.stream().filter(row -> !endsOf(row).equals(now.get(row.stream()))).toList();
+              some.stream()
+                  .filter(row -> !Objects.equals(before.get(row.stream()), now.get(row.stream())))
+                  .toList();
           // Kafka names a producer only by its transactional id.
           Map<String, Set<String>> writers =
               grown.isEmpty()

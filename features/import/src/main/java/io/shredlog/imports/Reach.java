@@ -102,9 +102,9 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
             .toList());
   }
 
-  private static long shortOf(List<Long> ends, List<Long> reached) {
+  private long shortOf(List<Long> ends, List<Long> reached) {
     return IntStream.range(0, ends.size())
-        .mapToLong(i -> Math.max(0, ends.get(i) - reached.get(i)))
+        .mapToLong(i -> Math.max(0, Math.min(ends.get(i), row.limit(i)) - reached.get(i)))
         .sum();
   }
 }

@@ -2,25 +2,36 @@ package io.shredlog.imports;
 
 import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.partitions.SourceStarts;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Carries an import that is not yet promoted through a backup, without its login. Of a promoted one
- * it carries only where retention must stop, and a takeover finds the rest in the old metadata.
+ * it carries only where retention must stop, and a takeover finds the rest in the old metadata, as
+ * it does the jobs and later promotions.
  */
 public final class SavedImports implements CarriedRows {
-  private record Saved(String streamId, @Nullable Import row, SourceStarts starts) {}
+  private record Saved(
+      String streamId, @Nullable Import row, SourceStarts starts, List<CheckProgress> doubts) {
+    Saved {
+      doubts = Objects.requireNonNullElse(doubts, List.of());
+    }
+  }
 
   private static final Codec<Saved> CODEC = Codec.cbor(Saved.class);
   private static final String RESTORED =
@@ -36,7 +47,7 @@ public final class SavedImports implements CarriedRows {
     Import row = Import.of(rows, stream.name());
     SourceStarts starts = rows.get(SourceStarts.TABLE, stream.id());
     if (row == null || row.finalOffsets() != null) {
-      return starts == null ? null : CODEC.encode(new Saved(stream.id(), null, starts));
+      return starts == null ? null : CODEC.encode(new Saved(stream.id(), null, starts, List.of()));
     }
     var stopped =
         new Import(
@@ -50,10 +61,14 @@ public final class SavedImports implements CarriedRows {
             row.stoppedForGood(),
             null,
             row.groups(),
-            row.mismatchedType());
+            row.mismatchedType(),
+            row.limits());
     return CODEC.encode(
         new Saved(
-            stream.id(), stopped, starts == null ? new SourceStarts(row.startOffsets()) : starts));
+            stream.id(),
+            stopped,
+            starts == null ? new SourceStarts(row.startOffsets()) : starts,
+            Releases.allows(rows, Release.V0_4) ? CheckProgress.doubtsOf(rows, row) : List.of()));
   }
 
   @Override
@@ -62,44 +77,88 @@ public final class SavedImports implements CarriedRows {
   }
 
   @Override
+  public void restoreOnDrill(MetadataEdit tx, byte[] saved) {
+    putDoubts(tx, CODEC.decode(saved).doubts);
+  }
+
+  @Override
   public void restoreUnsaved(
       MetadataEdit tx, StreamInfo stream, String source, List<Long> startOffsets) {
     putIfAbsent(
         tx,
         new Saved(
-            stream.id(), unsaved(stream, source, startOffsets), new SourceStarts(startOffsets)));
+            stream.id(),
+            unsaved(stream, source, startOffsets),
+            new SourceStarts(startOffsets),
+            List.of()));
   }
 
-  /** One that was promoted only after the backup has its row already, since its log is short. */
   @Override
   public void inherit(MetadataEdit tx, Rows old) {
     for (Import row : inheritable(tx, old)) {
       tx.put(Import.TABLE, row.stream(), row);
       UsedOffsets.noteImport(tx, StreamInfo.require(tx, row.stream()));
       MovedGroups.inherit(tx, old, row);
-      jobsOf(row, old).forEach(job -> job.inherit(tx, old));
+      Sighting.of(old, row).ifPresent(seen -> Sighting.note(tx, row, seen.clusterId()));
     }
+    LostPromotions.inherit(tx, old);
+    jobs(tx, old).forEach(job -> job.inherit(tx, old));
+    Import.started(tx).forEach(row -> inheritDoubts(tx, old, row));
+    tx.all(StreamInfo.TABLE).stream()
+        .filter(stream -> tx.get(SourceStarts.TABLE, stream.id()) != null)
+        .filter(stream -> Import.of(tx, stream.name()) == null && isFinished(tx, old, stream.id()))
+        .forEach(stream -> tx.delete(SourceStarts.TABLE, stream.id()));
+  }
+
+  /** A hole may have been met while the backup ran, and releases before 0.5.0 saved none. */
+  private static void inheritDoubts(MetadataEdit tx, Rows old, Import row) {
+    Import last = Import.of(old, row.stream());
+    if (last != null && last.isStillIn(tx) && last.finalOffsets() == null) {
+      putDoubts(tx, CheckProgress.doubtsOf(old, last));
+    }
+  }
+
+  private static void putDoubts(MetadataEdit tx, List<CheckProgress> doubts) {
+    doubts.stream()
+        .filter(doubt -> tx.get(CheckProgress.TABLE, doubt.key()) == null)
+        .forEach(doubt -> doubt.store(tx));
+  }
+
+  private static boolean isFinished(Rows rows, Rows old, String streamId) {
+    return !PlaintextCopy.isOutstanding(rows, PlaintextCopy.idOfSource(streamId))
+        || (StreamInfo.withId(old, streamId) != null
+            && old.get(SourceStarts.TABLE, streamId) == null);
   }
 
   @Override
   public Set<String> secrets(Rows rows, Rows old) {
-    List<Import> due = inheritable(rows, old);
     return Credentials.secretsOf(
-        Stream.concat(rows.all(Import.TABLE).stream(), due.stream()),
-        Stream.concat(
-            rows.all(ImportJob.TABLE).stream(), due.stream().flatMap(row -> jobsOf(row, old))));
+        Stream.concat(rows.all(Import.TABLE).stream(), inheritable(rows, old).stream()),
+        Stream.concat(rows.all(ImportJob.TABLE).stream(), jobs(rows, old).stream()));
   }
 
-  private static List<Import> inheritable(Rows rows, Rows old) {
+  /** The old cluster's imports whose streams are here. */
+  private static Stream<Import> surviving(Rows rows, Rows old) {
     return Import.started(old).stream()
+        .filter(row -> row.streamId() != null && StreamInfo.withId(rows, row.streamId()) != null);
+  }
+
+  /** One that was promoted only after the backup has its row already, since its log is short. */
+  private static List<Import> inheritable(Rows rows, Rows old) {
+    return surviving(rows, old)
         .filter(row -> row.finalOffsets() != null && rows.get(Import.TABLE, row.stream()) == null)
-        .filter(row -> row.streamId() != null && StreamInfo.withId(rows, row.streamId()) != null)
         .toList();
   }
 
-  private static Stream<ImportJob> jobsOf(Import row, Rows old) {
+  /** The old cluster's jobs that have a stream here, or whose source has. */
+  private static List<ImportJob> jobs(Rows rows, Rows old) {
+    Set<Import> here = surviving(rows, old).collect(Collectors.toSet());
     return old.all(ImportJob.TABLE).stream()
-        .filter(job -> job.servers().equals(row.source().servers()));
+        .filter(
+            job ->
+                job.imports(old).anyMatch(here::contains)
+                    || here.stream().anyMatch(row -> row.source().servers().equals(job.servers())))
+        .toList();
   }
 
   static Import unsaved(StreamInfo stream, String source, List<Long> startOffsets) {
@@ -118,6 +177,7 @@ public final class SavedImports implements CarriedRows {
         false,
         null,
         Import.Groups.UNTOLD,
+        null,
         null);
   }
 
@@ -130,5 +190,6 @@ public final class SavedImports implements CarriedRows {
       tx.put(Import.TABLE, row.stream(), row);
     }
     tx.put(SourceStarts.TABLE, saved.streamId, saved.starts);
+    putDoubts(tx, saved.doubts);
   }
 }

@@ -41,8 +41,7 @@ final class Shares {
       partitions.forEach(
           (index, partition) -> {
             CheckProgress checked = CheckProgress.of(metadata.image(), row, index);
-            if (checked.through()
-                > Math.max(partition.state().appendedEnd(), row.startOffsets().get(index))) {
+            if (checked.isAheadOf(row, partition.state().appendedEnd())) {
               source.await(partition.replica().confirmLeadership());
               source.await(
                   metadata.update(tx -> checked.forget(tx, row, partition.state().appendedEnd())));

@@ -3,6 +3,7 @@ package io.shredlog.imports;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -56,16 +57,21 @@ final class SourceEnds implements FetchApi.Sources {
 
   @Override
   public boolean feed(String stream) {
-    return Import.refusesAppends(metadata.image(), stream);
+    Image image = metadata.image();
+    return Import.refusesAppends(image, stream) || !DrillDoubts.of(image, stream).isEmpty();
   }
 
   @Override
   public long servedBelow(PartitionId partition) {
-    Image image = metadata.image();
+    return servedBelow(metadata.image(), partition);
+  }
+
+  static long servedBelow(Rows image, PartitionId partition) {
     Import row = Import.of(image, partition.stream());
-    if (row == null
-        || row.finalOffsets() != null
-        || partition.index() >= row.startOffsets().size()) {
+    if (row == null) {
+      return DrillDoubts.servedBelow(image, partition);
+    }
+    if (row.finalOffsets() != null || partition.index() >= row.startOffsets().size()) {
       return Long.MAX_VALUE;
     }
     var holes = CheckProgress.of(image, row, partition.index()).holesOf(row);
@@ -133,7 +139,8 @@ final class SourceEnds implements FetchApi.Sources {
             .orElseGet(
                 () ->
                     CompletableFuture.failedFuture(
-                        Refusal.unavailable("The import is not running.")));
+                        Refusal.unavailable("The import is not running.")))
+            .thenApply(end -> Math.min(end, row.limit(partition)));
     return row.groups().allAccepted() ? answer.exceptionally(_ -> 0L) : answer;
   }
 

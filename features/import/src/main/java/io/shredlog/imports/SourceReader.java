@@ -30,8 +30,8 @@ import org.apache.kafka.common.header.Header;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads some partitions of some of a source's topics, as unbroken runs of offsets. One thread uses
- * it.
+ * Reads some partitions of some of a source's topics, as unbroken runs of offsets, up to each
+ * {@link Import#limit}. One thread uses it.
  */
 final class SourceReader implements AutoCloseable {
   /**
@@ -101,6 +101,17 @@ final class SourceReader implements AutoCloseable {
       positions.putAll(added);
       consumer.assign(positions.keySet());
       added.forEach(consumer::seek);
+      added.forEach(this::pauseAtLimit);
+    }
+  }
+
+  private long limitOf(TopicPartition of) {
+    return Objects.requireNonNull(rowsByTopic.get(of.topic())).limit(of.partition());
+  }
+
+  private void pauseAtLimit(TopicPartition of, long position) {
+    if (position >= limitOf(of)) {
+      consumer.pause(List.of(of));
     }
   }
 
@@ -218,10 +229,15 @@ final class SourceReader implements AutoCloseable {
         .nextOffsets()
         .forEach(
             (of, next) -> {
-              long from = Objects.requireNonNull(positions.put(of, next.offset()));
-              if (next.offset() > from) {
+              long to = Math.min(next.offset(), limitOf(of));
+              long from = Objects.requireNonNull(positions.put(of, to));
+              pauseAtLimit(of, to);
+              if (to > from) {
                 int first = gathered.count();
                 var events = records.records(of);
+                if (to < next.offset()) {
+                  events = events.stream().filter(event -> event.offset() < to).toList();
+                }
                 encode(events);
                 var last = events.isEmpty() ? null : CheckProgress.Mark.of(events.getLast());
                 add(
@@ -229,7 +245,7 @@ final class SourceReader implements AutoCloseable {
                         of.topic(),
                         of.partition(),
                         from,
-                        next.offset(),
+                        to,
                         gathered,
                         first,
                         gathered.count(),

@@ -138,7 +138,7 @@ final class Starter {
   static void follow(
       MetadataEdit tx, Import row, Import.Address address, String topicId, String sourceId) {
     StreamInfo stream = StreamInfo.require(tx, row.stream());
-    Import following = row.following(stream.id(), address, topicId);
+    Import following = LostPromotions.bind(tx, row.following(stream.id(), address, topicId));
     tx.put(Import.TABLE, stream.name(), following);
     Sighting.note(tx, following, sourceId);
     UsedOffsets.noteImport(tx, stream);

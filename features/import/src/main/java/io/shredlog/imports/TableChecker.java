@@ -93,10 +93,8 @@ final class TableChecker implements ImportTask {
   }
 
   private long endOf(Doubt doubt) {
-    return source
-        .offsets(Import.topicsOf(List.of(doubt.row)), OffsetSpec.latest())
-        .apply(doubt.row.topic())
-        .get(doubt.index());
+    var ends = source.offsets(Import.topicsOf(List.of(doubt.row)), OffsetSpec.latest());
+    return doubt.row.withinLimits(ends.apply(doubt.row.topic())).get(doubt.index());
   }
 
   private void settle(Doubt doubt, long holesEnd) {
@@ -184,7 +182,8 @@ final class TableChecker implements ImportTask {
       readOurs(doubt, startOf(doubt), Math.min(from, ourEnd), page, orphans);
     }
     try (var reader = new SourceReader(source, _ -> new Setbacks.StartAgain())) {
-      reader.add(Map.of(doubt.row, Map.of(doubt.index(), from)));
+      // A write past the limit may be why the source lacks a row.
+      reader.add(Map.of(doubt.row.limitedTo(null), Map.of(doubt.index(), from)));
       long position = from;
       while (position < ourEnd && !orphans.overflowed()) {
         for (Run run : next(reader, doubt)) {

@@ -20,6 +20,7 @@ class ReachTest {
           false,
           null,
           Import.Groups.UNTOLD,
+          null,
           null);
   private static final Reach CHANGING_HANDS = new Reach(ROW, List.of(), Map.of(0, 7L));
   private static final Reach WHOLE = new Reach(ROW, List.of(), Map.of(0, 7L, 1, 9L));

@@ -9,6 +9,9 @@ import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.env.Release;
+import io.shredlog.keyshards.Restoring;
+import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.SourceStarts;
 import java.util.HashMap;
 import java.util.List;
@@ -45,13 +48,17 @@ class SavedImportsTest {
           false,
           null,
           Import.Groups.UNTOLD,
+          null,
           null);
+
+  private static final Import PROMOTED = FOLLOWING.promotedAt(List.of(9L), Import.Groups.UNTOLD);
 
   static final class Tables implements MetadataEdit {
     private final Map<List<Object>, Object> rows = new HashMap<>();
 
     Tables() {
       put(StreamInfo.TABLE, STREAM.name(), STREAM);
+      put(new Table<>("release", Release.class), "in-use", Release.CURRENT);
     }
 
     @Override
@@ -142,6 +149,91 @@ class SavedImportsTest {
 
     assertThat(new SavedImports().secrets(afterATakeover(old), old)).containsExactly("import/1");
     assertThat(new SavedImports().secrets(afterATakeover(with(following)), old)).isEmpty();
+  }
+
+  private static Tables heirOf(Rows atBackup, Rows last) {
+    Tables heir = afterATakeover(atBackup);
+    new SavedImports().inherit(heir, last);
+    return heir;
+  }
+
+  @Test
+  void oneThatWasPromotedAfterTheBackupIsCopiedNoFurtherThroughTwoTakeovers() {
+    Tables first = heirOf(with(FOLLOWING), with(PROMOTED));
+
+    for (Rows heir : List.of(first, heirOf(with(FOLLOWING), first), afterATakeover(first))) {
+      Import resumed = Import.require(heir, "orders").following(ID, FOLLOWING.source(), "topic");
+      assertThat(resumed.withinLimits(List.of(30L, 4L))).containsExactly(9L, 0L);
+      assertThat(resumed.positionHere(0, 30)).isEqualTo(9);
+      assertThat(Reach.recorded(heir, resumed).toCopy(List.of(30L))).isEqualTo(8);
+    }
+  }
+
+  @Test
+  void soIsOneWhoseStreamTheBackupLacks() {
+    var heir = new Tables();
+    heir.delete(StreamInfo.TABLE, "orders");
+    new SavedImports().inherit(heir, with(PROMOTED));
+
+    heir.put(StreamInfo.TABLE, "orders", STREAM);
+    Starter.follow(heir, FOLLOWING, FOLLOWING.source(), "topic", "source");
+
+    assertThat(Import.require(heir, "orders").limit(0)).isEqualTo(9);
+  }
+
+  @Test
+  void oneThatWasFinishedAfterTheBackupCannotBeResumed() {
+    assertThat(Import.require(heirOf(with(FOLLOWING), new Tables()), "orders").stoppedForGood())
+        .isTrue();
+    assertThat(Import.require(heirOf(with(FOLLOWING), with(FOLLOWING)), "orders").stoppedForGood())
+        .isFalse();
+  }
+
+  @Test
+  void aJobOfWhichNothingIsPromotedComesBackWithItsLoginAndPolicies() {
+    var order = new ImportJob.Order(List.of("*", "!hr.*"), false, true, false);
+    var job =
+        new ImportJob("source", "kafka:9092", FOLLOWING.source().credentials(), List.of(order), 0);
+    Tables old = with(FOLLOWING);
+    old.put(ImportJob.TABLE, "source", job);
+    job.put(old, new ImportJob.Topic("orders", ImportJob.Turn.TAKEN, "given", "topic", ID));
+
+    assertThat(new SavedImports().secrets(afterATakeover(old), old)).containsExactly("import/1");
+    assertThat(ImportJob.of(heirOf(old, old), FOLLOWING)).contains(job);
+
+    var lacking = new Tables();
+    lacking.delete(StreamInfo.TABLE, "orders");
+    job.inherit(lacking, old);
+    assertThat(job.topic(lacking, "orders"))
+        .isEqualTo(ImportJob.Topic.waiting("orders", ImportJob.Turn.EXPECTED, "given"));
+  }
+
+  @Test
+  void retentionWaitsForNoImportThatWasFinishedAfterTheBackup() {
+    assertThat(SourceStarts.of(heirOf(with(PROMOTED), new Tables()), ID, 0))
+        .isEqualTo(SourceStarts.NONE);
+    assertThat(SourceStarts.of(heirOf(with(PROMOTED), with(PROMOTED)), ID, 0)).isEqualTo(5);
+  }
+
+  @Test
+  void aTableThatWasWithheldStaysSoOnADrillAndAfterATakeover() {
+    var partition = new PartitionId("orders", 0);
+    Tables old = with(FOLLOWING);
+    CheckProgress.of(old, FOLLOWING, 0)
+        .knowing(FOLLOWING, new CheckProgress.Holes(8, 3))
+        .store(old);
+    var drill = new Tables();
+    drill.put(
+        Restoring.TABLE,
+        Restoring.KEY,
+        new Restoring("backup", false, List.of(ID), false, "drill"));
+    new SavedImports().restoreOnDrill(drill, new SavedImports().save(old, STREAM));
+
+    assertThat(List.of(old, drill, afterATakeover(old), heirOf(with(FOLLOWING), old)))
+        .extracting(rows -> SourceEnds.servedBelow(rows, partition))
+        .containsOnly(3L);
+    assertThat(DrillDoubts.alarms(drill)).hasSize(1);
+    assertThat(CheckProgress.of(drill, FOLLOWING, 0).isAheadOf(FOLLOWING, 2)).isTrue();
   }
 
   @Test

@@ -69,6 +69,7 @@ class SourceTopicTest {
             false,
             null,
             Import.Groups.UNTOLD,
+            null,
             null);
   }
 

@@ -32,6 +32,7 @@ class StoredRowsTest {
             false,
             List.of(9L),
             Import.Groups.UNTOLD,
+            null,
             null),
         Import.class,
         "v2ZzdHJlYW1mb3JkZXJzaHN0cmVhbUlkYmFib2NsYWltZWRBdE1pbGxpcwdmc291cmNlv2dzZXJ2ZXJz"
@@ -55,6 +56,7 @@ class StoredRowsTest {
             false,
             null,
             Import.Groups.UNTOLD,
+            null,
             null);
     Codec<Import> codec = Codec.cbor(Import.class);
 
@@ -105,6 +107,7 @@ class StoredRowsTest {
             false,
             null,
             Import.Groups.UNTOLD,
+            null,
             null);
 
     assertThat(CheckProgress.of(rows, row, 0))

@@ -319,6 +319,8 @@ final class Drills {
       byte[] feed = request.feeds().get(id);
       if (request.takeover() && feed != null) {
         imports.restore(tx, feed);
+      } else if (feed != null) {
+        imports.restoreOnDrill(tx, feed);
       }
       StreamInfo stream = StreamInfo.require(tx, one.stream());
       RestoreRoutes.UnsavedFeed unsaved = request.unsavedFeeds().get(id);

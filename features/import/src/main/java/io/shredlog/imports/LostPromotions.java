@@ -1,0 +1,66 @@
+package io.shredlog.imports;
+
+import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Table;
+import java.util.List;
+
+/**
+ * Promotions that a cluster made after the backup from which it was taken over. It gave the later
+ * offsets to events of its own, so they become the {@link Import#limits} of the import here.
+ */
+final class LostPromotions {
+  record Promotion(String stream, String topicId, List<Long> ends) {}
+
+  /** By stream name: those whose streams the backup lacks, until they are imported again. */
+  private static final Table<Promotion> TABLE = new Table<>("import-promotions", Promotion.class);
+
+  private static final String FINISHED =
+      "Since the backup, the stream was promoted and its source was declared gone. Run `shredlog stream promote --source-lost`. If the topic is still there, import it into a new stream.";
+
+  private LostPromotions() {}
+
+  static void inherit(MetadataEdit tx, Rows old) {
+    old.all(TABLE).forEach(earlier -> tx.put(TABLE, earlier.stream, earlier));
+    for (Import last : Import.started(old)) {
+      List<Long> ends = asItWas(last).finalOffsets();
+      if (ends == null) {
+        continue;
+      }
+      Import row = Import.of(tx, last.stream());
+      if (row == null || !(last.isStillIn(tx) || row.topicId().equals(last.topicId()))) {
+        tx.put(TABLE, last.stream(), new Promotion(last.stream(), last.topicId(), ends));
+      } else if (row.finalOffsets() == null) {
+        tx.put(Import.TABLE, row.stream(), row.limitedTo(ends));
+      }
+    }
+    for (Import row : Import.started(tx)) {
+      // Where it was promoted went with its row.
+      if (row.finalOffsets() == null
+          && !row.stoppedForGood()
+          && Import.of(old, row.stream()) == null
+          && StreamInfo.withId(old, String.valueOf(row.streamId())) != null) {
+        tx.put(Import.TABLE, row.stream(), row.stoppedBy(new ImportStopped(FINISHED)));
+      }
+    }
+  }
+
+  /** An import that is beginning, with the limits of any lost one of the same name and topic. */
+  static Import bind(MetadataEdit tx, Import row) {
+    Promotion lost = tx.get(TABLE, row.stream());
+    if (lost == null || !lost.topicId.equals(row.topicId())) {
+      return row;
+    }
+    tx.delete(TABLE, row.stream());
+    return row.limitedTo(lost.ends);
+  }
+
+  /** The row, but promoted if a lost cluster's was. */
+  static Import asItWas(Import row) {
+    List<Long> limits = row.limits();
+    return limits == null || row.finalOffsets() != null
+        ? row
+        : row.promotedAt(limits, row.groups());
+  }
+}
