@@ -81,6 +81,7 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
   private final GroupCoordinator kafka;
   private final Supplier<CompletableFuture<Void>> awake;
   private final CommitOrder commits;
+  private final LateCommits lateCommits;
   private final GroupRoom room;
   private final Timer watch;
   private final Timer weighing;
@@ -115,6 +116,7 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
             .withPartitionMetadataClient(new NoShareGroups())
             .build();
     commits = new CommitOrder(kafka);
+    lateCommits = new LateCommits(node.env().clock());
     kafka.startup(node.settings()::groupShards);
     showTopics(node.metadata().image());
     watch = node.metadata().watch(node.env().threads().sharedLoop(), this::showTopics);
@@ -151,6 +153,10 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
 
   CommitOrder commits() {
     return commits;
+  }
+
+  LateCommits lateCommits() {
+    return lateCommits;
   }
 
   /**

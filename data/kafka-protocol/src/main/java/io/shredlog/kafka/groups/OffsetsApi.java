@@ -102,7 +102,15 @@ public final class OffsetsApi {
         request,
         data.groupId(),
         () ->
-            check(request, data, allowed -> gate.coordinator().commits().commit(request, allowed)));
+            check(request, data, allowed -> write(request, allowed)));
+  }
+
+  private CompletableFuture<OffsetCommitResponseData> write(
+      Request<?> request, OffsetCommitRequestData allowed) {
+    EmbeddedCoordinator coordinator = gate.coordinator();
+    return coordinator
+        .lateCommits()
+        .unlessOvertaken(allowed, connection, () -> coordinator.commits().commit(request, allowed));
   }
 
   private CompletableFuture<ApiMessage> commitInTransaction(
