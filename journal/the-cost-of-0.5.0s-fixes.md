@@ -22,3 +22,16 @@ The same, with the later fixes, of which [one pool for the buffers](memory-budge
 | Consumers' lag p99, ms | 10,551; 631; 614 | 799; 848; 778 |
 
 Each build's first run waited minutes for its host's CPUs, and 0.4.0's then missed the gate on lag. In the others, the later build's rate is 11 to 25% lower, and its append p99 about 45% higher. That was not traced.
+
+## After the fixes to takeovers and large events
+
+The same again, after a run of each to warm up.
+
+| | 0.4.0 (`63a9f430`) | `7b69fd8a` |
+|---|---|---|
+| Events a second for each core | 5,438; 8,838; 8,120 | 5,767; 6,833; 8,668 |
+| Append p99, ms | 778; 428; 317 | 754; 479; 680 |
+| Consumers' lag p99, ms | 1,180; 725; 639 | 1,073; 762; 1,130 |
+| The storm of erasures, s | 3.68; 3.41; 3.48 | 4.25; 4.43; 5.04 |
+
+**The later build missed the 1 s gate on lag in two runs of three,** and 0.4.0 in one and in its warm-up. The last miss came with almost no wait for the host's CPUs. Every other gate passed. Nothing was traced.

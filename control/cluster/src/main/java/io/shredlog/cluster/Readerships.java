@@ -57,15 +57,15 @@ public final class Readerships {
     }
   }
 
-  private record Asks(String key, String group) implements Sign {
+  private record Asks(String key, String group, boolean gotNone) implements Sign {
     @Override
     public boolean isIn(Rows rows) {
-      return !AskedGroups.lacks(rows, key, group);
+      return !AskedGroups.lacks(rows, key, group, gotNone);
     }
 
     @Override
     public void addTo(MetadataEdit tx) {
-      AskedGroups.add(tx, key, group);
+      AskedGroups.add(tx, key, group, gotNone);
     }
   }
 
@@ -111,10 +111,14 @@ public final class Readerships {
   /**
    * Notes which group a consumer has asked. A monitor asks them all, so these get half the room.
    */
-  public synchronized void asks(String consumer, String streamId, String group) {
+  public synchronized void asks(String consumer, String streamId, String group, boolean gotNone) {
     if (pending.size() < MOST_PENDING / 2
         && Releases.allows(node.metadata().image(), Release.V0_5)) {
-      note(new Asks(ConsumerInfo.keyOf(streamId, node.consumers().recordedName(consumer)), group));
+      note(
+          new Asks(
+              ConsumerInfo.keyOf(streamId, node.consumers().recordedName(consumer)),
+              group,
+              gotNone));
     }
   }
 

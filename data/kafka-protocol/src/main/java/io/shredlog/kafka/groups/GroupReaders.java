@@ -76,7 +76,7 @@ public final class GroupReaders {
   void asked(Request<?> request, String group, String name, boolean lackedCommit) {
     StreamInfo stream = node.metadata().image().get(StreamInfo.TABLE, name);
     if (stream != null && !GroupAudit.isJavaAdminClient(request)) {
-      readerships.asks(request.consumer(), stream.id(), group);
+      readerships.asks(request.consumer(), stream.id(), group, lackedCommit);
       if (lackedCommit) {
         readerships.startsOver(request.consumer(), stream.id());
       }

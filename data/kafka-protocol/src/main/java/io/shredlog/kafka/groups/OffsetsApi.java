@@ -99,10 +99,7 @@ public final class OffsetsApi {
   private CompletableFuture<ApiMessage> commit(Request<OffsetCommitRequest> request) {
     OffsetCommitRequestData data = request.body().data();
     return gate.pass(
-        request,
-        data.groupId(),
-        () ->
-            check(request, data, allowed -> write(request, allowed)));
+        request, data.groupId(), () -> check(request, data, allowed -> write(request, allowed)));
   }
 
   private CompletableFuture<OffsetCommitResponseData> write(

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -228,6 +229,28 @@ class MembersLagTest extends SharedCluster {
 
       awaitLag(reader, stream, "new 15");
     }
+  }
+
+  @Test
+  void aLookAtAnotherConsumersGroupDoesNotMoveAJob() throws Exception {
+    var partition = twentyEvents("peeked");
+    try (var other = Account.on(cluster, "other").consumer("group.id=others")) {
+      other.commitSync(Map.of(partition, new OffsetAndMetadata(5)));
+    }
+    try (var look = Account.on(cluster, "peeker").consumer("group.id=others")) {
+      assertThat(look.committed(Set.of(partition)).get(partition).offset()).isEqualTo(5);
+    }
+    try (var producer = Account.on(cluster, "peeker-out").producer("transactional.id=peeked");
+        var reader = readerOf(partition, "peeker")) {
+      awaitLag(reader, "peeked", "peeker 0");
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(
+          Map.of(partition, new OffsetAndMetadata(18)), reader.groupMetadata());
+      producer.commitTransaction();
+    }
+
+    Program.await(() -> lags("peeked").contains("peeker 2"), () -> lags("peeked").toString());
   }
 
   private static TopicPartition twentyEvents(String stream) throws Exception {

@@ -1,11 +1,11 @@
 package io.shredlog.acceptance.clients;
 
-import javax.net.SocketFactory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import javax.net.SocketFactory;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
@@ -20,7 +20,8 @@ class OvertakenCommitTest extends SharedCluster {
   @Test
   void aMembersLaterCommitOnANewConnectionStands() throws IOException {
     cluster.shredlog().run("stream", "create", "read", "--partitions", 1, "--no-personal-data");
-    try (var member = Account.on(cluster, "reader").consumer("group.id=readers", "enable.auto.commit=false")) {
+    try (var member =
+        Account.on(cluster, "reader").consumer("group.id=readers", "enable.auto.commit=false")) {
       member.subscribe(List.of("read"));
       Program.await(
           () -> member.poll(Polls.BRIEFLY).isEmpty() && !member.assignment().isEmpty(),
@@ -52,6 +53,7 @@ class OvertakenCommitTest extends SharedCluster {
         .setMemberId(member.memberId())
         .setGenerationIdOrMemberEpoch(member.generationId())
         .setTopics(
-            List.of(new OffsetCommitRequestTopic().setName("read").setPartitions(List.of(position))));
+            List.of(
+                new OffsetCommitRequestTopic().setName("read").setPartitions(List.of(position))));
   }
 }
