@@ -45,7 +45,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [crates-10: after a takeover, a migration brought back a withheld event of an erased person](backup/crates-10-migration-after-a-takeover.md)
 - [crates-11: after a takeover, receipts left out a consumer that was declared since the backup](backup/crates-11-later-recipients.md)
 - [drift-2: wrongly sealed events that only an earlier release's backup had held no erasure up](backup/drift-2-missealed-only-in-a-backup.md)
-- [executors-1: after a takeover, a `sealed` consumer can still get values in the clear (open)](backup/executors-1-sealed-consumer-after-a-takeover.md)
+- [executors-1: after a takeover, a `sealed` consumer still got values in the clear](backup/executors-1-sealed-consumer-after-a-takeover.md)
 - [feeds-2: after a takeover, a filtered kafkajs consumer skipped events that the backup had](backup/feeds-2-deletions-through-backup.md)
 - [heirs-1: a running drill served an erased person's event that was assigned after the restore](backup/heirs-1-running-drill-and-assignment.md)
 - [heirs-4: a backup from after an amendment served an erased person's assigned event](backup/heirs-4-backup-after-an-amendment.md)
@@ -79,6 +79,10 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [legatees-8: a backup from before a migration revived anonymous events](backup/legatees-8-plaintext-backup-revived-anonymous-events.md)
 - [legatees-9: one wrong clock made an old backup the newest](backup/legatees-9-backups-dated-by-one-clock.md)
 - [load-1: on busy cores a backup during a migration failed, and blamed a partition that was serving](backup/load-1-backup-on-busy-cores.md)
+- [masons-1: a drill and a takeover served an imported table's deleted row](backup/masons-1-restore-served-a-deleted-row.md)
+- [masons-2: a takeover forgot an import by pattern](backup/masons-2-takeover-forgot-a-pattern.md)
+- [masons-6: a resumed import gave acknowledged offsets to other events](backup/masons-6-takeover-forgot-a-promotion.md)
+- [masons-7: retention waited for an import that had been finished](backup/masons-7-retention-waited-for-a-finished-import.md)
 - [operations-7: a drill lost the keepers after `keeper replace`](backup/operations-7-drill-loses-keepers.md)
 - [operator-1: a backup from before an amendment kept an erased person readable](backup/operator-1-backup-before-amendment.md)
 - [operator-2: a takeover on a drill lacked the stream that the drill had skipped](backup/operator-2-takeover-lacks-skipped-stream.md)
@@ -141,6 +145,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [tools-10: one backup destroyed itself and the one before, and both still verified](backup/tools-10-backup-destroys-itself.md)
 - [tools-11: a takeover promoted an unfinished import in silence](backup/tools-11-takeover-promotes-import.md)
 - [tools-12: a drill of a reclassified stream was in no list](backup/tools-12-reclassified-drill.md)
+- [trails-3: one cut reply from S3 failed a backup, and an empty one hid backups](backup/trails-3-cut-replies.md)
 - [vaults-3: a takeover ended the wait for a `sealed` consumer's wrongly sealed records](backup/vaults-3-takeover-forgot-a-sealed-consumer.md)
 - [vaults-4: a takeover on a drill forgot the consumers that the drill had given personal data](backup/vaults-4-consumers-of-a-drill.md)
 - [vaults-5: a stream that was deleted just as the keepers returned left its outdated backup unlisted](backup/vaults-5-deleted-before-its-policy-was-noted.md)
@@ -174,6 +179,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [access-9: the audit trail didn't say which groups were granted](cluster/access-9-groups-not-audited.md)
 - [access-10: a new user inherited a removed one's declaration](cluster/access-10-inherited-declaration.md)
 - [access-11: refused logins left no trace](cluster/access-11-unexplained-logins.md)
+- [almanacs-1: a second recovery gave acknowledged offsets to other events](cluster/almanacs-1-two-recoveries-with-one-number.md)
 - [Background work failed in silence, and two alarms did not last as long as their cause](cluster/silent-loops-and-short-alarms.md)
 - [berths-1: a new stream went to dead nodes while draining ones ran](cluster/berths-1-new-stream-on-dead-nodes.md)
 - [berths-2: passing clocks on made a lone keeper's work grow with the square of the cluster](cluster/berths-2-hearsay-from-a-lone-keeper.md)
@@ -262,6 +268,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [tools-7: the cluster switched releases while a node ran 0.1.0](cluster/tools-7-switch-on-running-nodes.md)
 - [tools-9: keepers followed another cluster's metadata, and deleted the ledger](cluster/tools-9-foreign-controller.md)
 - [tools-13: `healthy` did not wait for a keeper's share](cluster/tools-13-healthy-without-shares.md)
+- [trails-2: the audit trail kept a password with a slash](cluster/trails-2-password-with-a-slash.md)
+- [trails-6: two emptied keepers let emptied founders begin a second controller](cluster/trails-6-emptied-keepers-and-a-second-controller.md)
 - [vigil-1: a node that woke from a paused machine let a removed user erase a person and delete a stream](cluster/vigil-1-woken-node-obeys-removed-user.md)
 - [vigil-2: a leader that woke from a paused machine wrote plaintext after `migrate writers`](cluster/vigil-2-woken-leader-writes-plaintext.md)
 - [vigil-3: a coordinator that woke from a paused machine gave out an old committed offset](cluster/vigil-3-woken-coordinator.md)
@@ -316,7 +324,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [admitted-4: a keep was dated by a time that its node had just doubted](erasure/admitted-4-keep-dated-by-a-doubted-time.md)
 - [apps-6: a purging consumer missed the first erasures, and confirmed them](erasure/apps-6-first-notices.md)
 - [cellars-3: a classification struck off disks that still had purged plaintext](erasure/cellars-3-purged-and-classified.md)
-- [cellars-4: an image in a cut-off zone holds up no erasure (open)](erasure/cellars-4-image-in-a-cut-off-zone.md)
+- [cellars-4: an image in a cut-off zone held up no erasure](erasure/cellars-4-image-in-a-cut-off-zone.md)
 - [cellars-5: 0.4.0's command erased the other form of a held id](erasure/cellars-5-earlier-command-and-a-held-form.md)
 - [checks-2: an upgraded node asked old keepers about a state that they lack](erasure/checks-2-a-state-that-old-keepers-lack.md)
 - [checks-3 and annals-1: people were called erased while a node ran on an old image](erasure/checks-3-erased-beside-an-old-image.md)
@@ -426,6 +434,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [hurry-1: a group that was deleted just after its first commit got the source's old position back](import/hurry-1-deleted-group-follows-the-source.md)
 - [ladders-5: a sound import stopped for good at the upgrade](import/ladders-5-doubt-taken-for-proof.md)
 - [lead-25: a promotion was refused soon after a restart](import/lead-25-promotion-after-a-restart.md)
+- [masons-3: `--acls` granted rights on a stream whose namesake was left out](import/masons-3-grants-on-a-topic-left-out.md)
+- [masons-4: after the log nodes went back to images, a moved group skipped events](import/masons-4-a-moved-group-lost-its-position.md)
+- [masons-5: after a recovery, `import-status` said to delete the only copy of events](import/masons-5-advice-to-delete-the-only-copy.md)
 - [migration-3: promotion accepted an import that had lost its events](import/migration-3-promoted-after-recovery.md)
 - [migration-8: an erasure stopped an import with a false mismatch](import/migration-8-erasure-in-flight.md)
 - [migration-14: an import changed a header name that was not UTF-8](import/migration-14-header-names.md)
@@ -446,6 +457,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [remnants-6: a topic that was within `retention.bytes` lost rows once it had been imported with a policy](import/remnants-6-sealed-import-over-its-size.md)
 - [tables-1, tables-3: `--keep-all` didn't know of compaction](import/tables-1-keep-all-missed-tombstones.md)
 - [tables-5: the watch for missed tombstones trusted the settings of the import's first day](import/tables-5-the-watch-trusted-old-settings.md)
+- [trails-4: a table with `delete.retention.ms=-1` could not be imported](import/trails-4-tombstones-for-ever.md)
+- [trails-5: `--acls` left out users who go by their whole subject](import/trails-5-acls-of-whole-subjects.md)
 - [trial-1: a Connect cluster at the source failed the plan](import/trial-1-connect-at-the-source.md)
 - [trial-2: Kafka Streams purged its repartition topic past the import](import/trial-2-streams-purged-past-the-import.md)
 - [trial-3: a group that was committing here refused a promotion](import/trial-3-a-busy-group-refused-promotion.md)
@@ -455,7 +468,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [admitted-11: a busy librdkafka client waited for a dead controller](kafka-protocol/admitted-11-a-busy-librdkafka-client-waited-for-a-dead-controller.md)
 - [apps-9: joining a classic group that was forming ended the consumer](kafka-protocol/apps-9-forming-group.md)
 - [atoms-5: kafkajs committed a transaction without one of its events](kafka-protocol/atoms-5-kafkajs-skips-a-partition.md)
-- [bilges-2: unused groups keep every consumer from joining (open)](kafka-protocol/bilges-2-unused-groups-block-joins.md)
+- [bilges-2: unused groups kept every consumer from joining](kafka-protocol/bilges-2-unused-groups-block-joins.md)
 - [buckets-11: a withdrawn signing key logged in after a takeover](kafka-protocol/buckets-11-stale-keys-after-a-takeover.md)
 - [clients-1: librdkafka stalled when its coordinator moved](kafka-protocol/clients-1-offsets-from-moved-coordinator.md)
 - [clients-2: one pattern filled the heap of every coordinator in turn](kafka-protocol/clients-2-costly-pattern.md)
@@ -507,6 +520,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [movers-3: a self-signed namesake renewed an expired authority](kafka-protocol/movers-3-namesake-renewed-an-authority.md)
 - [movers-4: revoking an intermediate locked out its successor's clients](kafka-protocol/movers-4-successor-locked-out.md)
 - [movers-5: a right token was refused when a key id was used again](kafka-protocol/movers-5-key-id-used-again.md)
+- [pilots-1: a late commit replaces later ones after a short cut (open in part)](kafka-protocol/pilots-1-a-late-commit-after-a-short-cut.md)
 - [pipes-7: an idempotent librdkafka producer was refused by a remade stream](kafka-protocol/pipes-7-hole-outlived-its-stream.md)
 - [porters-5: an intermediate that left its file stayed trusted on open connections](kafka-protocol/porters-5-dropped-intermediate.md)
 - [porters-6: a token that was tried before its key was published stayed refused](kafka-protocol/porters-6-token-before-its-key.md)
@@ -524,6 +538,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [tallies-4: a coordinator's error could escape its answer](kafka-protocol/tallies-4-error-thrown-past-the-gate.md)
 - [taps-5: static members that went back to the classic protocol left a partition with no reader](kafka-protocol/taps-5-static-member-goes-back.md)
 - [tides-1: a static member that changed protocol while its classic group first formed stopped the group](kafka-protocol/tides-1-protocol-change-stops-a-forming-group.md)
+- [trails-8: a `--start latest` group skips events after a recovery has lost its only position](kafka-protocol/trails-8-lost-first-position.md)
+- [trails-10: a retention of 0 was refused](kafka-protocol/trails-10-retention-of-zero.md)
 - [wilds-1: one unreadable key kept a withdrawn key valid](kafka-protocol/wilds-1-unreadable-key.md)
 - [wilds-2: a dropped authority's connected clients kept their access](kafka-protocol/wilds-2-dropped-authority.md)
 - [wilds-3: a certificate for another service locked out a password](kafka-protocol/wilds-3-foreign-certificate.md)
@@ -571,6 +587,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [stress-9: half a million holds stopped retention](keeper/stress-9-holds-in-pages.md)
 - [tally-2: no server started on a disk with no byte free](keeper/tally-2-start-on-a-full-disk.md)
 - [tools-14: a takeover in the middle of an upgrade stopped the older keepers](keeper/tools-14-older-keepers.md)
+- [trails-7: a keeper that was being replaced lost its name](keeper/trails-7-nameless-leader.md)
 - [trials-9: a held request ran on the settings of its release](keeper/trials-9-held-request-lost-its-terms.md)
 - [trials-10: an erased purpose was `held` when asked for again](keeper/trials-10-erased-purpose-became-held.md)
 - [trials-11: `erasure/wait` went back from `erased` to `erased-in-part`](keeper/trials-11-wait-went-back.md)
@@ -651,6 +668,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [migration-15: `migrate retire` on a paused migration never returned](migration/migration-15-retire-while-paused.md)
 - [migration-16: a stage's end could be applied to a new stream of the same name](migration/migration-16-stage-of-a-namesake.md)
 - [moves-1: a migration destroyed kept values by moving them to another kept purpose](migration/moves-1-kept-values-moved-to-an-unused-purpose.md)
+- [notaries-1: an amendment goes round the search for losses (open)](migration/notaries-1-an-amendment-skips-the-search.md)
+- [notaries-2: naming an erased person destroys a held person's damaged event (open)](migration/notaries-2-an-erased-person-in-a-held-event.md)
+- [notaries-3: a first migration has no search for losses (open)](migration/notaries-3-a-first-migration-is-not-searched.md)
 - [quorum-3: a partition that missed one of two amendments destroyed a living person's values](migration/quorum-3-missed-amendment.md)
 - [quorum-5: a restored partition deleted its plaintext though the keys of its sealed copy were lost](migration/quorum-5-retired-without-keys.md)
 - [rescue-2: the search after an upgrade passed an event that may hide someone](migration/rescue-2-finding-missed-by-search.md)
@@ -667,8 +687,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [sealing-14: a padded length made a mismatch that nothing cleared](migration/sealing-14-padded-varint-mismatch.md)
 - [seals-2: a second migration over midnight reported false mismatches](migration/seals-2-false-mismatch-after-midnight.md)
 - [seams-1: a replica that had moved away from a node that was down was not searched](migration/seams-1-moved-replica-was-not-searched.md)
-- [sextons-1: a migration that gives a second person a purpose destroys damaged events (open)](migration/sextons-1-purpose-for-a-second-person.md)
-- [sextons-2: a migration destroys undeclared fields of held or kept people (open)](migration/sextons-2-undeclared-field-changes-key.md)
+- [sextons-1: a migration that gives a second person a purpose destroys damaged events](migration/sextons-1-purpose-for-a-second-person.md)
+- [sextons-2: a migration destroys undeclared fields of held or kept people](migration/sextons-2-undeclared-field-changes-key.md)
 - [shelves-1: deleting a stream with guessed keys stopped every erasure](migration/shelves-1-guessed-keys-outlive-their-stream.md)
 - [shelves-4: erasures didn't wait for a `sealed` consumer that came during the second migration, or had gone before it](migration/shelves-4-sealed-consumers-missed.md)
 - [shelves-6: erasures didn't wait for kept records if the second migration began before the upgrade](migration/shelves-6-second-migration-at-the-upgrade.md)
@@ -687,24 +707,27 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [vaults-1: deleting a stream in its first migration let erasures finish while a stopped node had it](migration/vaults-1-scrubbed-disk-at-a-deletion.md)
 - [vaults-2: a stream that was deleted before the upgrade's search ended left its sealed consumers out of receipts](migration/vaults-2-deleted-before-its-search.md)
 - [vigil-6: repeating `migrate rollback` discarded the whole backfill](migration/vigil-6-repeated-rollback.md)
+- [wills-1: a migration put held or clear values under a withdrawn key](migration/wills-1-held-and-clear-values-under-a-withdrawn-key.md)
 
 ## node
 
 - [access-1: a removed administrator's request was carried out a minute later](node/access-1-late-request.md)
 - [access-5: two stalled uploads stopped a node's admin API](node/access-5-stalled-uploads.md)
-- [bilges-3: several exports at once stop small nodes (open)](node/bilges-3-exports-at-once.md)
+- [bilges-3: several exports at once stopped small nodes](node/bilges-3-exports-at-once.md)
 - [disks-11: a disk quota stopped the node](node/disks-11-quota.md)
 - [disks-13: a leader whose disk blocked reads kept its partitions](node/disks-13-blocked-reads.md)
 - [estate-6: a user with no grant saw every stream's name and size](node/estate-6-streams-named-in-metrics.md)
 - [ledger-1: a request that its sender had given up on was carried out later](node/ledger-1-release-read-late.md)
+- [pumps-1: exporting an event near the limit stops small nodes (open)](node/pumps-1-export-of-a-huge-event.md)
 - [registry-15: a person whose id has half a surrogate pair could not be erased](node/registry-15-half-a-surrogate.md)
+- [stokers-1: a backup of large events stops small nodes (open)](node/stokers-1-a-backup-of-large-events.md)
 - [wards-4: a cut-off node showed its status to a removed administrator](node/wards-4-cut-off-node-answered-a-removed-user.md)
 - [wards-8: `/metrics/cluster` showed a stream without `monitor`](node/wards-8-metrics-without-monitor.md)
 
 ## partitions
 
 - [atoms-1 to atoms-4: reads that meet an open transaction](partitions/atoms-1-atoms-2-atoms-3-atoms-4-behind-an-open-transaction.md)
-- [bilges-1: one producer of events near the limit stops small nodes (open)](partitions/bilges-1-huge-events-on-small-nodes.md)
+- [bilges-1: one producer of events near the limit stopped small nodes](partitions/bilges-1-huge-events-on-small-nodes.md)
 - [buckets-8: a restored commit counted for nobody](partitions/buckets-8-restored-commit.md)
 - [buckets-9: the lag was wrong for a commit inside a takeover's gap](partitions/buckets-9-commit-inside-a-gap.md)
 - [clients-3: a filtered replay made no progress beside readers of the tail](partitions/clients-3-shared-name-replay.md)
@@ -719,7 +742,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [disks-6: the end of a quiet log could not be mended after a change of leader](partitions/disks-6-end-of-quiet-log.md)
 - [disks-7: a quiet partition's last file never expired after a change of leader](partitions/disks-7-last-file-kept.md)
 - [estate-2, screens-1: lag went by what was sent, and not by what was handled](partitions/estate-2-lag-ignored-commits.md)
-- [executors-2: the lag is wrong for a consumer that is not tied to its group (open)](partitions/executors-2-consumer-apart-from-its-group.md)
+- [executors-2: the lag was wrong for a consumer that was not tied to its group](partitions/executors-2-consumer-apart-from-its-group.md)
 - [feeds-3: a wanted event that a hold kept made a filtered consumer skip it](partitions/feeds-3-kept-event-counted-as-deleted.md)
 - [feeds-4: a filtered Sarama consumer skipped wanted events after retention](partitions/feeds-4-sarama-resets-below-start.md)
 - [final-2: one refused event stalled a transactional librdkafka producer](partitions/final-2-librdkafka-stalls-after-a-refusal.md)
@@ -776,8 +799,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [runbook-12: a stalled consumer of a newly named type raised no alarm](partitions/runbook-12-new-type-never-stalled.md)
 - [sealing-8: a zstd batch was acknowledged that nothing could read](partitions/sealing-8-zstd-window.md)
 - [seals-5: a consumer that had yet to move got expired anonymous values](partitions/seals-5-expired-history-served-until-retirement.md)
-- [sextons-4: a consumer that is removed and declared again skips deleted events (open)](partitions/sextons-4-namesake-of-a-removed-consumer.md)
+- [sextons-4: a consumer that was removed and declared again skipped deleted events](partitions/sextons-4-namesake-of-a-removed-consumer.md)
 - [squalls-2: a long trim said that its partition was not available](partitions/squalls-2-long-trim-blamed-the-cluster.md)
+- [stokers-2: a consumer was judged by another consumer's group](partitions/stokers-2-judged-by-anothers-group.md)
 - [storm-21: an answer from before an assignment was sent after its person's erasure](partitions/storm-21-answer-from-before-an-assignment.md)
 - [storm-24: a leader whose clock was behind refused events that were stamped rightly](partitions/storm-24-refused-by-a-slow-clock.md)
 - [storm-29: a consumer took minutes to cross a recovery's gap](partitions/storm-29-a-gap-took-minutes-to-cross.md)
@@ -789,6 +813,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [tables-2: a cached page brought a deleted row back](partitions/tables-2-cached-page-outlived-a-pass.md)
 - [tables-4: a record with an erased key was hidden with other people's values](partitions/tables-4-hidden-rows.md)
 - [tellers-3: small appends that each covered many partitions ran their leader out of heap](partitions/tellers-3-many-tiny-batches.md)
+- [trails-9: appends that wait for keys can hold up all others](partitions/trails-9-waiting-in-the-sealing-room.md)
+- [trails-11: a stream that was deleted under 0.2.0 has its offsets used again](partitions/trails-11-deleted-under-0.2.0.md)
 - [wire-5: a filtered kafkajs consumer skipped events at a change of leader](partitions/wire-5-filtered-commit-under-another-leader.md)
 - [zones-2: on hundreds of small nodes, producers retry](partitions/zones-2-retries-in-a-large-cluster.md)
 
@@ -851,10 +877,11 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [operations-4: the reader library ignored `quarantine assign`](reader/operations-4-assigned-records.md)
 - [pipes-3: the reader library hung for good if its node was cut off in the middle of an answer](reader/pipes-3-reader-hangs-in-an-answer.md)
 - [remnants-5: once its stream was deleted, an archive's erased boolean key hid a living entry](reader/remnants-5-boolean-keys-of-a-deleted-stream.md)
+- [scribes-1: a converted store that had no timestamps gives unmarked nulls (open)](reader/scribes-1-converted-store-without-timestamps.md)
 - [seals-1: an erased person's rows replaced a living person's](reader/seals-1-an-erased-persons-rows-replaced-a-living-persons.md)
 - [seals-6: the library threw for good on a plaintext record with forwarded headers](reader/seals-6-forwarded-headers-stopped-the-library.md)
-- [sextons-3: a Streams job that keeps its old state folder gets unmarked nulls (open)](reader/sextons-3-state-folder-without-headers.md)
-- [sextons-6: after an erasure, the library marks a copy that has another key wrongly (open)](reader/sextons-6-erased-copy-under-another-key.md)
+- [sextons-3: a Streams job that kept its old state folder got unmarked nulls](reader/sextons-3-state-folder-without-headers.md)
+- [sextons-6: after an erasure, the library marked a copy that had another key wrongly](reader/sextons-6-erased-copy-under-another-key.md)
 - [taps-1: the reader library could not open a record with a header name that is not UTF-8](reader/taps-1-header-name-not-utf8.md)
 
 ## sealing
@@ -893,6 +920,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [migration-1: after an amendment an erased person stayed readable, and a living one was lost](sealing/migration-1-amendment-changed-owner.md)
 - [migration-5: masking twice took a living person's values](sealing/migration-5-masking-twice.md)
 - [migration-10: one guest's bid blocked a migration, and every erasure](sealing/migration-10-values-with-no-id.md)
+- [notaries-4: an id that moves within embedded JSON outlives its erasure (open)](sealing/notaries-4-an-id-moved-inside-a-string.md)
 - [pipes-2: a Protobuf field that the schema lacks changed places, and blocked its migration](sealing/pipes-2-unknown-field-changed-places.md)
 - [pipes-5: after the upgrade, an erased name was served where 0.2.0 had read the wrong message](sealing/pipes-5-misread-message-not-masked.md)
 - [pipes-8: erasing the last choice of a Protobuf oneof brought an overridden one back](sealing/pipes-8-overridden-choice-came-back.md)
@@ -922,7 +950,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [seals-9: a renamed person was not refused if her ids listed a header too](sealing/seals-9-renamed-id-beside-a-header.md)
 - [seals-10: an object in place of the string with an id was anonymous](sealing/seals-10-object-in-place-of-a-string.md)
 - [seams-2: a quarantined field that an amendment gave to someone was served after their erasure](sealing/seams-2-amended-field-outlived-its-owner.md)
-- [sextons-5: a second person's id that moves to another level outlives her erasure (open)](sealing/sextons-5-id-moved-to-another-level.md)
+- [sextons-5: a second person's id that moves to another level outlives her erasure](sealing/sextons-5-id-moved-to-another-level.md)
 - [shelves-3: an overridden oneof choice came back if its message was given in two parts](sealing/shelves-3-oneof-in-two-parts.md)
 - [Small events that swell: three more ways to run a node out of memory](sealing/swelling-events.md)
 - [taps-2: an overridden choice of a oneof was taken for the person's id](sealing/taps-2-overridden-id.md)
@@ -930,6 +958,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## testing
 
+- [draws-2: a test of the listener raced with another connection's thread](testing/draws-2-listeners-test-raced.md)
 - [flocks-3: the benchmark's look at a commit could store one](testing/flocks-3-check-stored-what-it-looked-for.md)
 - [hurry-2: `ImportFaultsTest` failed once in CI](testing/hurry-2-import-faults.md)
 - [sweep-1 to sweep-3: checks that had lost their grip](testing/sweep-1-a-planted-fault-needed-luck.md)
@@ -937,6 +966,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 ## transactions
 
 - [chronicles-1: a recovery tore new ids' transactions, and didn't name them](transactions/chronicles-1-torn-transactions-of-new-ids-unnamed.md)
+- [draws-1: a tiny node's shard had room for one transactional id](transactions/draws-1-room-for-one-id.md)
 - [hauliers-1: a coordinator that was only cut off during a recovery committed a torn transaction](transactions/hauliers-1-coordinator-that-kept-its-term.md)
 - [pacts-1: a backup made the live cluster lose events of acknowledged transactions](transactions/pacts-1-a-backup-tore-acknowledged-transactions.md)
 - [pacts-2: Java's aborted batch was committed with its next transaction](transactions/pacts-2-javas-aborted-batch-was-committed-with-its-next-transaction.md)
@@ -950,3 +980,4 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [safes-10: an emptied shard's open transactions were neither aborted nor named](transactions/safes-10-an-emptied-shards-open-transactions-were-neither-aborted-nor-named.md)
 - [tallies-1: a recovery's survivor aborted a committed transaction that it held whole](transactions/tallies-1-survivor-aborted-a-committed-transaction.md)
 - [tallies-2: a late opening committed an aborted batch under another leader](transactions/tallies-2-late-opening-under-another-leader.md)
+- [trails-1: before the switch, a recovery promised `transaction-torn` and recorded nothing](transactions/trails-1-recovery-before-the-switch.md)
