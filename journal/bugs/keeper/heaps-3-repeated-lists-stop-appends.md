@@ -4,8 +4,26 @@
 
 **How it shows.** With two purposes and a migration, two lists of 100,000 are each sent again after every 504. With seven servers on two cores, neither was answered in 120 s, nodes could not renew their leases, and appends stopped for 15 and 13 s. In the second run one list ended, and appends stopped for 30 s. On four cores both lists ended within 57 s, and the longest gap was 2 s.
 
-**Cause.** By reading, with no trace. `LedgerClient` and the caller both repeat a list whose answer is late, and `LedgerRpcHandler.submit` checks and proposes each copy whole. Leases are renewed on the same loop, as [gates-3](gates-3-long-list-of-held-people.md) says, so they wait behind the copies.
+A later tester (a model) saw both lists time out for over 100 s on four busy cores, in one run of three.
 
-No fix has been tried, for lack of time. A repeat could join the copy that is under way, and the leader could take one long list at a time. Renewing on another loop is unsafe, since a renewal reads the ledger's end.
+**Cause.** `LedgerClient` and the caller both repeat a call whose answer is late, while the leader still works on the first. Leases are renewed on the same loop, as [gates-3](gates-3-long-list-of-held-people.md) says, so they wait behind the copies.
+Reading the code suggested that the copies were commands. Stack samples of the leader showed lookups instead: up to 250,000 ids went in one call, which was sent again every 2 s.
 
-**Test.** `testing/bugs/keeper/heaps-3.py`.
+Each row is one run of the script on a busy machine. In the last two, the ledger's loop got about a twentieth of a core.
+
+| build | lists answered in 120 s | longest gap in appends |
+|---|---|---|
+| Before | 0 | 66.9 s |
+| A repeated command joins the copy under way, and is waited for longer | 0 | 46.1 s |
+| That, and lookups in pages of 2,000 ids | 0 | 3.3 s |
+
+Pages alone were not measured. Renewing on another loop is unsafe, since a renewal reads the ledger's end.
+
+**Mended so far.** Every lookup of a list goes page by page (`PagedLookup`). A long list with the same people, reference, terms and user shares the outcome of one that the leader has proposed and not applied (`ListsUnderWay`).
+The leader confirms its leadership first, so nobody has been told of a later command, and the answer is not stale.
+
+**Still open.** Appends went on, but the lists were not answered. A request looks its people up several times, and on such cores it outlasts the admin API's own time limit. A repeat starts all of that again. Joining whole requests on the node has not been tried.
+
+**Tests.** `testing/bugs/keeper/heaps-3.py` shows what is open. In `LongListTest`, three tests fail with the pages, the joining and the longer wait turned off.
+
+**Cost.** A lookup takes a round trip for each 2,000 ids. A command of 100,000 key ids waits 34 s for silent keepers, where it waited 14 s.

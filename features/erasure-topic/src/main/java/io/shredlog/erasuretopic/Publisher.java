@@ -227,9 +227,7 @@ final class Publisher {
   }
 
   private CompletableFuture<long[]> positionsOf(KeyIds ids) {
-    return ledger
-        .call(LedgerQueries.FIND, new LedgerQueries.Ids(ids))
-        .thenApply(LedgerQueries.Found::positions);
+    return ledger.find(ids).thenApply(LedgerQueries.Found::positions);
   }
 
   /** Someone who is named like a day may have that day's id, and then their own. */

@@ -7,7 +7,6 @@ import io.shredlog.env.Workers;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.KeptWhere;
-import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.keeper.ledger.PersonIds;
 import io.shredlog.keeper.ledger.PurposeStates;
@@ -16,7 +15,6 @@ import io.shredlog.sealing.KeyIds;
 import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.PersonId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -34,7 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Turns the ids that operators type into the key ids that the registry knows. */
 public final class People {
-  private static final int IDS_PER_CALL = 250_000;
 
   private final NodeContext node;
   private final LedgerClient ledger;
@@ -254,7 +251,7 @@ public final class People {
       return CompletableFuture.completedFuture(ids);
     }
     KeyIds keys = KeyIds.of(quoted.stream().map(Quoted::key).toList());
-    return find(keys, 0, new long[keys.size()], 0)
+    return find(keys)
         .thenApply(
             found -> {
               var spelt = new ArrayList<>(ids);
@@ -283,7 +280,7 @@ public final class People {
     if (keys.isEmpty()) {
       return CompletableFuture.completedFuture(inUse);
     }
-    return find(KeyIds.of(keys), 0, new long[keys.size()], 0)
+    return find(KeyIds.of(keys))
         .thenApply(
             found -> {
               for (int n = 0; n < keys.size(); n += 2) {
@@ -302,33 +299,12 @@ public final class People {
   }
 
   CompletableFuture<Found> find(KeyIds ids) {
-    return find(ids, 0, new long[ids.size()], 0);
+    return ledger.find(ids);
   }
 
   /** Where a long list is worked on. */
   Workers workers() {
     return node.env().threads().live();
-  }
-
-  private CompletableFuture<Found> find(KeyIds ids, int from, long[] positions, long last) {
-    int to = Math.min(ids.size(), from + IDS_PER_CALL);
-    return ledger
-        .call(LedgerQueries.FIND, new LedgerQueries.Ids(ids.slice(from, to)))
-        .thenCompose(
-            part -> {
-              System.arraycopy(part.positions(), 0, positions, from, to - from);
-              long own = Arrays.stream(part.positions()).reduce(0, Math::max);
-              if (to < ids.size()) {
-                return find(ids, to, positions, Math.max(last, own))
-                    .thenApply(rest -> rest.after(part));
-              }
-              var furthest = new LedgerQueries.Awaited(last, ErasureState.ACCEPTED);
-              return (last > own
-                      ? ledger.call(LedgerQueries.PROGRESS, furthest)
-                      : CompletableFuture.completedFuture(part.progress()))
-                  .thenApply(
-                      progress -> new Found(positions, progress, part.version(), part.purposes()));
-            });
   }
 
   // A case-blind id comes first. It leaves a gap on the erasure topic, and a request that ended in

@@ -2,11 +2,13 @@ package io.shredlog.erasureapi;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.env.Nothing;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
+import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.PersonIds;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** What appends need of the ledger goes on while it applies a long list. */
@@ -104,13 +107,82 @@ class LongListTest {
     assertThat(registry.world.await(ledger.end())).isEqualTo(PEOPLE);
   }
 
+  @Test
+  void aListThatIsSentAgainMeanwhileIsAppliedOnce() {
+    long before = version();
+
+    var first = erasingLongList();
+    var again = erasingLongList();
+
+    assertThat(registry.world.await(first).position()).isEqualTo(PEOPLE);
+    assertThat(registry.world.await(again).position()).isEqualTo(PEOPLE);
+    assertThat(version()).isEqualTo(before + 1);
+  }
+
+  @Test
+  void butOtherPeopleAnotherReferenceOrAnotherUserMakeAnotherRequest() {
+    long before = version();
+
+    List.of(
+            erasingLongList(),
+            erasingLongList(2, "T-1", "officer"),
+            erasingLongList(1, "T-2", "officer"),
+            erasingLongList(1, "T-1", "clerk"))
+        .forEach(list -> registry.world.await(list));
+
+    assertThat(version()).isEqualTo(before + 4);
+  }
+
+  @Test
+  void andSoDoesOneThatIsSentAgainAfterwards() {
+    registry.world.await(erasingLongList());
+
+    assertThat(registry.world.await(erasingLongList()).changed()).isZero();
+  }
+
+  @Test
+  void aLongListOutwaitsKeepersThatAreStarvedOfCores() {
+    var list = erasingLongList();
+    registry
+        .keepers()
+        .forEach(
+            keeper -> registry.cluster.machine(keeper).occupy("ledger", Duration.ofSeconds(25)));
+
+    assertThat(registry.world.await(list).position()).isEqualTo(PEOPLE);
+  }
+
+  @Test
+  void aSlowLeaderGetsToTheEndOfLookingALongListUp() {
+    registry.world.await(erasingLongList());
+    var leader = registry.cluster.machine(registry.leader());
+
+    var found = ledger.find(idsOf(1));
+    while (!found.isDone()) {
+      leader.occupy("ledger", Duration.ofMillis(250));
+      registry.world.runFor(Duration.ofMillis(250));
+    }
+
+    assertThat(found.join().positions()).isEqualTo(LongStream.rangeClosed(1, PEOPLE).toArray());
+  }
+
+  private static KeyIds idsOf(long seed) {
+    var drawn = new KeyIds(new SplittableRandom(seed).longs(2L * PEOPLE).toArray());
+    return KeyIds.of(drawn.toList().stream().map(KeyId::exact).toList());
+  }
+
+  private long version() {
+    return registry.world.await(ledger.call(LedgerQueries.VERSION, Nothing.NOTHING));
+  }
+
   private CompletableFuture<Outcome> erasingLongList() {
-    var drawn = new KeyIds(new SplittableRandom(1).longs(2L * PEOPLE).toArray());
-    var ids = KeyIds.of(drawn.toList().stream().map(KeyId::exact).toList());
-    var people = new PersonIds(ids, IntStream.rangeClosed(0, PEOPLE).toArray());
+    return erasingLongList(1, "T-1", "officer");
+  }
+
+  private CompletableFuture<Outcome> erasingLongList(long seed, String ref, String principal) {
+    var people = new PersonIds(idsOf(seed), IntStream.rangeClosed(0, PEOPLE).toArray());
     var list =
         ledger.submit(
-            new Command.ErasePeople(people, "T-1", "officer", Command.Context.NONE, Map.of()));
+            new Command.ErasePeople(people, ref, principal, Command.Context.NONE, Map.of()));
     registry.world.runFor(Duration.ofMillis(10));
     return list;
   }

@@ -1,7 +1,6 @@
 package io.shredlog.migration.audit;
 
 import io.shredlog.keeper.client.LedgerClient;
-import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.PurposeStates;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.sealing.KeyChanges.Change;
@@ -150,7 +149,7 @@ record Losses(
   private CompletableFuture<Optional<Loss>> anyCutShort(List<Joining> all) {
     List<KeyId> ids = all.stream().flatMap(one -> Stream.of(one.from.own(), one.to.own())).toList();
     return ledger
-        .call(LedgerQueries.FIND, new LedgerQueries.Ids(KeyIds.of(ids)))
+        .find(KeyIds.of(ids))
         .thenApply(
             found ->
                 IntStream.range(0, all.size())

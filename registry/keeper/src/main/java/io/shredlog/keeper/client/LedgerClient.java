@@ -47,6 +47,9 @@ public final class LedgerClient implements Ledger {
   /** A large command is given time for a keeper that is this slow. */
   private static final int IDS_PER_SECOND = 25_000;
 
+  /** Its tries together allow for one this many times slower, since each joins the first. */
+  private static final int STARVED_SLOWDOWN = 6;
+
   private final Env env;
   private final Leaders leaders;
   private final String cluster;
@@ -81,6 +84,13 @@ public final class LedgerClient implements Ledger {
     return leaders.call(KeeperService.LEDGER, method, request, perTry, limit);
   }
 
+  /** Where ids stand. The version is from before any was read, and the progress from after. */
+  public CompletableFuture<LedgerQueries.Found> find(KeyIds ids) {
+    return ids.size() <= PagedLookup.IDS_A_PAGE
+        ? call(LedgerQueries.FIND, new LedgerQueries.Ids(ids))
+        : new PagedLookup(this, ids, env.threads().live()).readRest();
+  }
+
   /** Commits a command, and waits for whatever it destroys. */
   public CompletableFuture<LedgerCalls.Outcome> submit(Command.Request command) {
     Long room =
@@ -92,7 +102,11 @@ public final class LedgerClient implements Ledger {
     Duration more = Duration.ofSeconds(ids / IDS_PER_SECOND);
     return command.slow()
         ? call(LedgerCalls.SUBMIT, submission, PER_SLOW_TRY, SLOW_LIMIT)
-        : call(LedgerCalls.SUBMIT, submission, PER_TRY.plus(more), LIMIT.plus(more));
+        : call(
+            LedgerCalls.SUBMIT,
+            submission,
+            PER_TRY.plus(more),
+            LIMIT.plus(more.multipliedBy(STARVED_SLOWDOWN)));
   }
 
   @Override

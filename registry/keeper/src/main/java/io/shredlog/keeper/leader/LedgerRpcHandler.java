@@ -62,6 +62,7 @@ final class LedgerRpcHandler {
   private final ErasureTable erasureEntries;
   private final Holds holds;
   private final Confirmations confirmations;
+  private final ListsUnderWay lists;
 
   LedgerRpcHandler(KeyDestruction leadership) {
     this.leadership = leadership;
@@ -70,6 +71,7 @@ final class LedgerRpcHandler {
     this.confirmations = new Confirmations(term.env().clock(), term.replica(), term.loop());
     this.erasureEntries = state.erasures().erasureEntries();
     this.holds = state.erasures().holds();
+    this.lists = new ListsUnderWay(term.loop());
   }
 
   CompletableFuture<Identity> identity(LedgerCalls.Caller caller) {
@@ -183,7 +185,18 @@ final class LedgerRpcHandler {
         term.loop());
   }
 
+  // A repeat shares the outcome of a list that is still not applied once leadership is confirmed.
+  // Nobody has then been told of any later command, so the repeat may count as the very next.
   CompletableFuture<Outcome> submit(LedgerCalls.Submission submission) {
+    CompletableFuture<Outcome> applied =
+        lists.like(submission).isEmpty()
+            ? propose(submission)
+            : confirmed(() -> lists.like(submission).orElseGet(() -> propose(submission)))
+                .thenCompose(outcome -> outcome);
+    return applied.thenComposeAsync(outcome -> finish(submission.request(), outcome), term.loop());
+  }
+
+  private CompletableFuture<Outcome> propose(LedgerCalls.Submission submission) {
     Registry registry = admit(submission.cluster());
     Command.Request request = submission.request();
     validate(registry, request);
@@ -192,8 +205,9 @@ final class LedgerRpcHandler {
     new LedgerCapacity(term.setup().memoryBytes())
         .require(state.erasures(), request, submission.mostErasureEntries());
     long now = term.env().clock().epochMillis();
-    return term.propose(new Command.Asked(submission.cluster(), now, request))
-        .thenComposeAsync(outcome -> finish(request, outcome), term.loop());
+    var outcome = term.propose(new Command.Asked(submission.cluster(), now, request));
+    lists.add(submission, outcome);
+    return outcome;
   }
 
   CompletableFuture<Progress> progress(LedgerQueries.Awaited awaited) {

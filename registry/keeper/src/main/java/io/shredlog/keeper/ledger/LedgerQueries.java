@@ -11,7 +11,6 @@ import io.shredlog.env.Release;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SortedMap;
@@ -147,23 +146,6 @@ public final class LedgerQueries {
       return state == ErasureState.ERASED && !purposesOf(id).kept().isEmpty()
           ? ErasureState.ERASED_IN_PART
           : state;
-    }
-
-    /** The same, with the purposes of an earlier part of the list before its own. */
-    public Found after(Found earlier) {
-      if (purposes == null) {
-        return this;
-      }
-      List<PurposeStates> first =
-          earlier.purposes != null
-              ? earlier.purposes.each()
-              : Collections.nCopies(earlier.positions.length, PurposeStates.NONE);
-      return new Found(
-          positions,
-          progress,
-          version,
-          PurposeStates.OfList.of(
-              Stream.concat(first.stream(), purposes.each().stream()).toList()));
     }
   }
 
