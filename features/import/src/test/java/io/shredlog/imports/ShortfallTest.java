@@ -20,6 +20,7 @@ class ShortfallTest {
           false,
           List.of(200L),
           Import.Groups.UNTOLD,
+          null,
           null);
 
   @Test
