@@ -247,6 +247,7 @@ public final class ClusterMember {
     reportIfOld();
     listed.thenRun(this::enrolAfterRestarts);
     enrolled
+        .thenRun(() -> UnheardNodes.serve(env, groups.rollback()))
         .thenRun(this::accountIfShownOld)
         .thenRun(() -> metadata.watch(loop, this::accountIfListed));
     return current
@@ -260,7 +261,6 @@ public final class ClusterMember {
   }
 
   private void accountIfShownOld() {
-    UnheardNodes.serve(env, groups.rollback());
     groups.rollback().thenAccept(own -> account(tx -> OldImages.account(tx, own, storedAtStart)));
   }
 
