@@ -197,3 +197,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [The rack and the curve, just before release 0.4.0](the-rack-before-0.4.0.md)
 - [The stand-in on 128 cores, and through faults](the-stand-in-on-128-cores.md)
 - [Three times as much for each core: where we got to](the-rack.md)
+
+## Unsorted
+
+- [Seeds and repeated runs before 0.5.0](seeds-before-0.5.0.md)

@@ -192,3 +192,22 @@ The journal and the manual of 0.4.0 excused these.
 | lead-4 | no known cause | thirty restarts by its finder; not run again |
 | access-11 | no known cause | 5,308 logins across eight power cuts, on its page; not run again |
 | known-3's keepers that were down after a recovery | no known cause | seen once; not run again |
+
+## From the latest testers
+
+None of these has been tried.
+
+| lead | where to look |
+|---|---|
+| `recover-all` takes a node that hasn't opened its replica for a lost one, and goes on from a replica that lags | `PartitionRecovery.view` |
+| A recovery's lone survivor that restarts acknowledges nothing for a minute. Seen once. | `disk-unvouched` |
+| Removing an `unheard-node` ends the wait with no write-off on receipts | `UnheardNodes` |
+| A stream is migrated, deleted and made again with no declaration, or with a stricter policy. A takeover may give its `sealed` consumer plaintext, or use the looser policy. | `LastDeclarations.ofLast` |
+| A key shard is recovered during an import, and lost values are promoted while the source has them | `SourceChecker` |
+| One damaged key file makes a chain of backups unrestorable; sound chunks behind a gap are given up | `RestoreCommand`, `KeyLoader` |
+| A takeover from a heir that died before its last edit forgets imports' jobs and promotions | `SavedImports.inherit` |
+| 0.4.0 may not read `deleted` in `import-moves`, or an import's `limits` and `doubts`, which aren't held back until the switch | `MovedGroups`, `Import` |
+| Versions that a hold keeps count toward a table's `retention.bytes` | `Retention.due` |
+| kafkajs's retries use up its quota, since it draws new timestamps. Seen once. | `ChargedBatches` |
+| A paused export blocks its user's backups; a huge append that waits for keys holds up large reads | `Bodies`, `LargeEvents.sealAlone` |
+| Ten unused groups keep a real one from being noted | `AskedGroups` |

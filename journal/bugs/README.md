@@ -196,6 +196,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [core-5: a commit that arrived late brought back a removed consumer](cluster/core-5-late-commit.md)
 - [core-7: a stream that was made during a replacement had two replicas for ever](cluster/core-7-two-replicas.md)
 - [crates-4: images from just before a takeover were put back unnoticed](cluster/crates-4-images-of-the-drill.md)
+- [curates-1: a node did not account for its old disk again after the controller's recovery](cluster/curates-1-a-handler-served-twice.md)
 - [disks-5: a lost node's replica was sent to a node whose disk was full](cluster/disks-5-replicas-sent-to-full-nodes.md)
 - [disks-12: a node whose disk blocked writes went on naming itself the leader](cluster/disks-12-blocked-loop-names-itself.md)
 - [drifts-1: after a takeover, one node down and one wrong clock stopped erasures](cluster/drifts-1-two-clocks-after-a-takeover.md)
