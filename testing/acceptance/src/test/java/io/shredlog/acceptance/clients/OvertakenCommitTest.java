@@ -3,14 +3,17 @@ package io.shredlog.acceptance.clients;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import javax.net.SocketFactory;
 import org.apache.kafka.clients.consumer.ConsumerGroupMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
+import org.apache.kafka.common.protocol.Errors;
 import org.junit.jupiter.api.Test;
 
 /** After a short cut, a client's kernel delivers a commit on a connection that it has given up. */
@@ -23,22 +26,35 @@ class OvertakenCommitTest extends SharedCluster {
     try (var member =
         Account.on(cluster, "reader").consumer("group.id=readers", "enable.auto.commit=false")) {
       member.subscribe(List.of("read"));
+      // The coordinator may still be moving or loading.
       Program.await(
-          () -> member.poll(Polls.BRIEFLY).isEmpty() && !member.assignment().isEmpty(),
-          () -> "the assignment");
-
-      // Only the coordinator takes any of them.
-      for (int node = 0; node < cluster.nodes().size(); node++) {
-        try (var old = wire(node)) {
-          old.call(commit(member.groupMetadata(), 10), 7);
-          try (var fresh = wire(node)) {
-            fresh.call(commit(member.groupMetadata(), 100), 7);
-          }
-          old.call(commit(member.groupMetadata(), 20), 7);
-        }
-      }
+          () ->
+              member.poll(Polls.BRIEFLY).isEmpty()
+                  && !member.assignment().isEmpty()
+                  && IntStream.range(0, cluster.nodes().size())
+                      .anyMatch(node -> overtakesOn(node, member.groupMetadata())),
+          () -> "an acknowledged commit");
 
       assertThat(member.committed(Set.of(PARTITION)).get(PARTITION).offset()).isEqualTo(100);
+    }
+  }
+
+  /** Sends the late commit only if that node has acknowledged the later one. */
+  private static boolean overtakesOn(int node, ConsumerGroupMetadata member) {
+    try (var old = wire(node)) {
+      old.call(commit(member, 10), 7);
+      try (var fresh = wire(node)) {
+        if (fresh
+            .call(commit(member, 100), 7)
+            .filter(reply -> reply.errorCounts().containsKey(Errors.NONE))
+            .isEmpty()) {
+          return false;
+        }
+      }
+      old.call(commit(member, 20), 7);
+      return true;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
