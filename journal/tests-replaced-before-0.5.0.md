@@ -35,7 +35,7 @@ Added cases, moved helpers and changed signatures are left out.
 | `OldImageTest.aZoneThatIsOnlyCutOffDoesNot` | Its successor demands a wait, and `erased` after a write-off. | cellars-4's fix gives up what it demanded. The test was not wrong. | Stricter on safety, and looser on progress. |
 | The `recovery` scenario | A `sealed` consumer that had moved need not catch up after a takeover, while the migration is held. | It demanded executors-1. | As strict otherwise. It allows the wait, and doesn't demand it. |
 | `KafkaServerTest` | Reads the answers that free the room before it sends its last append. | It raced with their release, and once failed CI. | As strict. |
-| `OvertakenCommitTest` | Repeats its setup until the later commit is acknowledged. | It ignored the answers, and once had no commit stored. The refusal was not recorded. | The same assertion, by its author only. |
+| `OvertakenCommitTest` | Waits until the later commit is acknowledged, and reads it with a new consumer. | The member's own `committed()` often gave null, probably by reusing the request of an unfinished poll. | The same assertion, by its author only. |
 | `WholeTransactionsTest` | Deletes events below the guard that refuses trims during a backup. | cellars-6 | As strict. |
 | `TopicUpkeepTest` | Refuses `retention.ms=-2`, and demands that 0 works. | It demanded trails-10. | The second reader asked for such a replacement, and has not seen it. |
 | The scripts of bilges-1, bilges-3 and sextons-3 | Quick tests replace them. | They are fixed. | Less strict: no real heap, and no real Streams. |

@@ -35,7 +35,10 @@ class OvertakenCommitTest extends SharedCluster {
                       .anyMatch(node -> overtakesOn(node, member.groupMetadata())),
           () -> "an acknowledged commit");
 
-      assertThat(member.committed(Set.of(PARTITION)).get(PARTITION).offset()).isEqualTo(100);
+      // The member would be given the answer to a question that its poll had asked earlier.
+      try (var tool = Account.on(cluster, "tool").consumer("group.id=readers")) {
+        assertThat(tool.committed(Set.of(PARTITION)).get(PARTITION).offset()).isEqualTo(100);
+      }
     }
   }
 
