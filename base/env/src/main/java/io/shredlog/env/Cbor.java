@@ -28,19 +28,30 @@ final class Cbor<T> implements Codec<T> {
             .build();
   }
 
+  private static final class InPieces {
+    static final ObjectMapper MAPPER =
+        Shared.MAPPER.rebuild().addModule(TextPieces.module()).build();
+  }
+
   private final Class<T> type;
+  private final boolean longTexts;
   private volatile @Nullable ObjectWriter writer;
   private volatile @Nullable ObjectReader reader;
 
-  Cbor(Class<T> type) {
+  Cbor(Class<T> type, boolean longTexts) {
     this.type = type;
+    this.longTexts = longTexts;
+  }
+
+  private ObjectMapper mapper() {
+    return longTexts ? InPieces.MAPPER : Shared.MAPPER;
   }
 
   @Override
   public byte[] encode(T value) {
     ObjectWriter known = writer;
     if (known == null) {
-      known = Shared.MAPPER.writerFor(type);
+      known = mapper().writerFor(type);
       writer = known;
     }
     return known.writeValueAsBytes(value);
@@ -50,7 +61,7 @@ final class Cbor<T> implements Codec<T> {
   public T decode(byte[] bytes) {
     ObjectReader known = reader;
     if (known == null) {
-      known = Shared.MAPPER.readerFor(type);
+      known = mapper().readerFor(type);
       reader = known;
     }
     return known.readValue(bytes);

@@ -31,6 +31,14 @@ public interface Codec<T> {
    * a sealed interface {@code @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)}.
    */
   static <T> Codec<T> cbor(Class<T> type) {
-    return new Cbor<>(type);
+    return new Cbor<>(type, false);
+  }
+
+  /**
+   * The same, for records whose texts may have many megabytes. Those travel in pieces, which only
+   * this codec reads. The other would need four times a text's size to decode it, and keep half.
+   */
+  static <T> Codec<T> cborWithLongTexts(Class<T> type) {
+    return new Cbor<>(type, true);
   }
 }

@@ -91,6 +91,11 @@ public final class FairRoom {
     }
   }
 
+  /** Whether any claim is waiting. */
+  public synchronized boolean isWanted() {
+    return !inTurn.isEmpty();
+  }
+
   private synchronized Claim enqueue(Object name, long bytes) {
     Owner owner = owners.computeIfAbsent(name, Owner::new);
     var claim = new Claim(owner, bytes);

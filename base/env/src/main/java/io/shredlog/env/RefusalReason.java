@@ -22,7 +22,9 @@ public enum RefusalReason {
   /** A keeper needs no deposit of metadata, as it follows the controller itself. */
   ADOPTED("This keeper has been adopted."),
   /** A long check has made progress, and goes on from there if the request is repeated. */
-  UNFINISHED(" Send the request again at once, and that goes on.");
+  UNFINISHED(" Send the request again at once, and that goes on."),
+  /** The caller has said how large an answer it has room for. */
+  LARGER_ANSWER(" is larger than the node that asks has made room for.");
 
   final String ending;
 

@@ -101,13 +101,19 @@ public final class AdminServer {
   /** Sends a whole response. */
   public static void respond(HttpExchange exchange, int status, String type, byte[] body)
       throws IOException {
+    beginResponse(exchange, status, type, body.length);
+    new Slices(exchange.getResponseBody(), () -> {}).write(body);
+  }
+
+  /** Sends the headers of a response whose body will have so many bytes. */
+  static void beginResponse(HttpExchange exchange, int status, String type, long bytes)
+      throws IOException {
     exchange.getResponseHeaders().set("Content-Type", type);
     exchange.getResponseHeaders().set("X-Content-Type-Options", "nosniff");
     exchange.getResponseHeaders().set("Cache-Control", "no-store");
     exchange.getResponseHeaders().set(RELEASE_HEADER, Release.CURRENT.version());
     exchange.getResponseHeaders().set(TIME_HEADER, Transit.now());
     exchange.getResponseHeaders().set("Keep-Alive", "timeout=" + (IDLE_SECONDS - 1));
-    exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
-    exchange.getResponseBody().write(body);
+    exchange.sendResponseHeaders(status, bytes == 0 ? -1 : bytes);
   }
 }

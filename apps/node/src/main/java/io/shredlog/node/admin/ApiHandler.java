@@ -16,7 +16,6 @@ import io.shredlog.env.Words;
 import io.shredlog.envos.OwnSockets;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.node.Documents;
-import io.shredlog.node.Documents.Encoding;
 import io.shredlog.partitions.Partitions;
 import java.io.IOException;
 import java.time.Duration;
@@ -132,10 +131,9 @@ public final class ApiHandler implements HttpHandler {
       if (route.changes()) {
         transit.requireInTime(route);
       }
-      Object reply = call(exchange, principal, route, body.request(), socket, arrivedNanos);
-      Encoding encoding = Bodies.encodingOf(exchange);
-      AdminServer.respond(
-          exchange, 200, encoding.mediaType, encoding.mapper().writeValueAsBytes(reply));
+      body.respond(
+          exchange,
+          body.ask(request -> call(exchange, principal, route, request, socket, arrivedNanos)));
     }
   }
 

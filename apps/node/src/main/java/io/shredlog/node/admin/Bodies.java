@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.backup.api.BackupRoutes.EventsFrom;
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Budget;
@@ -19,9 +20,13 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.SequenceInputStream;
+import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import tools.jackson.core.JacksonException;
 
 /**
  * Reads requests' bodies, and bounds the memory of the large requests and answers under way. Small
@@ -40,11 +45,86 @@ final class Bodies {
   /** Each of their answers is a chunk of a backup. */
   private static final Set<Route<?, ?>> CHUNKS = Set.of(BackupRoutes.EVENTS, BackupRoutes.KEYS);
 
-  private static final int CHUNK_BYTES = 4 << 20;
-  private static final int LARGEST_EVENT_BYTES = 48 << 20;
+  private static final int CHUNK_BYTES = EventsFrom.USUAL_ROOM_BYTES;
+  private static final int LARGEST_EVENT_BYTES = EventsFrom.MOST_ROOM_BYTES;
+
+  /** How long a caller may take none of its answer, and keep room that another wants. */
+  private static final Duration LONGEST_STALL = Duration.ofSeconds(10);
 
   /** A request, whose room is held until it is closed. */
-  record Held<Q>(Q request, FairRoom.@Nullable Claim claim) implements AutoCloseable {
+  final class Held<Q> implements AutoCloseable {
+    private final Q request;
+    private final String principal;
+    private FairRoom room;
+    private FairRoom.@Nullable Claim claim;
+    private int answerBytes;
+
+    private Held(
+        Q request,
+        String principal,
+        FairRoom room,
+        FairRoom.@Nullable Claim claim,
+        int answerBytes) {
+      this.request = request;
+      this.principal = principal;
+      this.room = room;
+      this.claim = claim;
+      this.answerBytes = answerBytes;
+    }
+
+    /** Gets the reply. Only a chunk's leader knows its size, so it may say to make more room. */
+    Object ask(Function<Q, Object> call) {
+      while (true) {
+        try {
+          return call.apply(withRoom());
+        } catch (Refusal | CompletionException failure) {
+          if (!(request instanceof EventsFrom) || !RefusalReason.LARGER_ANSWER.explains(failure)) {
+            throw failure;
+          }
+          // Two that each kept their room while they waited for more could wait for each other.
+          close();
+          answerBytes = Math.clamp(4L * answerBytes, CHUNK_BYTES, LARGEST_EVENT_BYTES);
+          room = answers;
+          claim = takeForAnswer(principal, answerBytes);
+        }
+      }
+    }
+
+    @SuppressWarnings("unchecked") // It has the request's own class.
+    private Q withRoom() {
+      return request instanceof EventsFrom chunk
+          ? (Q) chunk.withRoom(Math.max(answerBytes, CHUNK_BYTES))
+          : request;
+    }
+
+    void respond(HttpExchange exchange, Object reply) throws IOException {
+      Encoding encoding = encodingOf(exchange);
+      try (var stall = new StallWatch(longestStall, room::isWanted)) {
+        if (claim != null) {
+          stall.begin();
+        }
+        var out = new Slices(exchange.getResponseBody(), stall::moved);
+        if (answerBytes <= CHUNK_BYTES) {
+          byte[] body = encoding.mapper().writeValueAsBytes(reply);
+          AdminServer.beginResponse(exchange, 200, encoding.mediaType, body.length);
+          out.write(body);
+          return;
+        }
+        // It is encoded twice, to count it and to send it, and so is never held whole.
+        var counter = new Slices(OutputStream.nullOutputStream(), stall::moved);
+        encoding.mapper().writeValue(counter, reply);
+        AdminServer.beginResponse(exchange, 200, encoding.mediaType, counter.count());
+        encoding.mapper().writeValue(out, reply);
+      } catch (JacksonException failure) {
+        for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+          if (cause instanceof IOException callerIsGone) {
+            throw callerIsGone;
+          }
+        }
+        throw failure;
+      }
+    }
+
     @Override
     public void close() {
       if (claim != null) {
@@ -56,7 +136,14 @@ final class Bodies {
   private final FairRoom requests;
   private final FairRoom answers;
 
+  private final Duration longestStall;
+
   Bodies(NodeMemory memory) {
+    this(memory, LONGEST_STALL);
+  }
+
+  Bodies(NodeMemory memory, Duration longestStall) {
+    this.longestStall = longestStall;
     requests = new FairRoom(memory.room(Budget.ADMIN_REQUESTS));
     answers = new FairRoom(memory.room(Budget.ADMIN_ANSWERS));
   }
@@ -83,10 +170,14 @@ final class Bodies {
               ? Encoding.JSON.read("{}".getBytes(UTF_8), route.request())
               : encodingOf(exchange).read(start, route.request());
       int answerBytes = answerBytes(route, request);
-      return new Held<>(
-          request, answerBytes > 0 ? take(answers, principal, answerBytes, in) : null);
+      FairRoom.Claim claim = answerBytes > 0 ? takeForAnswer(principal, answerBytes) : null;
+      return new Held<>(request, principal, answers, claim, answerBytes);
     }
-    FairRoom.Claim claim = take(requests, principal, Math.min(length, LARGEST), in);
+    FairRoom.Claim claim = take(requests, principal, Math.min(length, LARGEST));
+    if (claim == null) {
+      discard(in);
+      throw Refusal.unavailable("This node is busy with other large requests. Try again.");
+    }
     long keptBytes = 0;
     try {
       byte[] body =
@@ -94,7 +185,7 @@ final class Bodies {
       requireSmall(body.length, largest);
       Q request = encodingOf(exchange).read(body, route.request());
       keptBytes = body.length;
-      return new Held<>(request, claim);
+      return new Held<>(request, principal, requests, claim, 0);
     } finally {
       claim.keep(keptBytes);
     }
@@ -107,8 +198,20 @@ final class Bodies {
     return CHUNKS.contains(route) ? CHUNK_BYTES : 0;
   }
 
-  private FairRoom.Claim take(FairRoom room, String principal, long bytes, InputStream body)
-      throws IOException {
+  private FairRoom.Claim takeForAnswer(String principal, long bytes) {
+    FairRoom.Claim claim = take(answers, principal, bytes);
+    if (claim == null) {
+      // However long the queue is, it moves, so a command must not take this for an outage.
+      throw Refusal.because(
+          Refusal.Kind.UNAVAILABLE,
+          "This node is busy with other large answers.",
+          RefusalReason.UNFINISHED);
+    }
+    return claim;
+  }
+
+  /** Gives null if no room comes in time. */
+  private static FairRoom.@Nullable Claim take(FairRoom room, String principal, long bytes) {
     FairRoom.Claim claim = room.claim(principal, bytes);
     for (int waited = 0; waited < PATIENCE_SECONDS && !claim.granted().isDone(); waited++) {
       claim.granted().copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
@@ -118,15 +221,7 @@ final class Bodies {
       return claim;
     }
     claim.close();
-    discard(body);
-    if (room.equals(answers)) {
-      // However long the queue is, it moves, so a command must not take this for an outage.
-      throw Refusal.because(
-          Refusal.Kind.UNAVAILABLE,
-          "This node is busy with other large answers.",
-          RefusalReason.UNFINISHED);
-    }
-    throw Refusal.unavailable("This node is busy with other large requests. Try again.");
+    return null;
   }
 
   private static void requireSmall(long length, int largest) {

@@ -71,9 +71,32 @@ public final class BackupRoutes {
    * times out only while the leader is still making the chunk, and asking again joins that work.
    *
    * @param cut the partition in the backup's {@link Moment}, if it has one
+   * @param roomBytes set by the node that relays the chunk: about how large a one it has room for
    */
   public record EventsFrom(
-      Place place, long offset, @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LogCut cut) {}
+      Place place,
+      long offset,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable LogCut cut,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer roomBytes) {
+    /** The room for a chunk with no large event. */
+    public static final int USUAL_ROOM_BYTES = 4 << 20;
+
+    /** The room that stands for any chunk. */
+    public static final int MOST_ROOM_BYTES = 48 << 20;
+
+    public EventsFrom(Place place, long offset, @Nullable LogCut cut) {
+      this(place, offset, cut, null);
+    }
+
+    public EventsFrom withRoom(@Nullable Integer bytes) {
+      return new EventsFrom(place, offset, cut, bytes);
+    }
+
+    /** Whether its asker can take a chunk of that size. */
+    public boolean hasRoomFor(int bytes) {
+      return roomBytes == null || Math.min(bytes, MOST_ROOM_BYTES) <= roomBytes;
+    }
+  }
 
   /** Names some streams by their ids. */
   public record OfStreams(List<String> streamIds) {}

@@ -5,12 +5,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Bounds;
 import io.shredlog.backup.api.BackupRoutes.Events;
+import io.shredlog.backup.api.BackupRoutes.EventsFrom;
 import io.shredlog.backup.api.Manifest.Assigned;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
 import io.shredlog.keyshards.Keys;
@@ -31,6 +33,7 @@ import io.shredlog.records.BatchWriter;
 import io.shredlog.records.BlockBatch;
 import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
+import io.shredlog.records.LargeEventException;
 import io.shredlog.schemas.MissingSchemas;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyId;
@@ -71,11 +74,18 @@ final class ChunkReader {
   }
 
   /** Kafka batches, not yet encrypted, that start at the offset. */
-  CompletableFuture<Events> read(
-      Partition partition, StreamInfo stream, long offset, @Nullable LogCut cut) {
+  CompletableFuture<Events> read(Partition partition, EventsFrom asked) {
+    StreamInfo stream = asked.place().stream().info();
+    long offset = asked.offset();
+    LogCut cut = asked.cut();
     return partition
         .largeEvents()
-        .run(env.threads().bulk(), limit -> read(partition, stream, offset, cut, limit))
+        .run(
+            env.threads().bulk(),
+            limit ->
+                Futures.done()
+                    .thenCompose(_ -> read(partition, stream, offset, cut, limit))
+                    .exceptionallyCompose(error -> refuseIfTooLarge(asked, error)))
         .thenApply(
             events -> {
               // Events that have been copied elsewhere no longer say whose they are.
@@ -88,6 +98,15 @@ final class ChunkReader {
               }
               return events;
             });
+  }
+
+  /** The size is known here before anything large has been read, or has had to wait for room. */
+  private static CompletableFuture<Events> refuseIfTooLarge(EventsFrom asked, Throwable error) {
+    return CompletableFuture.failedFuture(
+        Futures.cause(error) instanceof LargeEventException large
+                && !asked.hasRoomFor(2 * large.bytes())
+            ? PendingChunks.tooLarge()
+            : error);
   }
 
   private CompletableFuture<Events> read(

@@ -53,6 +53,7 @@ import org.jspecify.annotations.Nullable;
 final class PartitionCalls {
   private static final Duration PER_TRY = Duration.ofSeconds(10);
   private static final Duration LIMIT = Duration.ofSeconds(25);
+  private static final int TRIES_FOR_A_LARGE_CHUNK = 6;
   private static final Method<Place, Bounds> BOUNDS =
       Method.of("backup.bounds", Method.Lane.BULK, Place.class, Bounds.class);
   private static final Method<EventsFrom, Events> READ =
@@ -115,8 +116,7 @@ final class PartitionCalls {
 
   private CompletableFuture<Events> makeChunk(EventsFrom read) {
     return leading(read.place())
-        .thenCompose(
-            found -> reader.read(found, read.place().stream().info(), read.offset(), read.cut()))
+        .thenCompose(found -> reader.read(found, read))
         .thenCompose(batches -> cipher.encrypt(read.place(), batches));
   }
 
@@ -135,10 +135,28 @@ final class PartitionCalls {
     }
     return requireStream(place)
         .thenCompose(_ -> renewPause(place))
-        .thenCompose(_ -> call(place, READ, read))
+        .thenCompose(_ -> fetch(forLeader(read), TRIES_FOR_A_LARGE_CHUNK))
         .thenCompose(events -> requireStillSound(place.stream()).thenApply(_ -> events))
         .exceptionallyCompose(PartitionCalls::notDone)
         .thenApply(events -> requireFinished(place, events));
+  }
+
+  private EventsFrom forLeader(EventsFrom read) {
+    return Releases.allows(node.metadata().image(), Release.V0_5) ? read : read.withRoom(null);
+  }
+
+  /**
+   * A large chunk that nobody awaits keeps its leader from making others, while its asker queues
+   * for room again. So a node that has made that room is more patient.
+   */
+  private CompletableFuture<Events> fetch(EventsFrom read, int tries) {
+    boolean large = read.roomBytes() != null && read.roomBytes() > EventsFrom.USUAL_ROOM_BYTES;
+    return call(read.place(), READ, read)
+        .thenCompose(
+            events ->
+                large && tries > 1 && PendingChunks.isUnfinished(events)
+                    ? fetch(read, tries - 1)
+                    : CompletableFuture.completedFuture(events));
   }
 
   private CompletableFuture<Void> renewPause(Place place) {

@@ -6,10 +6,12 @@ import io.shredlog.env.ByteBudget;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.env.Room;
 import io.shredlog.env.Timer;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -31,8 +33,9 @@ final class PendingChunks {
   /** A chunk of 4 MiB as it is read, joined and encrypted. */
   private static final long MAKING_BYTES = 12 << 20;
 
-  /** A chunk, and when it is no longer kept. */
-  private record Pending(CompletableFuture<Events> chunk, CompletableFuture<Void> gone) {}
+  /** A chunk, when it is no longer kept, and the room of the node that first asked for it. */
+  private record Pending(
+      CompletableFuture<Events> chunk, CompletableFuture<Void> gone, int roomBytes) {}
 
   private record Key(String backup, String streamId, int partition, long offset) {}
 
@@ -52,6 +55,11 @@ final class PendingChunks {
     return answer.bytes().length == 0 && answer.to() == answer.from();
   }
 
+  /** Tells the node that asks to make more room first. */
+  static Refusal tooLarge() {
+    return Refusal.because(Refusal.Kind.CONFLICT, "The chunk", RefusalReason.LARGER_ANSWER);
+  }
+
   /** The chunk or, if the caller knows what that means and it takes long, an unfinished answer. */
   CompletableFuture<Events> join(EventsFrom asked, boolean mayBeUnfinished) {
     var key =
@@ -60,11 +68,14 @@ final class PendingChunks {
             asked.place().stream().info().id(),
             asked.place().partition(),
             asked.offset());
-    var fresh = new Pending(new CompletableFuture<>(), new CompletableFuture<>());
+    int roomBytes = Objects.requireNonNullElse(asked.roomBytes(), EventsFrom.MOST_ROOM_BYTES);
+    var fresh = new Pending(new CompletableFuture<>(), new CompletableFuture<>(), roomBytes);
     Pending earlier = reads.putIfAbsent(key, fresh);
     Pending read = earlier == null ? fresh : earlier;
     if (earlier == null) {
       begin(key, asked, fresh.chunk(), fresh.gone());
+    } else if (!asked.hasRoomFor(earlier.roomBytes())) {
+      return CompletableFuture.failedFuture(tooLarge());
     }
     var answer = new CompletableFuture<Events>();
     var unfinished = new Events(asked.offset(), asked.offset(), new byte[0]);
@@ -87,8 +98,9 @@ final class PendingChunks {
         "Partition %d of '%s' has taken %d minutes over one chunk. Its leader is too busy, or can't get keys. See `shredlog alarms`."
             .formatted(key.partition, asked.place().stream().info().name(), LONGEST.toMinutes());
     Timer limit = loop.after(LONGEST, () -> read.completeExceptionally(Refusal.conflict(tooSlow)));
+    // A large event is counted elsewhere while it is read, which leaves two copies.
     turns.runResizing(
-        MAKING_BYTES,
+        Math.max(MAKING_BYTES, 2L * Objects.requireNonNullElse(asked.roomBytes(), 0)),
         resize -> {
           if (read.isDone()) {
             return Futures.done();

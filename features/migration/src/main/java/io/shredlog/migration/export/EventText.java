@@ -12,7 +12,10 @@ import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.schema.FramedJson;
 import io.shredlog.sealing.schema.FramedJson.View;
 import io.shredlog.sealing.schema.Schemas;
-import java.util.Arrays;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CoderResult;
 import java.util.Base64;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +39,7 @@ public final class EventText {
     EventBatch alone = EventBatch.of(List.of(event));
     View framedKey = framed.key(alone, 0);
     View framedValue = framed.value(alone, 0);
+    alone.release();
     String keySchema = schemaOf(framedKey);
     String valueSchema = schemaOf(framedValue);
     byte[] key = keySchema == null ? event.key() : framedKey.json();
@@ -75,7 +79,17 @@ public final class EventText {
   }
 
   private static boolean isText(byte @Nullable [] bytes) {
-    return bytes == null || Arrays.equals(bytes, new String(bytes, UTF_8).getBytes(UTF_8));
+    if (bytes == null) {
+      return true;
+    }
+    ByteBuffer in = ByteBuffer.wrap(bytes);
+    CharBuffer scratch = CharBuffer.allocate(Math.clamp(bytes.length, 2, 8192));
+    CharsetDecoder decoder = UTF_8.newDecoder();
+    CoderResult result;
+    do {
+      result = decoder.decode(in, scratch.clear(), true);
+    } while (result.isOverflow());
+    return !result.isError();
   }
 
   private static @Nullable String encode(byte @Nullable [] bytes, boolean text) {

@@ -16,6 +16,7 @@ import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionEvents;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
+import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Form;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads some of one partition as an open consumer would, and keeps one person's share of it. */
 final class PartitionSearch {
@@ -43,6 +45,8 @@ final class PartitionSearch {
 
   private static final Duration ENOUGH_TIME = Duration.ofSeconds(2);
 
+  private record Find(Event event, String type) {}
+
   private final Env env;
   private final Keys keys;
   private final EventText text;
@@ -53,14 +57,15 @@ final class PartitionSearch {
   private final StreamRules rules;
   private final long end;
   private final long deadlineNanos;
-  private final EventPage page;
-  private final EventBatch masked = new EventBatch();
+  private EventPage page;
+  private EventBatch masked = new EventBatch();
   private final KeyBatch people = new KeyBatch();
-  private final SealPlan plan = SealPlan.forWindows();
+  private SealPlan plan = SealPlan.forWindows();
   private final List<Exported> found = new ArrayList<>();
   private final List<ErasureGuard> tickets = new ArrayList<>();
   private final boolean takesLarge;
   private final List<Place> left = new ArrayList<>();
+  private @Nullable Find onlyFind;
   private long next;
   private long foundBytes;
   private long unattributed;
@@ -97,7 +102,8 @@ final class PartitionSearch {
   }
 
   CompletableFuture<Found> run() {
-    return Repeat.on(env.threads().bulk(), this::step).thenApply(_ -> result());
+    return Repeat.on(env.threads().bulk(), this::step)
+        .thenApplyAsync(_ -> result(), env.threads().bulk());
   }
 
   private CompletableFuture<Boolean> step() {
@@ -106,14 +112,16 @@ final class PartitionSearch {
     }
     return committed
         .readInto(page, view, next, end, PAGE_BYTES)
-        .thenApply(
+        .thenApplyAsync(
             _ -> {
               take();
               return foundBytes < ENOUGH_BYTES && env.clock().nanos() - deadlineNanos < 0;
-            });
+            },
+            env.threads().bulk());
   }
 
   private void take() {
+    page.spare().release();
     EventBatch events = page.events();
     plan.scan(rules, events, Form.MASKED, people.clear());
     next = plan.endOffset(page.endOffset());
@@ -139,17 +147,37 @@ final class PartitionSearch {
           maskEveryoneElse();
           isMasked = true;
         }
-        Exported find = text.of(partition.id(), masked.event(event), plan.type(event));
-        long bytes = masked.bodyLength(event) + decodedChars(find);
-        if (leavesForLater(find.offset(), bytes)) {
+        if (takesLarge) {
+          onlyFind = new Find(masked.event(event), plan.type(event));
+        } else if (!keep(event)) {
           continue;
         }
-        found.add(find);
-        foundBytes += BYTES_PER_FIND + bytes;
       } else if (hasLostValues(events, event)) {
         lost++;
       }
       unattributed += unclear.get(event) || quarantined ? 1 : 0;
+    }
+  }
+
+  private boolean keep(int event) {
+    Exported find = text.of(partition.id(), masked.event(event), plan.type(event));
+    long bytes = masked.bodyLength(event) + decodedChars(find);
+    if (leavesForLater(find.offset(), bytes)) {
+      return false;
+    }
+    found.add(find);
+    foundBytes += BYTES_PER_FIND + bytes;
+    return true;
+  }
+
+  /** Each batch is a copy of a find that may be large, so they go before its text is made. */
+  private void finishOnlyFind() {
+    page = new EventPage();
+    masked = new EventBatch();
+    plan = SealPlan.forWindows();
+    if (onlyFind != null) {
+      found.add(text.of(partition.id(), onlyFind.event(), onlyFind.type()));
+      onlyFind = null;
     }
   }
 
@@ -198,6 +226,7 @@ final class PartitionSearch {
   }
 
   private Found result() {
+    finishOnlyFind();
     // A stale page matters only if it is this person who was erased, since the others are masked.
     if (erasedMeanwhile()) {
       throw Refusal.unavailable("An erasure may have overtaken the search. Try again.");

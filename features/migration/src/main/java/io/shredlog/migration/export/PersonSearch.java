@@ -1,13 +1,17 @@
 package io.shredlog.migration.export;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Budget;
 import io.shredlog.env.ByteBudget;
+import io.shredlog.env.Codec;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import io.shredlog.env.Rpc;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.FormSearch;
 import io.shredlog.keyshards.Keys;
@@ -42,6 +46,12 @@ public final class PersonSearch {
 
   private static final Method<Request, Found> SEARCH =
       Method.of("export.search", Method.Lane.BULK, Request.class, Found.class);
+  private static final Method<Request, Found> SEARCH_IN_PIECES =
+      new Method<>(
+          "export.search-in-pieces",
+          Method.Lane.BULK,
+          SEARCH.request(),
+          Codec.cborWithLongTexts(Found.class));
   private static final Duration PER_TRY = Duration.ofSeconds(12);
   private static final Duration LIMIT = Duration.ofSeconds(25);
 
@@ -71,14 +81,13 @@ public final class PersonSearch {
         .serve(
             ExportRoutes.EXPORT,
             (_, search) -> node.metadata().latest().thenCompose(image -> answer(image, search)));
-    node.env()
-        .rpc()
-        .serve(
-            SEARCH,
-            (_, request) ->
-                partitions
-                    .confirmAwake()
-                    .thenCompose(_ -> memory.run(SEARCH_BYTES, () -> search(request))));
+    Rpc.Handler<Request, Found> searcher =
+        (_, request) ->
+            partitions
+                .confirmAwake()
+                .thenCompose(_ -> memory.run(SEARCH_BYTES, () -> search(request)));
+    node.env().rpc().serve(SEARCH, searcher);
+    node.env().rpc().serve(SEARCH_IN_PIECES, searcher);
   }
 
   private CompletableFuture<Found> answer(Rows rows, ExportRoutes.Search search) {
@@ -97,7 +106,8 @@ public final class PersonSearch {
         person.forms().stream().map(form -> keys.hasher().hashUnder(parsed, form)).toList();
     GroupId group = stream.group(place.partition());
     var request = new Request(group, ids.getLast(), ids.size() > 1 ? ids.getFirst() : null, place);
-    return node.leaders().call(group, SEARCH, request, PER_TRY, LIMIT);
+    var method = Releases.allows(rows, Release.V0_5) ? SEARCH_IN_PIECES : SEARCH;
+    return node.leaders().call(group, method, request, PER_TRY, LIMIT);
   }
 
   private static Found everyPlace(Rows rows, FormSearch.Forms others) {
