@@ -12,6 +12,23 @@
 
 **Cost.** A new `coupon_id` is refused too while a person's id is absent, until the policy lists it.
 
-**What stays.** `{"buyer":1,"driver":7}` and `{"buyer":1,"points":7}` differ only in what a word means, and the manual promises to take the second. Refusing every undeclared member was built and run: it failed three tests of that promise, and still missed a person for whom the policy has no entry.
+## Why the rest can't be fixed
+
+Two shops have the same policy. Each appends `{"buyer":1,"driver":7}`, erases person 7, and reads the event. In one, `driver` is the courier. In the other it is the golf club that the buyer chose. The cluster gets the same bytes from both, so it does the same for both:
+
+| it | and so |
+|---|---|
+| Serves the 7 | The courier outlives her erasure. |
+| Withholds it | The buyer loses a confirmed value to a stranger's erasure. |
+| Refuses or quarantines the event | It breaks the promise that a new field is sealed as the one person's, which 0.4.0's producers rely on. |
+
+Only the policy or a schema can tell the shops apart.
+
+| tried or weighed | verdict |
+|---|---|
+| Refuse every undeclared member | Built. It failed three tests of that promise, and still missed a person for whom the policy has no entry. |
+| Refuse only a string or a number, just where the id is absent and not null, beside a named person | Built. It catches `driver`, and refuses `"paid":"yes"` and `"paid":7`: three cases of `RenamedIdsTest` failed. |
+| Refuse only a value that is a known person's id | Weighed. It misses a new courier, and refuses small numbers wherever ids are numbers. |
+| Also seal the value under the person whom it would name | Weighed. That is the second row above. |
 
 **Expected to fail.** `RenamedIdsTest.norIsOneWhoseNewNameIsLikeAnyFields`.

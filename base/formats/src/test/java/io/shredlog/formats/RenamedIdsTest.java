@@ -3,6 +3,7 @@ package io.shredlog.formats;
 import static io.shredlog.formats.FramedStream.event;
 import static io.shredlog.formats.FramedStream.framed;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.regex.Matcher.quoteReplacement;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.Release;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -111,6 +113,56 @@ class RenamedIdsTest {
     byte[] value = bytes("{'buyer':1}");
     assertRefusesOnlyTheSecond(
         withHeader(value, "request-id", "7"), withHeader(value, "courier-id", "7"));
+  }
+
+  /** Text between angle brackets is JSON in a string. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          $.c{}.trip.courier_id | 'c':<{'trip':{},'coupon_id':7}>   | 'c':<{'trip':{},'courier_id':7}>
+          $.c{}.trip.courier_id | 'c':<{'trip':{},'courier_id':1}>  | 'c':<{'trip':{},'courier_id':7}>
+          $.c{}.trip.courier_id | 'c':<{'trip':{},'gift':{'id':7}}> | 'c':<{'trip':{},'courier':{'id':7}}>
+          $.c{}.courier_id      | 'c':null,'courier_fee':7          | 'c':null,'courierId':7
+          $.courier_id          | 'more':<{'id':7}>                 | 'more':<{'courier_id':7}>
+          $.courier_id          | 'more':['note']                   | 'more':[<[{'courier_ids':[7]}]>]
+          $.courier.id          | 'courier':null,'a':{'b':<{'id':7}>} | 'courier':null,'a':{'courier':<{'id':7}>}
+          $.trip.courier_id     | 'trip':null,'coupon_id':7         | 'trip':null,'courier_id':7
+          $.trip.courier_id     | 'trip':null,'courier':'post'      | 'trip':null,'trip_courier_id':7
+          $.trip.courier_id     | 'trip':null,'courier_id':1        | 'trip':null,'courier_id':7
+          $.trip.courier_id     | 'trip':null,'courier_id':''       | 'trip':{'courier_id':null},'courier_id':7
+          $.trip.courier        | 'trip':null,'best_courier':'post' | 'trip':null,'courier':7
+          $.courier.email       | 'courier':null,'email':'a'        | 'courier':null,'courier_email':'a'
+          """)
+  void norOneThatKeepsItsNameInAStringOrBesideANull(String id, String sound, String moved) {
+    stream = new FramedStream(NAMED.formatted(BUYER + "{id: '" + id + "'}"));
+    assertRefusesOnlyTheSecond(withStrings(sound), withStrings(moved));
+  }
+
+  @Test
+  void norInAKeyOrAHeaderThatThePolicyDoesNotRead() {
+    stream = new FramedStream(NAMED.formatted(BUYER + "{id: $.trip.courier_id}"));
+    String json = "{'buyer':1,'trip':null}";
+    byte[] sound = bytes("{'order_id':7}");
+    assertRefusesOnlyTheSecond(keyed(sound, json), keyed(bytes("{'courier_id':7}"), json));
+    assertRefusesOnlyTheSecond(
+        withHeader(bytes(json), "about", "{'order_id':7}"),
+        withHeader(bytes(json), "about", "{'courier_id':7}"));
+    assertRefusesOnlyTheSecond(
+        withHeader(bytes(json), "courier-id", "1"), withHeader(bytes(json), "courier-id", "7"));
+  }
+
+  @Test
+  void norInAvroBesideItsNullParent() {
+    stream = new FramedStream(NAMED.formatted(BUYER + "{id: $.courier.id, owns: [$.courier]}"));
+    String absent = "['null'," + PERSON + "]";
+    avro(1, record("Ride", "buyer", STRING, "courier", absent, "more", STRING));
+    avro(2, record("Ride", "buyer", STRING, "courier", absent, "courier_id", STRING));
+    assertRefusesOnlyTheSecond(value(2, "\2a\0\2a"), value(2, "\2a\0\2c"));
+    assertRefusesOnlyTheSecond(
+        value(1, "\2a\0\40{'voucher_id':7}"), value(1, "\2a\0\40{'courier_id':7}"));
   }
 
   @Test
@@ -242,6 +294,14 @@ class RenamedIdsTest {
 
   private static Event value(int schema, String payload) {
     return event(framed(schema, bytes(payload)));
+  }
+
+  private static Event withStrings(String members) {
+    String escaped =
+        Pattern.compile("<(.*)>")
+            .matcher(members)
+            .replaceAll(inner -> quoteReplacement("'" + inner.group(1).replace("'", "\\'") + "'"));
+    return event(bytes("{'buyer':1," + escaped + "}"));
   }
 
   private static Event keyed(byte[] key, String json) {

@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +35,8 @@ import org.jspecify.annotations.Nullable;
  *       stand-in that has the rest of the id's path, whoever owns it.
  *   <li>If no schema vouches for the id's place, an undeclared stand-in that is or has something
  *       {@linkplain IdNames named like it}. So may such a member anywhere else in the event.
+ *   <li>Beside someone who is named, anything undeclared that has {@linkplain MovedIds its own
+ *       name}.
  * </ul>
  */
 final class MissingIds {
@@ -45,6 +47,7 @@ final class MissingIds {
   private final Walk walk;
   private final Classifier classifier;
   private final PersonalSpans holes;
+  private final MovedIds moved;
   private final boolean hasSwitched;
   private final List<StandIn> standIns = new ArrayList<>();
 
@@ -67,6 +70,8 @@ final class MissingIds {
     this.walk = walk;
     this.classifier = classifier;
     this.holes = walk.found.holes;
+    this.moved =
+        new MovedIds(walk, classifier, (start, end) -> standIns.add(new StandIn(start, end, "$")));
     this.hasSwitched = rules.release().covers(Release.V0_5);
   }
 
@@ -88,6 +93,9 @@ final class MissingIds {
     for (int role = 0; role < roles.size(); role++) {
       if (!walk.cast.namesAnyone(role)) {
         search(roles.get(role).ids(), events, event, headers);
+        if (walk.cast.people.size() > 0 && hasUndeclared()) {
+          searchByOwnName(role, events, event, headers);
+        }
       }
     }
     standIns.forEach(one -> inStandIns.set(one.start - eventStart, one.end - eventStart));
@@ -101,11 +109,11 @@ final class MissingIds {
     } else if (isUndeclared && (schemaLacksRole || wouldBeAnonymous)) {
       return isValue(hole) && (schemaLacksRole || !isJsonThatNamesNobody(hole));
     }
-    // Only its name makes a header a stand-in, so that must not go with another person's erasure.
+    // Only its name makes it a stand-in, so that must not go with another person's erasure.
     boolean namesNext =
-        holes.kind(hole) == Kind.HEADER_NAME
+        holes.kind(hole).isName()
             && hole + 1 < holes.size()
-            && holes.kind(hole + 1) == Kind.HEADER_VALUE;
+            && holes.kind(hole + 1).isHeader() == holes.kind(hole).isHeader();
     return isInStandIn(isUndeclared && namesNext ? hole + 1 : hole);
   }
 
@@ -155,9 +163,28 @@ final class MissingIds {
     }
   }
 
-  /** Headers such as {@code request-id} are everywhere, so one must have the person's name. */
-  private void searchElsewhere(List<FieldPath> ids, EventBatch events, int event, int headers) {
-    List<Step> names = ids.stream().flatMap(id -> IdNames.endOf(id.steps()).stream()).toList();
+  private void searchByOwnName(int role, EventBatch events, int event, int headers) {
+    // A shape says nothing of what a string holds.
+    turnsOnStandIn = true;
+    if (classifier.value.isPresent() && walk.entity.json() && classifier.result == null) {
+      classifier.result = classifier.value.scan(events.bytes(), false);
+    }
+    moved.search(role, undeclaredBytes(), events, event);
+    if (walk.entity.headers().other().value().isUndeclared()) {
+      noteHeaders(
+          (name, header) ->
+              moved.isId(
+                  name,
+                  bytes,
+                  events.headerValueStart(event, header),
+                  events.headerValueLength(event, header)),
+          events,
+          event,
+          headers);
+    }
+  }
+
+  private BitSet undeclaredBytes() {
     var undeclared = new BitSet();
     for (int hole = 0; hole < holes.size(); hole++) {
       if (!holes.isLength(hole) && holes.owner(hole) == FoundHoles.UNDECLARED && isValue(hole)) {
@@ -165,6 +192,13 @@ final class MissingIds {
         undeclared.set(start, start + holes.length(hole));
       }
     }
+    return undeclared;
+  }
+
+  /** Headers such as {@code request-id} are everywhere, so one must have the person's name. */
+  private void searchElsewhere(List<FieldPath> ids, EventBatch events, int event, int headers) {
+    List<Step> names = ids.stream().flatMap(id -> IdNames.endOf(id.steps()).stream()).toList();
+    BitSet undeclared = undeclaredBytes();
     if (classifier.value.isPresent() && walk.entity.json()) {
       if (classifier.result == null) {
         classifier.result = classifier.value.scan(events.bytes(), false);
@@ -176,7 +210,7 @@ final class MissingIds {
       searchMembers(key.document(), names, undeclared, walk.entity.key());
     }
     if (walk.entity.headers().other().value().isUndeclared()) {
-      noteHeaders(name -> IdNames.namesPersonOf(name, names), events, event, headers);
+      noteHeaders((name, _) -> IdNames.namesPersonOf(name, names), events, event, headers);
     }
   }
 
@@ -225,7 +259,7 @@ final class MissingIds {
   private void searchHeaders(List<FieldPath> ids, EventBatch events, int event, int headers) {
     if (!hasHeader(ids, events, event, headers)) {
       noteHeaders(
-          name ->
+          (name, _) ->
               wouldBeAnonymous
                   || ids.stream().anyMatch(id -> IdNames.mayStandFor(name, id.steps())),
           events,
@@ -241,14 +275,14 @@ final class MissingIds {
   }
 
   private void noteHeaders(
-      Predicate<String> mayStandIn, EventBatch events, int event, int headers) {
+      BiPredicate<String, Integer> mayStandIn, EventBatch events, int event, int headers) {
     for (int header = 0; header < headers; header++) {
       String name = OwnHeaders.servedName(events, event, header);
       int start = events.headerValueStart(event, header);
       int length = events.headerValueLength(event, header);
       if (length > 0
           && walk.entity.headers().named().get(name) == null
-          && mayStandIn.test(name)
+          && mayStandIn.test(name, header)
           && !OwnHeaders.isCopied(events, event, header)
           && !classifier.isTypeHeader(events, event, header)
           && !Framing.isHeader(events, event, header)) {
