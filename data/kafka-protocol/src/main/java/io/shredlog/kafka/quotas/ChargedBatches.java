@@ -1,9 +1,11 @@
 package io.shredlog.kafka.quotas;
 
+import io.shredlog.partitions.Appender;
 import io.shredlog.records.BatchHeader;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import org.apache.kafka.common.internals.Topic;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
@@ -15,10 +17,11 @@ import org.apache.kafka.common.record.internal.MemoryRecords;
 final class ChargedBatches {
   private static final int MOST = 4096;
 
-  /** The header has the producer, the sequence, the size and a checksum. */
-  private record Batch(String principal, String topic, int partition, String header) {}
+  /** The mark is mostly the header, with the producer, the sequence, the size and a checksum. */
+  private record Batch(String principal, String topic, int partition, String mark) {}
 
-  private final SequencedSet<Batch> charged = new LinkedHashSet<>();
+  /** The bytes that each was charged in full. */
+  private final SequencedMap<Batch, Integer> charged = new LinkedHashMap<>();
 
   /** Notes a request's batches, and gives the bytes of those that it knew. */
   synchronized long repeatedBytes(String principal, ProduceRequestData request) {
@@ -29,18 +32,25 @@ final class ChargedBatches {
             && partition.records() instanceof MemoryRecords records
             && records.sizeInBytes() >= BatchHeader.SIZE
             && BatchHeader.producerId(records.buffer()) >= 0) {
-          String header =
-              StandardCharsets.ISO_8859_1
-                  .decode(records.buffer().slice().limit(BatchHeader.SIZE))
-                  .toString();
-          if (!charged.add(new Batch(principal, topic.name(), partition.index(), header))) {
-            repeated += records.sizeInBytes();
+          var batch = new Batch(principal, topic.name(), partition.index(), markOf(records));
+          Integer paid = charged.putIfAbsent(batch, records.sizeInBytes());
+          if (paid != null) {
+            repeated += Math.min(paid, records.sizeInBytes());
           } else if (charged.size() > MOST) {
-            charged.removeFirst();
+            charged.pollFirstEntry();
           }
         }
       }
     }
     return repeated;
+  }
+
+  /** kafkajs draws new timestamps for each try, but no sequence is stored twice. */
+  private static String markOf(MemoryRecords records) {
+    ByteBuffer batch = records.buffer();
+    long producer = BatchHeader.producerId(batch);
+    return (producer & Appender.REUSES_SEQUENCES) != 0
+        ? producer + " " + BatchHeader.producerEpoch(batch) + " " + BatchHeader.baseSequence(batch)
+        : StandardCharsets.ISO_8859_1.decode(batch.slice().limit(BatchHeader.SIZE)).toString();
   }
 }
