@@ -116,7 +116,7 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
             .withPartitionMetadataClient(new NoShareGroups())
             .build();
     commits = new CommitOrder(kafka);
-    lateCommits = new LateCommits(node.env().clock());
+    lateCommits = new LateCommits(node.env().clock(), node.env().threads().sharedLoop());
     kafka.startup(node.settings()::groupShards);
     showTopics(node.metadata().image());
     watch = node.metadata().watch(node.env().threads().sharedLoop(), this::showTopics);

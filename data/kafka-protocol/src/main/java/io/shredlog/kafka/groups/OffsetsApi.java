@@ -105,9 +105,10 @@ public final class OffsetsApi {
   private CompletableFuture<OffsetCommitResponseData> write(
       Request<?> request, OffsetCommitRequestData allowed) {
     EmbeddedCoordinator coordinator = gate.coordinator();
+    var source = new LateCommits.Source(request.clientId(), connection, request.sender().hungUp());
     return coordinator
         .lateCommits()
-        .unlessOvertaken(allowed, connection, () -> coordinator.commits().commit(request, allowed));
+        .unlessOvertaken(allowed, source, () -> coordinator.commits().commit(request, allowed));
   }
 
   private CompletableFuture<ApiMessage> commitInTransaction(

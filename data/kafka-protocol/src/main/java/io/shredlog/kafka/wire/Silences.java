@@ -25,6 +25,7 @@ final class Silences {
 
   private final Channel channel;
   private final BooleanSupplier closed;
+  private final BooleanSupplier hungUp;
   private OwnSockets.@Nullable Found socket;
   private long lastReadNanos = System.nanoTime();
   private long lookedNanos = lastReadNanos;
@@ -35,6 +36,7 @@ final class Silences {
   Silences(Channel channel) {
     this.channel = channel;
     closed = () -> !channel.isActive();
+    hungUp = () -> !channel.isActive() || hasClosedUnread();
   }
 
   /** To be called about once a pulse. A time in which it wasn't may have hidden a cut. */
@@ -62,8 +64,8 @@ final class Silences {
   RequestScopes.Sender senderSince(long arrivedNanos) {
     var waited = Duration.ofNanos(System.nanoTime() - arrivedNanos);
     return last != null && arrivedNanos - endedNanos < RequestScopes.CLOSING_WAIT.toNanos()
-        ? new RequestScopes.Sender(waited, last, () -> !channel.isActive() || hasClosedUnread())
-        : new RequestScopes.Sender(waited, closed);
+        ? new RequestScopes.Sender(waited, last, hungUp, hungUp)
+        : new RequestScopes.Sender(waited, null, closed, hungUp);
   }
 
   /** While requests are backed up nothing is read, not even the connection's end. */
