@@ -1,4 +1,4 @@
-# pilots-1: a late commit replaced later ones after a short cut
+# pilots-1: a late commit replaced later ones after a short cut (open in part)
 
 **Found by** the tester of clients and connectors (a model), once in three cuts. Two raw connections then showed it every time.
 
@@ -12,7 +12,7 @@
 
 Refusing it outright would stop the older of two live processes. Hanging up on it would fail calls that are not retried, such as an asynchronous commit.
 
-**What stays.** If a second cut or a proxy holds back the connection's end for over a second, though the commit got through, the sender passes for a live process.
+**What stays.** If a second cut or a proxy holds back the connection's end for over a second, though the commit got through, the sender passes for a live process. `LateCommitsTest.evenIfItsConnectionsEndIsHeldBack` is expected to fail.
 
 **Cost.** One lookup for each member's commit, or for each partition of any other, and at most 100,000 entries. A live process waits a second each time a newer one of its client id has committed its partition.
 

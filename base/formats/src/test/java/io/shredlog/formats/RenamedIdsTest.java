@@ -166,6 +166,14 @@ class RenamedIdsTest {
   }
 
   @Test
+  @KnownBug("notaries-4")
+  void norInAnAvroKeyThatThePolicyDoesNotRead() {
+    stream = new FramedStream(NAMED.formatted(BUYER + "{id: $.courier_id}"));
+    avro(1, record("Key", "courier_id", STRING));
+    assertThat(stream.flaw(keyed(framed(1, bytes("\2c")), "{'buyer':1}"))).isNotNull();
+  }
+
+  @Test
   @KnownBug("drift-1")
   void norIsOneWhoseNewNameIsLikeAnyFields() {
     stream =

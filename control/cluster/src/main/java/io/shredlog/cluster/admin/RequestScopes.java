@@ -47,7 +47,8 @@ public final class RequestScopes {
    * @param gone whether its connection has closed; for any thread
    * @param hungUp the same, even behind requests that have yet to be read; it may be slow
    */
-  public record Sender(Duration waited, @Nullable Silence silence, BooleanSupplier gone, BooleanSupplier hungUp) {
+  public record Sender(
+      Duration waited, @Nullable Silence silence, BooleanSupplier gone, BooleanSupplier hungUp) {
     /** The node itself. */
     public static final Sender LOCAL = new Sender(Duration.ZERO, () -> false);
 

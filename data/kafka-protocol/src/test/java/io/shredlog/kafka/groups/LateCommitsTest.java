@@ -3,6 +3,7 @@ package io.shredlog.kafka.groups;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.env.Env;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimWorld;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +42,18 @@ class LateCommitsTest {
     world.runFor(Duration.ofSeconds(1));
 
     assertThat(late).isCompletedExceptionally();
+    assertThat(written).containsExactly(2L);
+  }
+
+  @Test
+  @KnownBug("pilots-1")
+  void evenIfItsConnectionsEndIsHeldBack() {
+    isTaken("", 2);
+
+    isTaken("", 1);
+    world.runFor(Duration.ofSeconds(5));
+    hungUp = true;
+
     assertThat(written).containsExactly(2L);
   }
 

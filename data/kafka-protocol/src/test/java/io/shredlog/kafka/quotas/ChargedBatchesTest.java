@@ -18,7 +18,11 @@ class ChargedBatchesTest {
   private long send(String principal, long producer, int sequence, int bytes) {
     var records =
         MemoryRecords.withIdempotentRecords(
-            Compression.NONE, producer, (short) 0, sequence, new SimpleRecord(timestamp, new byte[bytes]));
+            Compression.NONE,
+            producer,
+            (short) 0,
+            sequence,
+            new SimpleRecord(timestamp, new byte[bytes]));
     var topic = new ProduceRequestData.TopicProduceData().setName("notes");
     topic.partitionData().add(new ProduceRequestData.PartitionProduceData().setRecords(records));
     var request = new ProduceRequestData();
