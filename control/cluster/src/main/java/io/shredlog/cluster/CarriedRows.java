@@ -27,6 +27,9 @@ public interface CarriedRows {
   /** Takes what needs no backup from the old cluster's last metadata, in a takeover's last edit. */
   void inherit(MetadataEdit tx, Rows old);
 
+  /** A recovery of key shards is about to give keys up. It may be repeated. */
+  void keysAreGivenUp(MetadataEdit tx);
+
   /** The keepers' secrets that the rows name, or will once they {@link #inherit} the old ones. */
   Set<String> secrets(Rows rows, Rows old);
 }

@@ -70,6 +70,32 @@ class SealedConsumersTest {
   }
 
   @ParameterizedTest
+  @CsvSource({
+    "false, true, false",
+    "true, true, false",
+    "false, false, false",
+    "false, true, true",
+    "true, true, true"
+  })
+  void soItDoesIfALaterStreamOfThatNameDoesNotDeclareIt(
+      boolean sealed, boolean declaredInBackup, boolean readsTheLater) {
+    Site owner = backedUp(sealed, declaredInBackup);
+    declareSealed(owner, READER);
+    owner.migrate(Site.STRICTER, Step.READERS, Step.CUTOVER);
+    owner.world.await(owner.node().streams().delete(Site.STREAM));
+    owner.withStream(null).visit("ben");
+    if (readsTheLater) {
+      owner.eventually("it is served", () -> isServed(owner, READER));
+      owner.sleep(ofSeconds(5));
+    }
+
+    Site heir = owner.attached().restoreAndTakeOver(store);
+
+    assertWaits(heir);
+    assertServedAfterItsCutover(heir);
+  }
+
+  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aDrillServesItOnlyOnceItIsDeclaredOpen(boolean sealed) {
     Site owner = backedUp(sealed, true);

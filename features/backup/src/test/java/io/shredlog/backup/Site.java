@@ -333,6 +333,9 @@ final class Site implements AdminCalls, JobHost {
     public void inherit(MetadataEdit tx, Rows old) {}
 
     @Override
+    public void keysAreGivenUp(MetadataEdit tx) {}
+
+    @Override
     public Set<String> secrets(Rows rows, Rows old) {
       return Set.of();
     }

@@ -99,17 +99,14 @@ public record CheckProgress(
   static List<CheckProgress> doubtsOf(Rows rows, Import row) {
     return Reach.recorded(rows, row).checks().stream()
         .filter(checked -> checked.holesOf(row).areInDoubt())
-        .map(
-            checked ->
-                new CheckProgress(
-                    checked.streamId,
-                    checked.partition,
-                    row.startOffsets().get(checked.partition),
-                    Map.of(),
-                    0,
-                    null,
-                    checked.holesOf(row)))
+        .map(checked -> checked.begunAgain(row))
         .toList();
+  }
+
+  /** With nothing compared, and the same holes. */
+  CheckProgress begunAgain(Import row) {
+    return new CheckProgress(
+        streamId, partition, row.startOffsets().get(partition), Map.of(), 0, null, holesOf(row));
   }
 
   /** Whether it vouches for offsets past a log's end. */

@@ -141,6 +141,7 @@ public final class ImportService implements KafkaService.Imports {
       tx.delete(Import.TABLE, row.stream());
       tx.delete(SourceStarts.TABLE, String.valueOf(row.streamId()));
       MovedGroups.forget(tx, row);
+      KeyLosses.forget(tx, row);
 
       tx.unchecked()
           .withPrefix(CheckProgress.TABLE, row.streamId() + "/")

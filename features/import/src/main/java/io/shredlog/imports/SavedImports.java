@@ -99,6 +99,7 @@ public final class SavedImports implements CarriedRows {
       tx.put(Import.TABLE, row.stream(), row);
       UsedOffsets.noteImport(tx, StreamInfo.require(tx, row.stream()));
       MovedGroups.inherit(tx, old, row);
+      KeyLosses.inherit(tx, old, row);
       Sighting.of(old, row).ifPresent(seen -> Sighting.note(tx, row, seen.clusterId()));
     }
     LostPromotions.inherit(tx, old);
@@ -128,6 +129,11 @@ public final class SavedImports implements CarriedRows {
     return !PlaintextCopy.isOutstanding(rows, PlaintextCopy.idOfSource(streamId))
         || (StreamInfo.withId(old, streamId) != null
             && old.get(SourceStarts.TABLE, streamId) == null);
+  }
+
+  @Override
+  public void keysAreGivenUp(MetadataEdit tx) {
+    KeyLosses.note(tx);
   }
 
   @Override

@@ -27,6 +27,8 @@ enum Shortfall {
       "A partition has no leader here, so the topic may have the only copy of its events. Ask again before you delete it."),
   POSSIBLE(
       "A recovery here may have lost imported events. Before you delete the topic, check that the last events of its partitions are here, or import it into a new stream."),
+  KEYS(
+      "Keys were given up after the stream's events were compared. Before you delete the topic, check that they are all here and that none has the header shredlog-lost, or import it into a new stream."),
   CERTAIN(
       "The stream has lost imported events. Import the topic into a new stream, or send them here again, before you delete it.");
 
@@ -68,7 +70,9 @@ enum Shortfall {
       var logs = node.admin().call("import", LogRoutes.STATS, question).join().partitions();
       var image = node.metadata().image();
       StreamInfo stream = StreamInfo.require(image, row.stream());
-      return of(row, logs, partition -> RecoveryCount.of(image, stream.group(partition)) > 0);
+      Shortfall found =
+          of(row, logs, partition -> RecoveryCount.of(image, stream.group(partition)) > 0);
+      return found != CERTAIN && KeyLosses.areUnchecked(image, row) ? KEYS : found;
     } catch (CompletionException | Refusal _) {
       return UNHEARD;
     }

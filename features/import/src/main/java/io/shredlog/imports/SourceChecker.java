@@ -71,8 +71,12 @@ final class SourceChecker implements ImportTask {
     /** The partitions that wait for the copier, with where their logs ended then. */
     final Map<Integer, Long> waiting = new HashMap<>();
 
-    Checking(Share share) {
+    /** The count of {@link KeyLosses}, from before the progress was read. */
+    final int keyLosses;
+
+    Checking(Share share, Rows rows) {
       this.share = share;
+      this.keyLosses = KeyLosses.countOf(rows, share.row());
     }
   }
 
@@ -114,7 +118,12 @@ final class SourceChecker implements ImportTask {
     ended.forEach(byTopic::remove);
     open.drop(ended);
     open.add(begin(changes.rowsBegun(), setbacks));
-    byTopic.values().forEach(checking -> resumeIfCopied(checking, open));
+    for (Checking checking : byTopic.values()) {
+      if (checking.keyLosses != KeyLosses.countOf(metadata.image(), checking.share.row())) {
+        setbacks.add(checking.share.row(), new Setbacks.StartAgain());
+      }
+      resumeIfCopied(checking, open);
+    }
     long beganNanos = System.nanoTime();
     List<Run> runs = open.poll(setbacks);
     Set<Run> holed = holedAmong(runs, open, setbacks);
@@ -223,7 +232,7 @@ final class SourceChecker implements ImportTask {
     setbacks.attemptEach(
         rows,
         row -> {
-          var checking = new Checking(shares.of(row.topic()));
+          var checking = new Checking(shares.of(row.topic()), metadata.image());
           points.put(row, resumePoints(checking, earliest.apply(row.topic())));
           byTopic.put(row.topic(), checking);
         });
@@ -304,9 +313,10 @@ final class SourceChecker implements ImportTask {
     return partition.state().appendedEnd();
   }
 
-  private record News(Import row, CheckProgress checked) {
+  private record News(Import row, int keyLosses, CheckProgress checked) {
     boolean isAheadOf(Rows rows) {
-      return checked.through() > CheckProgress.of(rows, row, checked.partition()).through();
+      return keyLosses == KeyLosses.countOf(rows, row)
+          && checked.through() > CheckProgress.of(rows, row, checked.partition()).through();
     }
 
     /** Keeps what the {@link TableChecker} has found meanwhile. */
@@ -321,7 +331,8 @@ final class SourceChecker implements ImportTask {
         byTopic.values().stream()
             .flatMap(
                 of ->
-                    of.progress.values().stream().map(checked -> new News(of.share.row(), checked)))
+                    of.progress.values().stream()
+                        .map(checked -> new News(of.share.row(), of.keyLosses, checked)))
             .filter(one -> one.isAheadOf(image))
             .toList();
     if (news.isEmpty()) {

@@ -42,7 +42,7 @@ public final class BackupService {
     admin.serve(
         BackupRoutes.NEW_ID,
         (_, asked) -> CompletableFuture.completedFuture(backups.newId(asked.after())));
-    new KeyRecovery(node, keys).serve(admin);
+    new KeyRecovery(node, keys, imports).serve(admin);
     admin.serve(
         BackupRoutes.BEGIN,
         (by, begin) ->

@@ -7,6 +7,7 @@ import io.shredlog.backup.api.KeyRecoveryRoutes.Loss;
 import io.shredlog.backup.api.KeyRecoveryRoutes.MendRows;
 import io.shredlog.backup.api.KeyRecoveryRoutes.Shards;
 import io.shredlog.backup.api.RestoreRoutes.Unaccounted;
+import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.AdminApi;
@@ -41,8 +42,10 @@ final class KeyRecovery {
   private final KeyTables tables;
   private final Ledger ledger;
   private final PartitionRecovery groups;
+  private final CarriedRows imports;
 
-  KeyRecovery(NodeContext node, Keys keys) {
+  KeyRecovery(NodeContext node, Keys keys, CarriedRows imports) {
+    this.imports = imports;
     this.node = node;
     this.keys = keys;
     this.tables = keys.tables();
@@ -244,7 +247,8 @@ final class KeyRecovery {
                         lost ->
                             lost.isEmpty()
                                 ? CompletableFuture.completedFuture(lost)
-                                : Catalogue.read(ledger)
+                                : tellImports()
+                                    .thenCompose(_ -> Catalogue.read(ledger))
                                     .thenCompose(
                                         catalogue ->
                                             Catalogue.write(
@@ -257,6 +261,13 @@ final class KeyRecovery {
                                                     .map(slots -> destroy(slots, request.epoch()))
                                                     .toList()))
                                     .thenApply(_ -> lost)));
+  }
+
+  /** It comes before the slots go, since a run after that may find nothing left to do. */
+  private CompletableFuture<?> tellImports() {
+    return node.metadata()
+        .update(imports::keysAreGivenUp)
+        .thenCompose(_ -> node.metadata().awaitSpread());
   }
 
   /** An earlier run may have ended the recovery of other shards in this epoch. */

@@ -7,6 +7,7 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import java.util.List;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -20,7 +21,13 @@ record LastDeclarations(MetadataEdit tx, Rows old, Catalogue catalogue) {
       StreamInfo stream = StreamInfo.withId(tx, held.streamId());
       if (stream != null) {
         StreamInfo last = old.get(StreamInfo.TABLE, stream.name());
-        replace(stream, last == null ? ofDeleted(stream, held) : ofLast(stream, held, last));
+        if (last == null) {
+          replace(stream, ofDeleted(stream, held));
+        } else if (last.id().equals(stream.id())) {
+          replace(stream, ofLast(stream, held, last));
+        } else {
+          replace(stream, ofNamesake(stream, held, last));
+        }
       }
     }
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
@@ -51,11 +58,23 @@ record LastDeclarations(MetadataEdit tx, Rows old, Catalogue catalogue) {
         .map(consumer -> consumer.inheritedBy(stream, catalogue.isMigratedSince(held)));
   }
 
-  /** Clients go by the name, so a namesake's count too. */
+  /**
+   * Clients go by the name, so a namesake's count too. Its silence takes nothing from one that read
+   * the deleted stream sealed.
+   */
+  private Stream<ConsumerInfo> ofNamesake(StreamInfo stream, Held held, StreamInfo namesake) {
+    List<ConsumerInfo> later =
+        ofLast(stream, held, namesake).filter(here -> !opensMore(stream, here)).toList();
+    return Stream.of(
+            later.stream(),
+            ofDeleted(stream, held).filter(own -> own.reads() == ConsumerInfo.Reads.SEALED),
+            later.stream().filter(ConsumerInfo::declared))
+        .flatMap(consumers -> consumers);
+  }
+
   private Stream<ConsumerInfo> ofLast(StreamInfo stream, Held held, StreamInfo last) {
     return ConsumerInfo.of(old, last).stream()
-        .map(consumer -> consumer.inheritedBy(stream, hadMovedPast(held, consumer, last)))
-        .filter(here -> last.id().equals(stream.id()) || !opensMore(stream, here));
+        .map(consumer -> consumer.inheritedBy(stream, hadMovedPast(held, consumer, last)));
   }
 
   private boolean hadMovedPast(Held held, ConsumerInfo consumer, StreamInfo last) {
