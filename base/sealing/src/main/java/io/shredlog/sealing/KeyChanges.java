@@ -34,15 +34,21 @@ public final class KeyChanges {
 
   private final SealPlan before = SealPlan.forWindows();
   private final SealPlan after = SealPlan.forWindows();
+  private boolean wasClear;
 
   /**
    * The changes in some opened events by which a value gains a key that matters. It may drop the
    * last events from the batch: go on from {@link #endOffset}.
+   *
+   * @param now none, to take every value for a clear one
    */
   public List<Change> in(
-      EventBatch opened, StreamRules now, StreamRules next, Predicate<KeyId> matters) {
-    before.scan(now, opened, Form.MASKED, new KeyBatch());
-    after.scan(next, opened, Form.MASKED, new KeyBatch());
+      EventBatch opened, Form form, @Nullable StreamRules now, StreamRules next, Predicate<KeyId> matters) {
+    wasClear = now == null;
+    if (now != null) {
+      before.scan(now, opened, form, new KeyBatch());
+    }
+    after.scan(next, opened, form, new KeyBatch());
     var changes = new ArrayList<Change>();
     for (int event = 0; event < opened.count(); event++) {
       if (after.named(event).stream().anyMatch(matters)) {
@@ -54,11 +60,11 @@ public final class KeyChanges {
 
   /** Where the last events end, given where they did before. */
   public long endOffset(long given) {
-    return after.endOffset(before.endOffset(given));
+    return after.endOffset(wasClear ? given : before.endOffset(given));
   }
 
   private List<Change> changesIn(int event, Predicate<KeyId> matters) {
-    NavigableMap<Integer, Span> had = spansOf(before, event);
+    NavigableMap<Integer, Span> had = wasClear ? new TreeMap<>() : spansOf(before, event);
     NavigableMap<Integer, Span> has = spansOf(after, event);
     var gaining = new TreeMap<Integer, List<List<KeyId>>>();
     has.forEach(
@@ -73,8 +79,8 @@ public final class KeyChanges {
     if (gaining.isEmpty()) {
       return List.of();
     }
-    var then = new Reading(before, event);
     var later = new Reading(after, event);
+    Reading then = wasClear ? later : new Reading(before, event);
     var pairs = new LinkedHashSet<Pair>();
     gaining.forEach(
         (start, parts) -> {

@@ -16,6 +16,7 @@ import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.View;
 import io.shredlog.raft.GroupId;
 import io.shredlog.schemas.HeldSchemas;
+import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyChanges;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
@@ -31,12 +32,22 @@ import org.jspecify.annotations.Nullable;
  * that needs it, so the leader remembers how far it has got for as long as it is asked again.
  */
 public final class LossSearch {
+  /** What a policy is compared with. */
+  public enum Scope {
+    /** The events of a stream that has no policy. */
+    PLAINTEXT,
+    /** What readers get under the present policy, and the keys that it gives. */
+    SERVED,
+    /** All that is stored of held people, which a reader may not get since an amendment. */
+    STORED
+  }
+
   /**
    * A policy to try.
    *
    * @param kept the purposes that an erasure would keep
    */
-  public record Query(GroupId group, String policy, List<String> kept) {}
+  public record Query(GroupId group, String policy, List<String> kept, Scope scope) {}
 
   /** Asks a partition's leader whether it has searched it all. A loss is refused. */
   public static final Method<Query, Boolean> ASK =
@@ -89,7 +100,7 @@ public final class LossSearch {
     private final Query query;
     private final Partition partition;
     private final View view;
-    private final StreamRules present;
+    private final @Nullable StreamRules present;
     private final StreamRules tried;
     private final Losses losses;
     private final EventPage page = new EventPage();
@@ -105,20 +116,31 @@ public final class LossSearch {
         throw Refusal.notLeader(partition.replica().status().leader());
       }
       PartitionState state = partition.state();
-      AttachedPolicy attached = state.policy();
-      if (attached == null) {
-        throw Refusal.unavailable("The partition has yet to take up the latest orders.");
-      }
-      view = new View(state.oldestGeneration(), true, true);
-      present = partition.rules(attached);
       Policy policy = Policy.parse(query.policy);
-      tried = present.under(policy, schemas).requirePurposesStarted();
+      AttachedPolicy attached = state.policy();
+      if (query.scope == Scope.PLAINTEXT) {
+        view = new View(0, true, true);
+        present = null;
+        tried = partition.rules(new AttachedPolicy(1, 1, query.policy));
+      } else if (attached == null) {
+        throw Refusal.unavailable("The partition has yet to take up the latest orders.");
+      } else {
+        boolean isStored = query.scope == Scope.STORED;
+        int generation = state.oldestGeneration();
+        if (isStored && generation != attached.generation()) {
+          throw Refusal.unavailable("The partition has yet to take up the latest orders.");
+        }
+        StreamRules inForce = partition.rules(attached);
+        view = isStored ? View.unmasked(generation) : new View(generation, true, true);
+        present = isStored ? null : inForce;
+        tried = inForce.under(policy, schemas).requirePurposesStarted();
+      }
       losses =
           new Losses(
               keys,
               new LedgerClient(node),
               policy,
-              policy.joinsSpellingsOf(present.policy()),
+              present != null && policy.joinsSpellingsOf(present.policy()),
               query.kept,
               held.people().keySet());
       Progress soFar = underWay.getOrDefault(query, new Progress(0, state.appendedEnd(), 0));
@@ -146,7 +168,7 @@ public final class LossSearch {
           .readInto(
               page, view, next, unopenable > next ? unopenable : end, MisplacedSearch.PAGE_BYTES)
           .thenComposeAsync(
-              _ -> losses.anyIn(changes.in(page.events(), present, tried, losses::mayComeWith)),
+              _ -> losses.anyIn(changesInPage()),
               bulk)
           .thenAccept(
               loss -> {
@@ -158,6 +180,13 @@ public final class LossSearch {
                 next = changes.endOffset(page.endOffset());
               })
           .exceptionally(this::skipUnopenable);
+    }
+
+    private List<KeyChanges.Change> changesInPage() {
+      Form form = query.scope == Scope.PLAINTEXT ? Form.PRODUCED : Form.MASKED;
+      return changes.in(page.events(), form, present, tried, losses::mayComeWith).stream()
+          .filter(change -> query.scope != Scope.STORED || losses.isHeld(change))
+          .toList();
     }
 
     private @Nullable Void skipUnopenable(Throwable error) {

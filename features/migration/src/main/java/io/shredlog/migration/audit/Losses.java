@@ -24,8 +24,8 @@ import java.util.stream.Stream;
  * Judges the changes of key that a policy would make: which of them destroy a value that is to
  * stay.
  *
- * <p>A readable value may get a key that has gone in two cases. It turns out to be that of someone
- * else, who is erased. Or the policy declares it for that key, and no hold or keep is against that.
+ * <p>A readable value may get a key that has gone in three cases. It is declared to be that of someone
+ * else, who is erased. It is shared with such a person, and with nobody who is held. Or the policy declares it for that key, and no hold or keep is against that.
  *
  * @param joinsSpellings whether it would begin to ignore letter case
  * @param kept the purposes that an erasure would keep
@@ -42,6 +42,9 @@ record Losses(
       "It would get a key of one of its people that has gone, as when a purpose is withdrawn. A damaged or assigned event, or an undeclared field, goes with any of its keys. Declare the field, leave that person's purposes as they are, or wait until they are wholly erased or the event is deleted.";
   private static final String WITHDRAWN =
       "Its person is under a legal hold, and their key for those values' new purpose has gone. Leave the values as they are until the hold is released.";
+  private static final String SHARED =
+      "One of its people is under a legal hold, and another is erased. A damaged or assigned event, or an undeclared field, goes with any of its people. Declare the field, or wait until the hold is released.";
+
   private static final String STRANDED =
       "They are kept for someone who is erased in part, and has no key for their new purpose. Leave them with their present one until that has gone.";
   private static final String HELD =
@@ -92,15 +95,25 @@ record Losses(
       return Optional.empty();
     } else if (erased.stream()
         .anyMatch(key -> isErased(key.own()) && !owners.contains(key.own()))) {
+      if (change.isDeclared()) {
+        return Optional.empty();
+      }
       // Once case is ignored, its own person has another id, and passes for someone else.
-      return Optional.of(UNDECLARED).filter(_ -> joinsSpellings && isKept && !change.isDeclared());
+      return isHeld(change) && !(joinsSpellings && takesTheHeld(change))
+          ? Optional.of(SHARED)
+          : Optional.of(UNDECLARED).filter(_ -> joinsSpellings && isKept);
     } else if (!change.isDeclared()) {
       return Optional.of(UNDECLARED);
-    } else if (Stream.concat(change.from().stream(), change.to().stream()).anyMatch(this::isHeld)) {
+    } else if (isHeld(change)) {
       return Optional.of(WITHDRAWN);
     }
     return Optional.of(STRANDED)
         .filter(_ -> isKept && erased.stream().allMatch(this::isForKeeping));
+  }
+
+  /** Whether the value has, or would have, a key of someone who is held. */
+  boolean isHeld(Change change) {
+    return Stream.concat(change.from().stream(), change.to().stream()).anyMatch(this::isHeld);
   }
 
   private boolean isHeld(OwnedKey key) {

@@ -97,28 +97,34 @@ final class EstateAdmin {
         };
     return node.metadata()
         .latest()
-        .thenCompose(
-            rows ->
-                Futures.all(
-                    patterns.streams(rows).stream()
-                        .map(StreamInfo::name)
-                        .map(
-                            name ->
-                                requireNoLoss(rows, name, request)
-                                    .thenCompose(_ -> StreamSize.of(node, name))
-                                    .thenAccept(size -> sizes.put(name, size)))
-                        .toList()))
+        .thenCompose(rows -> measure(rows, patterns, request, sizes))
         .thenCompose(_ -> node.metadata().update(scheduleAll))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenCompose(_ -> node.streams().restoreGuard().notePolicies())
         .thenCompose(_ -> status(new EstateRoutes.Shown(request.match(), true)));
   }
 
-  private CompletableFuture<?> requireNoLoss(Rows rows, String name, EstateRoutes.Run request) {
-    var check = new LossCheck(node, rows, StreamInfo.require(rows, name));
-    Policy policy =
-        check.isNeeded() ? policyFor(rows, check.stream(), request.policies().get(name)) : null;
-    return policy == null ? Futures.done() : check.require(policy);
+  private CompletableFuture<?> measure(Rows rows, NamePatterns patterns, EstateRoutes.Run request, Map<String, StreamSize> sizes) {
+    var check = new LossCheck(node, rows);
+    return Futures.all(
+        patterns.streams(rows).stream()
+            .map(
+                stream ->
+                    requireNoLoss(check, rows, stream, request)
+                        .thenCompose(_ -> StreamSize.of(node, stream.name()))
+                        .thenAccept(size -> sizes.put(stream.name(), size)))
+            .toList());
+  }
+
+  private static CompletableFuture<?> requireNoLoss(LossCheck check, Rows rows, StreamInfo stream, EstateRoutes.Run request) {
+    Policy policy;
+    try {
+      policy = policyFor(rows, stream, request.policies().get(stream.name()));
+    } catch (Refusal _) {
+      // The commit refuses it, together with the other streams' objections.
+      return Futures.done();
+    }
+    return policy == null ? Futures.done() : check.requireOfMigration(stream, policy, false);
   }
 
   private CompletableFuture<EstateRoutes.Trial> tryOut(String by, EstateRoutes.Run request) {

@@ -18,75 +18,126 @@ import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.Purposes;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.audit.LossSearch;
+import io.shredlog.migration.audit.LossSearch.Scope;
+import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.PolicyMoves;
 import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.policy.Amendment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** Refuses a migration that would put values which are to stay under a key that has gone. */
-record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
+/**
+ * Refuses a policy that would put values which are to stay under a key that has gone. Every order
+ * of a migration or an amendment passes it. A restore only follows its original. One check serves
+ * one request, and asks the keepers once for all its streams.
+ */
+final class LossCheck {
   private static final Duration PER_TRY = Duration.ofSeconds(12);
   private static final Duration LIMIT = Duration.ofSeconds(25);
 
   /** It leaves a request the time for its change. */
   private static final Duration SEARCH_TIME = Duration.ofSeconds(5);
 
-  /** Whether any policy could do that to the stream. */
-  boolean isNeeded() {
-    return stream.policy() != null && !stream.migrating();
-  }
-
-  CompletableFuture<?> require(Policy next) {
-    return isNeeded() && Restoring.find(rows) == null ? requireOf(next) : Futures.done();
-  }
-
   /**
-   * Only during a migration can an amendment give sealed values a purpose. A restore only follows
-   * its original.
+   * What the keepers say is at risk. With nobody erased, nothing is.
+   *
+   * @param kept the purposes that an erasure would keep
    */
-  CompletableFuture<?> requireOfAmendment(Policy next) {
-    return stream.migrating() && Restoring.find(rows) == null ? requireOf(next) : Futures.done();
+  private record Stakes(boolean anyErased, boolean anyHeld, List<String> kept) {}
+
+  private final NodeContext node;
+  private final Rows rows;
+  private @Nullable CompletableFuture<Stakes> stakes;
+
+  LossCheck(NodeContext node, Rows rows) {
+    this.node = node;
+    this.rows = rows;
   }
 
-  private CompletableFuture<?> requireOf(Policy next) {
-    if (next.text().equals(stream.policy())) {
+  CompletableFuture<?> requireOfMigration(StreamInfo stream, Policy next, boolean again) {
+    if (stream.migrating() || Restoring.find(rows) != null || Steps.isAttached(rows, stream, next, again)) {
       return Futures.done();
     }
-    Policy present = Policy.parse(Objects.requireNonNull(stream.policy()));
-    // Without purposes, a person has one key. With them, only the events can tell what would move.
-    if (next.purposes().isEmpty() && present.purposes().isEmpty()) {
-      return next.joinsSpellingsOf(present)
-          ? new LegalHolds(node)
-              .latest()
-              .thenCompose(
-                  held -> held.people().isEmpty() ? Futures.done() : search(next, List.of()))
-          : Futures.done();
-    } else if (!rows.all(PurposeNames.TABLE).containsAll(next.purposeNames())) {
+    OrderedPolicy ordered = OrderedPolicy.inForce(rows, stream);
+    boolean isSame = next.text().equals(stream.policy());
+    CompletableFuture<?> served = isSame ? Futures.done() : requireOfChange(stream, next);
+    // What an amendment hides can still be had back, until it is sealed afresh.
+    return ordered != null && (isSame || ordered.amended())
+        ? served
+            .thenCompose(_ -> stakes())
+            .thenCompose(
+                at -> at.anyHeld ? search(stream, next, at.kept, Scope.STORED) : Futures.done())
+        : served;
+  }
+
+  CompletableFuture<?> requireOfAmendment(StreamInfo stream, Policy next) {
+    OrderedPolicy ordered = OrderedPolicy.inForce(rows, stream);
+    if (ordered == null || Restoring.find(rows) != null || next.text().equals(stream.policy())) {
+      return Futures.done();
+    }
+    Policy present = Policy.parse(ordered.policy().text());
+    next.checkAmends(present);
+    // Outside a migration, only what was quarantined can get other keys.
+    Amendment.Effect effect = next.effectOn(present, ordered.mayHaveQuarantined(stream));
+    return stream.migrating() || (effect.changesReads() && effect.reattribution() == null)
+        ? requireOfChange(stream, next)
+        : Futures.done();
+  }
+
+  private CompletableFuture<?> requireOfChange(StreamInfo stream, Policy next) {
+    if (!rows.all(PurposeNames.TABLE).containsAll(next.purposeNames())) {
       // The step itself refuses that.
       return Futures.done();
     }
-    return new LedgerClient(node)
-        .call(LedgerQueries.PURPOSES, Nothing.NOTHING)
-        .thenApply(
-            all ->
-                Stream.of(all)
-                    .filter(Purposes.Setting::isKept)
-                    .map(Purposes.Setting::name)
-                    .toList())
-        .thenCompose(kept -> requireKeptSurvive(next, kept).thenCompose(_ -> search(next, kept)));
+    String present = stream.policy();
+    // Without purposes a person has one key, and only a hold stands against another's erasure.
+    boolean hasPurposes =
+        !next.purposes().isEmpty() || (present != null && !Policy.parse(present).purposes().isEmpty());
+    Scope scope = present == null ? Scope.PLAINTEXT : Scope.SERVED;
+    return stakes()
+        .thenCompose(
+            at ->
+                at.anyHeld || (at.anyErased && hasPurposes)
+                    ? requireKeptSurvive(stream, next, at.kept)
+                        .thenCompose(_ -> search(stream, next, at.kept, scope))
+                    : Futures.done());
   }
 
-  private CompletableFuture<Void> search(Policy next, List<String> kept) {
-    Releases.require(rows, Release.V0_5, "Changing the keys of sealed values");
+  private synchronized CompletableFuture<Stakes> stakes() {
+    if (stakes == null) {
+      var ledger = new LedgerClient(node);
+      CompletableFuture<Purposes.Setting[]> purposes =
+          rows.all(PurposeNames.TABLE).isEmpty()
+              ? CompletableFuture.completedFuture(new Purposes.Setting[0])
+              : ledger.call(LedgerQueries.PURPOSES, Nothing.NOTHING);
+      stakes = purposes.thenCompose(all -> ledger.progress().thenCompose(now -> stakesOf(all, now.end())));
+    }
+    return stakes;
+  }
+
+  private CompletableFuture<Stakes> stakesOf(Purposes.Setting[] purposes, long ledgerEnd) {
+    List<String> kept =
+        Stream.of(purposes).filter(Purposes.Setting::isKept).map(Purposes.Setting::name).toList();
+    // Each purpose's start is an entry too.
+    return ledgerEnd <= purposes.length
+        ? CompletableFuture.completedFuture(new Stakes(false, false, kept))
+        : new LegalHolds(node)
+            .latest()
+            .thenApply(held -> new Stakes(true, !held.people().isEmpty(), kept));
+  }
+
+  private CompletableFuture<Void> search(StreamInfo stream, Policy next, List<String> kept, Scope scope) {
+    Releases.require(rows, Release.V0_5, "Searching for what a policy would destroy");
     long deadline = node.env().clock().nanos() + SEARCH_TIME.toNanos();
     return Futures.all(
             IntStream.range(0, stream.partitions())
                 .mapToObj(
-                    n -> search(new LossSearch.Query(stream.group(n), next.text(), kept), deadline))
+                    n -> search(new LossSearch.Query(stream.group(n), next.text(), kept, scope), deadline))
                 .toList())
         .thenAccept(
             done -> {
@@ -111,9 +162,9 @@ record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
   }
 
   /** Moving values to a purpose that is not kept says that they need not stay. */
-  private CompletableFuture<Void> requireKeptSurvive(Policy next, List<String> kept) {
+  private CompletableFuture<Void> requireKeptSurvive(StreamInfo stream, Policy next, List<String> kept) {
     // Before the switch, noting the moves is what refuses them.
-    if (!Releases.allows(rows, Release.V0_5)) {
+    if (stream.policy() == null || !Releases.allows(rows, Release.V0_5)) {
       return Futures.done();
     }
     return Repeat.forEach(
@@ -121,10 +172,10 @@ record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
         PolicyMoves.since(Objects.requireNonNull(stream.policy()), next).stream()
             .filter(move -> !move.from().equals(KeyMove.OWN) && kept.contains(move.to()))
             .toList(),
-        move -> requireNobodyStranded(move, 0));
+        move -> requireNobodyStranded(stream, move, 0));
   }
 
-  private CompletableFuture<Void> requireNobodyStranded(KeyMove move, long after) {
+  private CompletableFuture<Void> requireNobodyStranded(StreamInfo stream, KeyMove move, long after) {
     return new LedgerClient(node)
         .call(LedgerQueries.STRANDED, new LedgerQueries.MoveAfter(move, after))
         .thenCompose(
@@ -135,7 +186,7 @@ record LossCheck(NodeContext node, Rows rows, StreamInfo stream) {
                         .formatted(stream.name(), move.from(), move.to()));
               }
               Long next = stranded.next();
-              return next == null ? Futures.done() : requireNobodyStranded(move, next);
+              return next == null ? Futures.done() : requireNobodyStranded(stream, move, next);
             });
   }
 }

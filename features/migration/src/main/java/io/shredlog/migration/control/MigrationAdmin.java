@@ -85,8 +85,8 @@ public final class MigrationAdmin {
               String began = ordered == null ? null : ordered.beganWith();
               Policy policy =
                   Policy.given(request.policy(), stream.policy(), began).requireSettled();
-              return new LossCheck(node, rows, stream)
-                  .require(policy)
+              return new LossCheck(node, rows)
+                  .requireOfMigration(stream, policy, again)
                   .thenCompose(
                       _ ->
                           take(
@@ -280,8 +280,8 @@ public final class MigrationAdmin {
                       ? Policy.parse(request.policy())
                       : Policy.amending(request.policy(), stream.policy());
               policy.requireSettled();
-              return new LossCheck(node, rows, stream)
-                  .requireOfAmendment(policy)
+              return new LossCheck(node, rows)
+                  .requireOfAmendment(stream, policy)
                   .thenCompose(_ -> take(by, stream.name(), steps -> step.accept(steps, policy)));
             })
         .thenCompose(_ -> latest(request.stream(), this::awaitAttached))

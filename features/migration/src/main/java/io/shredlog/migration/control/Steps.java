@@ -68,7 +68,7 @@ final class Steps {
     if (Restoring.find(tx) != null) {
       throw keptAsRestored();
     }
-    boolean attached = isAttached(policy, again);
+    boolean attached = isAttached(tx, stream, policy, again);
     if (stream.migrating() && !attached) {
       throw conflict(
           "is already being migrated under another policy. Give the same one, or amend it with `shredlog policy apply`.");
@@ -321,11 +321,7 @@ final class Steps {
       amended.requireSafeDefaultsAfter(present);
     }
     amended.checkKeepsIdentities(parsed(last.earlier()));
-    String began = last.beganWith() != null ? last.beganWith() : stream.foundingPolicy();
-    boolean quarantined =
-        last.quarantined()
-            || present.quarantines()
-            || (began != null && Policy.parse(began).quarantines());
+    boolean quarantined = last.mayHaveQuarantined(stream);
     Amendment.Effect effect = amended.effectOn(present, quarantined);
     if (!stream.migrating() && effect.reattribution() != null) {
       throw Refusal.conflict(
@@ -456,22 +452,22 @@ final class Steps {
    * it has ended, an amended policy asks for another, since some events were sealed before the
    * amendment. So does any policy, if the operator asks for that {@code again}.
    */
-  private boolean isAttached(Policy policy, boolean again) {
-    OrderedPolicy ordered = OrderedPolicy.find(tx, stream.id());
+  static boolean isAttached(Rows rows, StreamInfo stream, Policy policy, boolean again) {
+    OrderedPolicy ordered = OrderedPolicy.find(rows, stream.id());
     boolean first = ordered != null && policy.text().equals(ordered.beganWith());
     if (policy.text().equals(stream.policy())) {
-      Migration last = Migration.find(tx, stream.id());
+      Migration last = Migration.find(rows, stream.id());
       boolean stale =
           again
               || (ordered != null && ordered.amended())
-              || MisplacedValues.copyOf(tx, stream.id()) != null;
+              || MisplacedValues.copyOf(rows, stream.id()) != null;
       return !stale || (last != null && last.stage() != Stage.RETIRED);
     }
     if (first && stream.migrating()) {
       return true;
     }
     if (first && !again) {
-      throw conflict(
+      throw conflict(stream,
           "was migrated with this policy, which has since been amended. Give the amended one or, to migrate back to this one, add --again.");
     }
     return false;
@@ -563,6 +559,10 @@ final class Steps {
   }
 
   private Refusal conflict(String rest) {
+    return conflict(stream, rest);
+  }
+
+  private static Refusal conflict(StreamInfo stream, String rest) {
     return Refusal.conflict("Stream '" + stream.name() + "' " + rest);
   }
 }

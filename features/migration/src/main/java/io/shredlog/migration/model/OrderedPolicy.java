@@ -4,6 +4,7 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import io.shredlog.sealing.Policy;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -65,6 +66,14 @@ public record OrderedPolicy(
   /** Whether some of the generation's events may have been sealed by another version. */
   public boolean amended() {
     return !policy.text().equals(beganWith);
+  }
+
+  /** Whether any version of this generation's policy keeps what it can't attribute. */
+  public boolean mayHaveQuarantined(StreamInfo stream) {
+    String began = beganWith != null ? beganWith : stream.foundingPolicy();
+    return quarantined
+        || Policy.parse(policy.text()).quarantines()
+        || (began != null && Policy.parse(began).quarantines());
   }
 
   /** The last policy of every generation that is known, oldest first. */
