@@ -14,6 +14,7 @@ import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.Event;
+import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,40 @@ class CompactedHoldsTest {
     HoldsTest.release(table.site, 7);
     table.sleep(30);
     assertThat(table.read()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void heldVersionsPushNoRowOutOfATableWithALimitOfSize(boolean othersChange) {
+    var table = new Customers(8, CLEAR_KEYS, "cleanup.policy=compact,delete");
+    table.site.call(
+        StreamRoutes.ALTER, new Streams.Alteration(STREAM, null, null, 100_000L, null, null));
+    HoldsTest.hold(table.site, 7, "CASE-7");
+    table.write(row(1, 0), row(2, 0));
+    for (int round = 0; round < 12; round++) {
+      table.write(IntStream.range(0, 20).mapToObj(_ -> bulky(table, 7)).toArray(Event[]::new));
+      table.compact().sleep(3);
+    }
+    // Nor do they put off the pass that would drop others' old versions.
+    for (int round = 0; othersChange && round < 12; round++) {
+      table.write(IntStream.range(0, 20).mapToObj(_ -> bulky(table, 3)).toArray(Event[]::new));
+      table.sleep(20);
+    }
+    assertThat(table.compact().read()).isEqualTo(table.lastOr(row -> row.keyText().equals("7")));
+
+    table.write(IntStream.range(100, 300).mapToObj(n -> bulky(table, n)).toArray(Event[]::new));
+    table.compact().sleep(30);
+    assertThat(Customers.fold(table.read())).containsKeys("7", "299").doesNotContainKeys("1", "100");
+  }
+
+  /** About a kilobyte, however it is compressed. */
+  private static Event bulky(Customers table, int person) {
+    var name = new byte[1000];
+    table.site.world.random().nextBytes(name);
+    return record(
+        "" + person,
+        "{\"type\":\"customer\",\"id\":%d,\"name\":\"%s\"}"
+            .formatted(person, Base64.getEncoder().encodeToString(name)));
   }
 
   @Test

@@ -47,6 +47,10 @@ public final class Pins {
             });
   }
 
+  boolean mayHaveAny() {
+    return readerFrom != null;
+  }
+
   boolean has(long offset) {
     return readerFrom != null && offsets.contains(offset);
   }

@@ -32,8 +32,12 @@ public final class Sieve {
   private static final int MOST_GUARDS = 100_000;
   private static final long LONGEST_BATCH = Integer.MAX_VALUE;
 
-  /** All that is left from one offset up to another: one batch, or no bytes. */
-  public record Piece(long from, long to, byte[] batch) {}
+  /**
+   * All that is left from one offset up to another: one batch, or no bytes.
+   *
+   * @param heldBytes how much smaller it would be without what only a legal hold keeps
+   */
+  public record Piece(long from, long to, byte[] batch, int heldBytes) {}
 
   /**
    * What a round sifts.
@@ -65,6 +69,10 @@ public final class Sieve {
   private final Pins pins;
   private final int pieceBytes;
   private final BatchWriter writer;
+
+  /** The open piece, as it would be with no hold. */
+  private final BatchWriter unheld;
+
   private final List<Piece> pieces = new ArrayList<>();
 
   /** The records that supersede one which stays. */
@@ -80,6 +88,7 @@ public final class Sieve {
   private final Set<Long> heldRows = new HashSet<>();
 
   private boolean keptForHold;
+  private long lastHeld = -1;
   private boolean keptAsWritten;
   private boolean metYoung;
   private @Nullable Young young;
@@ -101,8 +110,9 @@ public final class Sieve {
     state = partition.state();
     workers = env.threads().bulk();
     rows = new KeyedEvents(env, partition, state.oldestGeneration());
-    writer =
-        new BatchWriter(state.oldestGeneration() == 0 ? Compression.ZSTD_TEXT : Compression.ZSTD);
+    Compression compression = state.oldestGeneration() == 0 ? Compression.ZSTD_TEXT : Compression.ZSTD;
+    writer = new BatchWriter(compression);
+    unheld = new BatchWriter(compression);
   }
 
   /** Notes each key's last offset between two, and gives how far the memory reached. */
@@ -139,6 +149,7 @@ public final class Sieve {
     pieceFrom = Math.max(round.written, state.startOffset());
     firstTombstone = Long.MAX_VALUE;
     heldRows.clear();
+    lastHeld = -1;
     return rows.forEachWindow(
             state.startOffset(),
             round::through,
@@ -175,6 +186,9 @@ public final class Sieve {
       }
       batchFrom = writer.openBytes() == 0 ? offset : batchFrom;
       writer.add(events, event);
+      if (pins.mayHaveAny() && offset != lastHeld) {
+        unheld.add(events, event);
+      }
     }
   }
 
@@ -222,7 +236,9 @@ public final class Sieve {
   private boolean isHeldVersion(KeyedEvents.Row row, long offset, long last) {
     boolean full = heldRows.size() >= MOST_GUARDS;
     if (row == KeyedEvents.Row.TOMBSTONE) {
-      return full || heldRows.contains(last);
+      boolean held = full || heldRows.contains(last);
+      lastHeld = held ? offset : lastHeld;
+      return held;
     }
     boolean held = isHeld(offset);
     if (held && !full) {
@@ -254,6 +270,7 @@ public final class Sieve {
   private boolean isHeld(long offset) {
     boolean held = offset < state.expiredOffset() || pins.has(offset);
     keptForHold |= held;
+    lastHeld = held ? offset : lastHeld;
     return held;
   }
 
@@ -276,8 +293,12 @@ public final class Sieve {
 
   private void endPiece(long to) {
     if (to > pieceFrom) {
-      pieces.add(new Piece(pieceFrom, to, writer.toArray()));
+      boolean anyHeld = pins.mayHaveAny() && unheld.openBytes() < writer.openBytes();
+      byte[] batch = writer.toArray();
+      int heldBytes = anyHeld ? Math.max(0, batch.length - unheld.buffer().remaining()) : 0;
+      pieces.add(new Piece(pieceFrom, to, batch, heldBytes));
       writer.clear();
+      unheld.clear();
       pieceFrom = to;
     }
   }

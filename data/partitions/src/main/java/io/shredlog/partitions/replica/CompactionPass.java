@@ -179,7 +179,12 @@ final class CompactionPass {
         .thenApply(_ -> bytes.get());
   }
 
-  private CompletableFuture<PartitionState> write(Sieve.Piece piece) {
+  private CompletableFuture<PartitionState> write(Sieve.Piece whole) {
+    // An earlier release's replica would not store what is held.
+    Sieve.Piece piece =
+        Releases.allows(node.metadata().image(), Release.V0_5)
+            ? whole
+            : new Sieve.Piece(whole.from(), whole.to(), whole.batch(), 0);
     return office
         .room
         .spend(piece.batch().length)

@@ -27,6 +27,7 @@ final class CompactionSchedule {
    */
   OptionalLong due(
       Cleanup cleanup,
+      boolean isLimitedInSize,
       Applied applied,
       List<Span> files,
       long historyBytes,
@@ -40,7 +41,11 @@ final class CompactionSchedule {
     if (age >= cleanup.mostLagMillis()) {
       return OptionalLong.of(limit);
     }
-    long cleanBytes = applied.kept().stream().mapToLong(KeptEvents::bytes).sum();
+    // If what is held put a pass off, old versions would fill the limit and push rows out.
+    long cleanBytes =
+        isLimitedInSize
+            ? applied.survivors().stream().mapToLong(KeptEvents::unheldBytes).sum()
+            : applied.kept().stream().mapToLong(KeptEvents::bytes).sum();
     long dirtyBytes = 0;
     long goal = clean;
     if (boundary <= clean) {

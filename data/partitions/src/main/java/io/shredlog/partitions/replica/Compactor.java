@@ -132,14 +132,14 @@ final class Compactor {
     }
     Cleanup cleanup = Cleanup.of(stream.topicSettings());
     boolean begun = machine.applied().compaction().pass() != null;
-    if (!begun && due(cleanup, partition.state().stableEnd(), nowMillis).isEmpty()) {
+    if (!begun && due(stream, partition.state().stableEnd(), nowMillis).isEmpty()) {
       return lookAtHoldsIfDue(stream).or(() -> saveTimeIfDue(cleanup));
     }
     CompletableFuture<?> beginning =
         begun
             ? Futures.done()
             : firstTooYoung(cleanup, nowMillis)
-                .thenComposeAsync(limit -> begin(due(cleanup, limit, nowMillis)), loop);
+                .thenComposeAsync(limit -> begin(due(stream, limit, nowMillis)), loop);
     return Optional.of(
         beginning
             .thenComposeAsync(_ -> pass(stream, cleanup, nowMillis), loop)
@@ -187,10 +187,12 @@ final class Compactor {
     return keptFor != 0 && keptFor != CompactionPass.hashOf(held.people(), nameless);
   }
 
-  private OptionalLong due(Cleanup cleanup, long limit, long nowMillis) {
+  private OptionalLong due(StreamInfo stream, long limit, long nowMillis) {
+    Cleanup cleanup = Cleanup.of(stream.topicSettings());
     OptionalLong goal =
         schedule.due(
             cleanup,
+            stream.keptBytes() > 0,
             machine.applied(),
             partition.log().spans(),
             partition.history().bytes(),

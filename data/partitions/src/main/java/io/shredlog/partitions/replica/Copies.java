@@ -15,7 +15,7 @@ final class Copies {
     int found =
         Collections.binarySearch(
             copies,
-            new KeptEvents(offset, offset, 0, 0, 0),
+            new KeptEvents(offset, offset, 0, 0, 0, 0),
             Comparator.comparingLong(KeptEvents::to));
     return found < 0 ? ~found : found + 1;
   }

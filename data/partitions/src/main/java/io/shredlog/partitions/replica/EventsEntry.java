@@ -36,6 +36,7 @@ public final class EventsEntry {
   private static final int LOG_END_AT = PRODUCER_AT;
   private static final int GENERATION_AT = SEQUENCE_AT;
   private static final int FIRST_SIZE_AT = TALLY_AT;
+  private static final int HELD_SIZE_AT = TALLY_AT + Integer.BYTES;
 
   private final ByteBuffer payload;
 
@@ -72,14 +73,15 @@ public final class EventsEntry {
    *
    * @param state the partition's, just before this entry
    */
-  static EventsEntry survivors(long from, long to, ByteBuffer batch, PartitionState state) {
+  static EventsEntry survivors(long from, long to, ByteBuffer batch, int heldBytes, PartitionState state) {
     Form form = state.oldestGeneration() == 0 ? Form.PRODUCED : Form.SEALED;
     EventsEntry entry = of(batch, form, new Origin.Stretch(from, to, false), Tally.ZERO);
     entry.payload.put(LOADED_AT, SURVIVORS).putLong(LOG_END_AT, state.appendedEnd());
     entry
         .payload
         .putInt(GENERATION_AT, state.oldestGeneration())
-        .putInt(FIRST_SIZE_AT, batch.remaining());
+        .putInt(FIRST_SIZE_AT, batch.remaining())
+        .putInt(HELD_SIZE_AT, heldBytes);
     return entry;
   }
 
@@ -137,7 +139,7 @@ public final class EventsEntry {
     int bytes = payload.getInt(FIRST_SIZE_AT);
     return bytes == 0
         ? null
-        : new KeptEvents(baseOffset(), endOffset(), index, bytes, maxTimestamp());
+        : new KeptEvents(baseOffset(), endOffset(), index, bytes, maxTimestamp(), payload.getInt(HELD_SIZE_AT));
   }
 
   int count() {

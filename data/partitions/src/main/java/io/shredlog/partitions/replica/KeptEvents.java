@@ -8,12 +8,18 @@ package io.shredlog.partitions.replica;
  * @param to it has none from this offset on
  * @param index the command's place in the log
  * @param maxTimestamp that of survivors
+ * @param heldBytes the part of survivors' bytes that only a legal hold keeps; 0 before 0.5.0
  */
-record KeptEvents(long from, long to, long index, int bytes, long maxTimestamp) {
+record KeptEvents(long from, long to, long index, int bytes, long maxTimestamp, int heldBytes) {
   /** A copy below this size is a negligible part of a file. */
   static final int SMALL_BYTES = 64 << 10;
 
+  /** What counts toward a limit of size, unless the copy has expired. */
+  int unheldBytes() {
+    return bytes - heldBytes;
+  }
+
   KeptEvents notBefore(long offset) {
-    return new KeptEvents(Math.max(from, offset), to, index, bytes, maxTimestamp);
+    return new KeptEvents(Math.max(from, offset), to, index, bytes, maxTimestamp, heldBytes);
   }
 }

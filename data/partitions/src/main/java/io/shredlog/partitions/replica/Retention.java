@@ -111,7 +111,7 @@ final class Retention {
     }
     // Nor does a migration's history, which sealing alone may have made larger than the limit.
     ToLongFunction<KeptEvents> counted =
-        copy -> copy.from() < Math.max(boundary, reach.restoredEnd) ? 0 : copy.bytes();
+        copy -> copy.from() < Math.max(boundary, reach.restoredEnd) ? 0 : copy.unheldBytes();
     long bytes =
         LongStream.of(appended).sum() + applied.survivors().stream().mapToLong(counted).sum();
     for (KeptEvents copy : applied.survivors()) {

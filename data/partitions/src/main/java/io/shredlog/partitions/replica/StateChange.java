@@ -139,7 +139,7 @@ sealed interface StateChange {
       return all.isEmpty()
           ? null
           : new KeptEvents(
-              all.getFirst().baseOffset(), all.getLast().endOffset(), index, batches.length, 0);
+              all.getFirst().baseOffset(), all.getLast().endOffset(), index, batches.length, 0, 0);
     }
 
     List<StoredBatch> stored() {
