@@ -1,11 +1,17 @@
-# notaries-3: a first migration has no search for losses (open)
+# notaries-3: a first migration had no search for losses
 
 **Found by** the tester of the fixes to sealing and migrations (a model).
 
-**How it shows.** A held person has withdrawn marketing. The first migration, to a policy with that purpose, nulls her marketing values and all of her damaged event.
+**How it showed.** A held person had withdrawn marketing. The first migration, to a policy with that purpose, nulled her marketing values and all of her damaged event.
 
-**Cause,** by reading. `LossCheck.isNeeded` needs an earlier policy.
+**Cause.** `LossCheck` compared two policies, so it needed an earlier one. Each way of ordering a policy had its own test of whether to search.
 
-**Fix.** None has been tried.
+**Fix.** One rule serves first and later migrations, jobs and amendments: the stream is read if anyone is erased, and there is a hold or either policy has a purpose. With no earlier policy, every value counts as clear. A job asks the keepers once for all its streams.
 
-**Test.** `testing/bugs/migration/notaries-3.py`.
+**Weighed.** Always searching would read every history twice. With nobody erased no key has gone, and with no purpose and no hold nothing stands against an erasure.
+
+**Test.** `LossCheckTest`, which also checks that nothing is read where nothing is at stake.
+
+**Cost.** The readers step asks the keepers one question, or two once anyone is erased. With a hold or a purpose as well, it reads the stream and waits for open transactions. Until the switch to 0.5.0 it is then refused.
+
+**Not covered.** An import seals as an append does, and isn't searched. Nor does a first migration to `ids: ignore-case` spare a person whose hold came after another spelling's erasure, which the manual calls too late.
