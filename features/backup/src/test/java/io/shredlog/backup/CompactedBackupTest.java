@@ -39,10 +39,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A backup of a table restores a table that once stood. */
 class CompactedBackupTest {
   private static final CompactionRoutes.OfStream TABLE = new CompactionRoutes.OfStream(STREAM);
+  private static final String CART = "{\"type\":\"cart\",\"items\":1}";
 
   private final MemoryStore store = new MemoryStore();
 
@@ -312,9 +314,56 @@ class CompactedBackupTest {
     owner.eventually("the alarm ends", () -> !owner.hasAlarm("compaction-overdue"));
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRowStaysDeletedInABackupThoughItsAnonymousTombstoneExpires(boolean wasSavedBefore) {
+    Site owner = anonymousCarts();
+    writeCart(owner, "a", CART);
+    if (wasSavedBefore) {
+      owner.backUp(store);
+    }
+    writeCart(owner, "a", null);
+    owner.backUp(store);
+
+    assertThat(restoredDaysLater(owner)).isEmpty();
+  }
+
+  @Test
+  void aBackupKeepsAnonymousRowsThatAreWrittenAgainOrDeletedAfterItsEnd() {
+    Site owner = anonymousCarts();
+    List.of("a", "b", "c").forEach(session -> writeCart(owner, session, CART));
+    writeCart(owner, "b", null);
+    writeCart(owner, "b", CART);
+    owner.backUp(store, BackupRoutes.EVENTS, () -> writeCart(owner, "c", null));
+
+    assertThat(restoredDaysLater(owner)).map(Event::offset).containsExactly(0L, 2L, 4L);
+  }
+
+  /** That release's command names no end, so nothing is left out. */
   @Test
   @KnownBug("folds-4")
-  void aRowStaysDeletedInABackupThoughItsAnonymousTombstoneExpires() {
+  void aRowStaysDeletedInABackupThatTheReleaseBeforeTook() {
+    Site owner = anonymousCarts();
+    writeCart(owner, "a", CART);
+    writeCart(owner, "a", null);
+    var calls =
+        new AdminCalls() {
+          @Override
+          @SuppressWarnings("unchecked")
+          public <Q, R> R call(Route<Q, R> route, Q request) {
+            return owner.call(
+                route,
+                request instanceof BackupRoutes.EventsFrom read
+                    ? (Q) new BackupRoutes.EventsFrom(read.place(), read.offset(), null)
+                    : request);
+          }
+        };
+    new BackupJob(calls, new Repository(store), owner).run(List.of(), false);
+
+    assertThat(restoredDaysLater(owner)).isEmpty();
+  }
+
+  private static Site anonymousCarts() {
     String policy =
         """
         version: 2
@@ -332,16 +381,19 @@ class CompactedBackupTest {
             .create(
                 new Streams.NewStream(
                     STREAM, 2, StreamInfo.Contents.SEALED, policy, 0, 0, false, compacted)));
+    return owner;
+  }
+
+  private static void writeCart(Site owner, String session, String value) {
+    Event row = Event.of(0, "{\"user\":null,\"session\":\"%s\"}".formatted(session), value);
     long now = owner.node().env().clock().epochMillis();
-    for (String value : new String[] {"{\"type\":\"cart\",\"items\":1}", null}) {
-      Event row = Event.of(0, "{\"user\":null}", value);
-      var stamped = new Event(0, now, row.key(), row.value(), List.of());
-      owner.eventually("it is written", () -> owner.tryAppend(stamped) == Outcome.OK);
-    }
-    owner.backUp(store);
+    var stamped = new Event(0, now, row.key(), row.value(), List.of());
+    owner.eventually("it is written", () -> owner.tryAppend(stamped) == Outcome.OK);
+  }
+
+  private List<Event> restoredDaysLater(Site owner) {
     owner.world.machines().forEach(machine -> machine.jumpWallClock(Duration.ofDays(3)));
     owner.sleep(Duration.ofSeconds(90));
-
-    assertThat(eventsIn(owner.attached().restore(store))).isEmpty();
+    return eventsIn(owner.attached().restore(store));
   }
 }

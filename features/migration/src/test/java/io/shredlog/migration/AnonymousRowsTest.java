@@ -3,9 +3,14 @@ package io.shredlog.migration;
 import static io.shredlog.migration.Customers.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.env.Env;
+import io.shredlog.partitions.LogCut;
+import io.shredlog.partitions.compaction.ExposedRecords;
+import io.shredlog.partitions.compaction.KeyMap;
 import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.LongPredicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +55,34 @@ class AnonymousRowsTest {
     table.beginPass();
     table.sleep(30);
     assertThat(table.read()).as("%s", table.progress()).isEqualTo(table.last());
+  }
+
+  @Test
+  void whatABackupLeavesOutIsFoundInAnyMemory() {
+    var random = table.site.world.random();
+    long now = table.site.anyNode().env().clock().epochMillis();
+    for (int n = 0; n < 200; n++) {
+      String key = KEY.replace("s1", "s" + random.nextInt(40));
+      Event event = record(key, random.nextInt(3) == 0 ? null : "{\"type\":\"cart\",\"items\":1}");
+      table.write(new Event(0, now, event.key(), event.value(), List.of()));
+    }
+    List<Event> all = table.written;
+    List<Event> deleted =
+        all.stream()
+            .filter(
+                old ->
+                    all.stream()
+                        .filter(one -> one.offset() > old.offset() && one.value() == null)
+                        .anyMatch(one -> one.keyText().equals(old.keyText())))
+            .toList();
+
+    Env env = table.site.cluster.context(table.site.leader(0)).env();
+    for (long bytes : new long[] {KeyMap.bytesFor(3), 1 << 20}) {
+      LongPredicate exposed =
+          table.site.world.await(
+              ExposedRecords.find(env, table.leader(), 0, LogCut.at(all.size()), bytes));
+      assertThat(all.stream().filter(one -> exposed.test(one.offset()))).isEqualTo(deleted);
+    }
   }
 
   @Test

@@ -34,6 +34,12 @@ public record AnonymousTables(NodeContext node) {
     return !policy.anonymous().isEmpty() && KeyRule.sealsKeys(policy.compiled());
   }
 
+  /** Whether a stream is such a table under its newest policy. */
+  public static boolean isOne(StreamInfo stream) {
+    String policy = stream.policy();
+    return stream.compacted() && policy != null && keysExpire(Policy.parse(policy));
+  }
+
   /** Those of the keys that no table needs. One that doesn't answer may need them all. */
   CompletableFuture<List<AnonymousKey>> unneeded(List<AnonymousKey> due, long nowMillis) {
     if (due.isEmpty()) {

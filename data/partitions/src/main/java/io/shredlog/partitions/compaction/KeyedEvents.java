@@ -6,13 +6,16 @@ import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionEvents;
 import io.shredlog.partitions.StoredEvents;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.RowMarks;
 import io.shredlog.sealing.SipHash;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
@@ -56,6 +59,7 @@ final class KeyedEvents {
   final EventBatch events = new EventBatch();
 
   private final Partition partition;
+  private final PartitionEvents source;
   private final int generation;
   private final Workers workers;
   private final byte[] secret = new byte[16];
@@ -68,7 +72,12 @@ final class KeyedEvents {
   private long next;
 
   KeyedEvents(Env env, Partition partition, int generation) {
+    this(env, partition, partition, generation);
+  }
+
+  KeyedEvents(Env env, Partition partition, PartitionEvents source, int generation) {
     this.partition = partition;
+    this.source = source;
     this.generation = generation;
     workers = env.threads().bulk();
     env.entropy().nextBytes(secret);
@@ -76,6 +85,16 @@ final class KeyedEvents {
 
   Row row(int event) {
     return rows[event];
+  }
+
+  /** When a sealed generation's event loses its record key, if it is anonymous. */
+  OptionalLong dueMillis(int event) {
+    return opening.sealsKey(event)
+        ? opening.owners(event).stream()
+            .flatMap(owner -> AnonymousKey.of(owner).stream())
+            .mapToLong(AnonymousKey::dueMillis)
+            .min()
+        : OptionalLong.empty();
   }
 
   long hi(int event) {
@@ -110,7 +129,7 @@ final class KeyedEvents {
 
   private CompletableFuture<Boolean> readPage(
       long to, int largestEventBytes, Supplier<CompletableFuture<?>> visit) {
-    return partition
+    return source
         .readStored(generation, next, PAGE_BYTES, largestEventBytes)
         .thenCompose(
             page -> {

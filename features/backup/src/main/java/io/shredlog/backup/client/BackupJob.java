@@ -18,6 +18,7 @@ import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
+import io.shredlog.keeper.AnonymousTables;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.partitions.LogCut;
 import java.time.Duration;
@@ -291,13 +292,14 @@ public final class BackupJob {
     long start = shared.start();
     long end = firstEnd;
     long offset = shared.end();
+    boolean hasAnonymousRows = AnonymousTables.isOne(place.stream().info());
     for (int overtaken = 0; offset < end && survives(place.stream()); ) {
       long from = offset;
       Events events;
       try {
         events =
             admin.call(
-                BackupRoutes.EVENTS, new BackupRoutes.EventsFrom(place, from, moment.cutOf(place)));
+                BackupRoutes.EVENTS, new BackupRoutes.EventsFrom(place, from, cutOf(place, end, hasAnonymousRows)));
       } catch (Refusal refusal) {
         Bounds now = boundsOf(place);
         if (now.start() <= from && survives(place.stream())) {
@@ -325,6 +327,12 @@ public final class BackupJob {
         start == shared.start() ? shared.past() : null,
         shared.assigned(),
         shared.deletions());
+  }
+
+  /** The leader leaves out some of such a table's records, for later ones that the copy must have. */
+  private @Nullable LogCut cutOf(Place place, long end, boolean hasAnonymousRows) {
+    LogCut cut = moment.cutOf(place);
+    return cut == null && hasAnonymousRows ? LogCut.at(end) : cut;
   }
 
   private List<Run> copyKeys(Outline outline) {
@@ -371,6 +379,7 @@ public final class BackupJob {
         || place.stream().sharing() == null
         || earlier.placeOf(place).stream().sound() == null // All its chunks have one key.
         || wanted.past() == null
+        || AnonymousTables.isOne(place.stream().info()) // A new record may expose a saved one.
         || earlier.eventsOf(place).fitting(wanted.past()).isEmpty()) {
       return shared(List.of(), wanted);
     }

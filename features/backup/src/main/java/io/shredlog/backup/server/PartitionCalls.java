@@ -72,6 +72,7 @@ final class PartitionCalls {
   private final Partitions partitions;
   private final ChunkCipher cipher;
   private final ChunkReader reader;
+  private final AnonymousRows anonymous;
 
   PartitionCalls(NodeContext node, Keys keys, Partitions partitions, ChunkCipher cipher) {
     this.node = node;
@@ -79,6 +80,7 @@ final class PartitionCalls {
     this.partitions = partitions;
     this.cipher = cipher;
     this.reader = new ChunkReader(node, keys);
+    this.anonymous = new AnonymousRows(node.env());
   }
 
   void serve() {
@@ -116,7 +118,7 @@ final class PartitionCalls {
 
   private CompletableFuture<Events> makeChunk(EventsFrom read) {
     return leading(read.place())
-        .thenCompose(found -> reader.read(found, read))
+        .thenCompose(found -> anonymous.read(found, read, reader))
         .thenCompose(batches -> cipher.encrypt(read.place(), batches));
   }
 
