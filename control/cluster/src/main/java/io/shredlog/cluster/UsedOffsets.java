@@ -1,5 +1,8 @@
 package io.shredlog.cluster;
 
+import io.shredlog.env.Release;
+import java.util.Set;
+
 /**
  * The offsets that deleted streams of one name have used. A fetch names only a topic and an offset,
  * so a new stream of that name goes on past them, and a consumer that still stands at one misses
@@ -21,6 +24,27 @@ public record UsedOffsets(String name, long end, long order) {
 
   /** By stream id, how many of its partitions have their source's offsets. */
   private static final Table<Integer> IMPORTED = new Table<>("imported-partitions", Integer.class);
+
+  /** Its one row says that no deleted stream's name is missing. */
+  private static final Table<Boolean> WHOLE = new Table<>("deletions-whole", Boolean.class);
+
+  /** Stands for an end that was never recorded. A takeover's streams still begin above it. */
+  private static final long UNKNOWN_END = LostOffsets.SKIP / 2;
+
+  /** Whether the audit trail may name deleted streams that have no row, as before 0.3.0. */
+  public static boolean awaitsTrail(Rows rows) {
+    return Releases.allows(rows, Release.V0_5) && rows.get(WHOLE, ALL) == null;
+  }
+
+  /** Records those names, or none for a cluster that has no past. One that is in use is left. */
+  public static void addEarlier(MetadataEdit tx, Set<String> names) {
+    if (awaitsTrail(tx)) {
+      names.stream()
+          .filter(name -> tx.get(TABLE, name) == null && tx.get(StreamInfo.TABLE, name) == null)
+          .forEach(name -> add(tx, name, UNKNOWN_END));
+      tx.put(WHOLE, ALL, true);
+    }
+  }
 
   /** Notes that groups bring positions in a stream's partitions, in the empty ones too. */
   public static void noteImport(MetadataEdit tx, StreamInfo stream) {

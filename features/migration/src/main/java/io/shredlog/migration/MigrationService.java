@@ -30,6 +30,7 @@ import io.shredlog.migration.scrub.EmptyCopies;
 import io.shredlog.migration.scrub.PeopleFilter;
 import io.shredlog.migration.scrub.Scrubber;
 import io.shredlog.migration.upgrade.EarlierMoves;
+import io.shredlog.migration.upgrade.EarlierDeletions;
 import io.shredlog.migration.upgrade.EarlierRecipients;
 import io.shredlog.migration.work.CatchUp;
 import io.shredlog.migration.work.Reconciler;
@@ -68,6 +69,7 @@ public final class MigrationService {
     new RouteCheck(node, loop).start();
     new MisplacedCheck(node, loop).start();
     EarlierRecipients.start(node, loop);
+    EarlierDeletions.start(node, loop);
     EarlierMoves.start(node, loop);
   }
 

@@ -23,8 +23,8 @@ import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
 
 /**
- * What releases before 0.3.0 recorded only in the audit trail. It is read at the switches to 0.3.0
- * and 0.4.0. The trail names streams, so each one's record begins afresh at the deletion of a
+ * What releases before 0.3.0 recorded only in the audit trail. It is read at the switches to 0.3.0,
+ * 0.4.0 and 0.5.0. The trail names streams, so each one's record begins afresh at the deletion of a
  * namesake.
  */
 public final class EarlierActions {
@@ -90,9 +90,18 @@ public final class EarlierActions {
 
   /** Puts it in the metadata, and ends the erasures' and receipts' wait for that. */
   public static CompletableFuture<Void> note(NodeContext node) {
-    var actions = new EarlierActions();
     // Taken first, so that the trail has every migration that it knows of.
     List<StreamInfo> known = node.metadata().image().all(StreamInfo.TABLE);
+    return read(node).thenCompose(actions -> node.metadata().update(tx -> actions.record(tx, known)));
+  }
+
+  /** The name of every stream that the trail says was deleted. */
+  static CompletableFuture<Set<String>> deletedNames(NodeContext node) {
+    return read(node).thenApply(actions -> new TreeSet<>(actions.sealedOfDeleted.keySet()));
+  }
+
+  private static CompletableFuture<EarlierActions> read(NodeContext node) {
+    var actions = new EarlierActions();
     return Repeat.on(
             node.env().threads().bulk(),
             () ->
@@ -100,7 +109,7 @@ public final class EarlierActions {
                     .call("shredlog", AuditTrail.LIST, new AuditTrail.Position(actions.position))
                     .thenApply(actions::take))
         .thenRun(() -> actions.requests.values().forEach(actions::replay))
-        .thenCompose(_ -> node.metadata().update(tx -> actions.record(tx, known)));
+        .thenApply(_ -> actions);
   }
 
   private boolean take(AuditTrail.Page page) {
