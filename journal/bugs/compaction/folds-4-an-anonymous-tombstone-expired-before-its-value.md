@@ -23,4 +23,16 @@ A pass on a timer alone would miss an expiry that falls in an outage or a migrat
 
 **Cost.** One read of such a table for each day that expires. Streams with the same `expire` share the day's key, so their anonymous events wait too. After ten minutes that raises `keep-overdue`.
 
-**Still open.** A backup that has a value and its tombstone loses the tombstone on its day, and then nothing tells which row that deleted. The backup can't be changed, and keeping the key for it would break the promise that anonymous events expire in backups too. `CompactedBackupTest.aRowStaysDeletedInABackupThoughItsAnonymousTombstoneExpires` is expected to fail. Leaving replaced records out of new backups would mend those, and was not tried.
+## Their backups
+
+A backup that had a value and its tombstone lost the tombstone on its day, and then nothing told which row that had deleted.
+
+**Fix.** The leader finds the anonymous records that an early-expiring one has replaced (`ExposedRecords`), and leaves them out of the chunks (`AnonymousRows`). The command names the backup's end, since a record past that must replace nothing.
+
+**Weighed.** A pass before each backup never covers a busy table's tail. Sealing a tombstone under its value's day would keep it past its own.
+
+**Test.** `CompactedBackupTest`, which had it as an expected failure, and `AnonymousRowsTest` for a search in several rounds. It was not run on real processes.
+
+**Cost.** Such a table is backed up whole each time. Its leader first reads it once, and once more for each 440,000 keys with an early record. Versions are left out whatever `min.compaction.lag.ms` says.
+
+**Still open.** A backup that 0.4.0 took can't be changed, and keeping the key for it would break the promise that anonymous events expire in backups too. `CompactedBackupTest.aRowStaysDeletedInABackupThatTheReleaseBeforeTook` is expected to fail. Nor is anything left out during a migration that 0.4.0 began to such a policy.

@@ -59,6 +59,7 @@ class AnonymousRowsTest {
 
   @Test
   void whatABackupLeavesOutIsFoundInAnyMemory() {
+    table.alter(null, "min.compaction.lag.ms=3600000");
     var random = table.site.world.random();
     long now = table.site.anyNode().env().clock().epochMillis();
     for (int n = 0; n < 200; n++) {
@@ -67,6 +68,7 @@ class AnonymousRowsTest {
       table.write(new Event(0, now, event.key(), event.value(), List.of()));
     }
     List<Event> all = table.written;
+    assertThat(table.read()).isEqualTo(all);
     List<Event> deleted =
         all.stream()
             .filter(
