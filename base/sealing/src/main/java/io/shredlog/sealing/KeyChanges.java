@@ -43,7 +43,11 @@ public final class KeyChanges {
    * @param now none, to take every value for a clear one
    */
   public List<Change> in(
-      EventBatch opened, Form form, @Nullable StreamRules now, StreamRules next, Predicate<KeyId> matters) {
+      EventBatch opened,
+      Form form,
+      @Nullable StreamRules now,
+      StreamRules next,
+      Predicate<KeyId> matters) {
     wasClear = now == null;
     if (now != null) {
       before.scan(now, opened, form, new KeyBatch());

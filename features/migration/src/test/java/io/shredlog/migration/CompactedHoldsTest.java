@@ -96,7 +96,9 @@ class CompactedHoldsTest {
 
     table.write(IntStream.range(100, 300).mapToObj(n -> bulky(table, n)).toArray(Event[]::new));
     table.compact().sleep(30);
-    assertThat(Customers.fold(table.read())).containsKeys("7", "299").doesNotContainKeys("1", "100");
+    assertThat(Customers.fold(table.read()))
+        .containsKeys("7", "299")
+        .doesNotContainKeys("1", "100");
   }
 
   /** About a kilobyte, however it is compressed. */

@@ -174,7 +174,11 @@ class LossCheckTest {
     // A node that does not lead would have to ask over the network.
     var order = order(anyErased ? BUYER : BUYER + ADS);
     quayside.world.await(
-        quayside.cluster.context(quayside.leader(0) % 3 + 1).admin().call("tester", MigrationRoutes.READERS, order));
+        quayside
+            .cluster
+            .context(quayside.leader(0) % 3 + 1)
+            .admin()
+            .call("tester", MigrationRoutes.READERS, order));
     assertThat(searches).hasValue(0);
   }
 
@@ -208,7 +212,8 @@ class LossCheckTest {
   private void withdraw() {
     quayside.call(
         ErasureRoutes.ERASE,
-        new ErasureRoutes.Erase(List.of("ada"), null, KEY_DESTROYED, true, null, "ads", true, null));
+        new ErasureRoutes.Erase(
+            List.of("ada"), null, KEY_DESTROYED, true, null, "ads", true, null));
   }
 
   private void hold() {

@@ -7,15 +7,14 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Recipients;
-import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.Set;
 
 /**

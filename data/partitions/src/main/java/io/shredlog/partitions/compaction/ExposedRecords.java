@@ -36,7 +36,8 @@ public final class ExposedRecords {
     this.from = from;
     end = cut.end();
     mappedTo = from;
-    rows = new KeyedEvents(env, partition, partition.asOf(cut), partition.state().oldestGeneration());
+    rows =
+        new KeyedEvents(env, partition, partition.asOf(cut), partition.state().oldestGeneration());
     lastEarly = new KeyMap(Math.min(mapBytes, KeyMap.bytesFor(end - from)));
   }
 
@@ -101,8 +102,11 @@ public final class ExposedRecords {
 
   private void sift(int event) {
     long offset = rows.events.offset(event);
-    if (lastEarly.get(rows.hi(event), rows.lo(event)) > offset && rows.dueMillis(event).isPresent()) {
-      found.computeIfAbsent(offset / PAGE_OFFSETS, _ -> new BitSet()).set((int) (offset % PAGE_OFFSETS));
+    if (lastEarly.get(rows.hi(event), rows.lo(event)) > offset
+        && rows.dueMillis(event).isPresent()) {
+      found
+          .computeIfAbsent(offset / PAGE_OFFSETS, _ -> new BitSet())
+          .set((int) (offset % PAGE_OFFSETS));
     }
   }
 }

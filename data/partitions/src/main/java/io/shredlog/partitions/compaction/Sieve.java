@@ -110,7 +110,8 @@ public final class Sieve {
     state = partition.state();
     workers = env.threads().bulk();
     rows = new KeyedEvents(env, partition, state.oldestGeneration());
-    Compression compression = state.oldestGeneration() == 0 ? Compression.ZSTD_TEXT : Compression.ZSTD;
+    Compression compression =
+        state.oldestGeneration() == 0 ? Compression.ZSTD_TEXT : Compression.ZSTD;
     writer = new BatchWriter(compression);
     unheld = new BatchWriter(compression);
   }

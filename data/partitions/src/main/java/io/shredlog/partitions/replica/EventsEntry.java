@@ -73,7 +73,8 @@ public final class EventsEntry {
    *
    * @param state the partition's, just before this entry
    */
-  static EventsEntry survivors(long from, long to, ByteBuffer batch, int heldBytes, PartitionState state) {
+  static EventsEntry survivors(
+      long from, long to, ByteBuffer batch, int heldBytes, PartitionState state) {
     Form form = state.oldestGeneration() == 0 ? Form.PRODUCED : Form.SEALED;
     EventsEntry entry = of(batch, form, new Origin.Stretch(from, to, false), Tally.ZERO);
     entry.payload.put(LOADED_AT, SURVIVORS).putLong(LOG_END_AT, state.appendedEnd());
@@ -139,7 +140,8 @@ public final class EventsEntry {
     int bytes = payload.getInt(FIRST_SIZE_AT);
     return bytes == 0
         ? null
-        : new KeptEvents(baseOffset(), endOffset(), index, bytes, maxTimestamp(), payload.getInt(HELD_SIZE_AT));
+        : new KeptEvents(
+            baseOffset(), endOffset(), index, bytes, maxTimestamp(), payload.getInt(HELD_SIZE_AT));
   }
 
   int count() {

@@ -263,7 +263,8 @@ final class Sequencer {
       throw new IllegalStateException("survivors must follow on, and lie below the stable end");
     }
     var entry =
-        EventsEntry.survivors(piece.from(), piece.to(), ByteBuffer.wrap(piece.batch()), piece.heldBytes(), draft);
+        EventsEntry.survivors(
+            piece.from(), piece.to(), ByteBuffer.wrap(piece.batch()), piece.heldBytes(), draft);
     draft = draft.movedTo(piece.to());
     return propose(entry.command()).copy();
   }

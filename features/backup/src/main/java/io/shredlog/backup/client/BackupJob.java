@@ -299,7 +299,8 @@ public final class BackupJob {
       try {
         events =
             admin.call(
-                BackupRoutes.EVENTS, new BackupRoutes.EventsFrom(place, from, cutOf(place, end, hasAnonymousRows)));
+                BackupRoutes.EVENTS,
+                new BackupRoutes.EventsFrom(place, from, cutOf(place, end, hasAnonymousRows)));
       } catch (Refusal refusal) {
         Bounds now = boundsOf(place);
         if (now.start() <= from && survives(place.stream())) {
@@ -329,7 +330,9 @@ public final class BackupJob {
         shared.deletions());
   }
 
-  /** The leader leaves out some of such a table's records, for later ones that the copy must have. */
+  /**
+   * The leader leaves out some of such a table's records, for later ones that the copy must have.
+   */
   private @Nullable LogCut cutOf(Place place, long end, boolean hasAnonymousRows) {
     LogCut cut = moment.cutOf(place);
     return cut == null && hasAnonymousRows ? LogCut.at(end) : cut;

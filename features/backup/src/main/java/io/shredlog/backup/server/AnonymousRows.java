@@ -20,8 +20,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
 
 /**
- * Leaves {@link ExposedRecords} out of the backups of {@link AnonymousTables}. A backup can't have a
- * pass before a day expires, as its table does. Thread-safe.
+ * Leaves {@link ExposedRecords} out of the backups of {@link AnonymousTables}. A backup can't have
+ * a pass before a day expires, as its table does. Thread-safe.
  */
 final class AnonymousRows {
   /** Less than the room that making a chunk takes, which the search precedes. */
@@ -48,7 +48,10 @@ final class AnonymousRows {
     var stream = read.place().stream().info();
     LogCut cut = read.cut();
     // During a migration the history is sealed anew, by a policy that can have no such keys.
-    if (cut == null || !AnonymousTables.isOne(stream) || stream.migrating() || read.offset() < partition.state().startOffset()) {
+    if (cut == null
+        || !AnonymousTables.isOne(stream)
+        || stream.migrating()
+        || read.offset() < partition.state().startOffset()) {
       return reader.read(partition, stream, read.offset(), cut);
     }
     return exposedIn(partition, read, cut)
@@ -60,10 +63,13 @@ final class AnonymousRows {
                         chunk ->
                             partition
                                 .largeEvents()
-                                .run(bulk, limit -> bulk.submit(() -> without(exposed, chunk, limit)))));
+                                .run(
+                                    bulk,
+                                    limit -> bulk.submit(() -> without(exposed, chunk, limit)))));
   }
 
-  private CompletableFuture<LongPredicate> exposedIn(Partition partition, EventsFrom read, LogCut cut) {
+  private CompletableFuture<LongPredicate> exposedIn(
+      Partition partition, EventsFrom read, LogCut cut) {
     long now = env.clock().nanos();
     searches.values().removeIf(search -> now - search.usedAtNanos > KEPT_UNUSED.toNanos());
     var key = new Key(read.place().backup(), partition.streamId(), read.place().partition(), cut);

@@ -167,9 +167,7 @@ public final class LossSearch {
       return partition
           .readInto(
               page, view, next, unopenable > next ? unopenable : end, MisplacedSearch.PAGE_BYTES)
-          .thenComposeAsync(
-              _ -> losses.anyIn(changesInPage()),
-              bulk)
+          .thenComposeAsync(_ -> losses.anyIn(changesInPage()), bulk)
           .thenAccept(
               loss -> {
                 if (loss.isPresent()) {

@@ -24,8 +24,9 @@ import java.util.stream.Stream;
  * Judges the changes of key that a policy would make: which of them destroy a value that is to
  * stay.
  *
- * <p>A readable value may get a key that has gone in three cases. It is declared to be that of someone
- * else, who is erased. It is shared with such a person, and with nobody who is held. Or the policy declares it for that key, and no hold or keep is against that.
+ * <p>A readable value may get a key that has gone in three cases. It is declared to be that of
+ * someone else, who is erased. It is shared with such a person, and with nobody who is held. Or the
+ * policy declares it for that key, and no hold or keep is against that.
  *
  * @param joinsSpellings whether it would begin to ignore letter case
  * @param kept the purposes that an erasure would keep

@@ -104,7 +104,8 @@ final class EstateAdmin {
         .thenCompose(_ -> status(new EstateRoutes.Shown(request.match(), true)));
   }
 
-  private CompletableFuture<?> measure(Rows rows, NamePatterns patterns, EstateRoutes.Run request, Map<String, StreamSize> sizes) {
+  private CompletableFuture<?> measure(
+      Rows rows, NamePatterns patterns, EstateRoutes.Run request, Map<String, StreamSize> sizes) {
     var check = new LossCheck(node, rows);
     return Futures.all(
         patterns.streams(rows).stream()
@@ -116,7 +117,8 @@ final class EstateAdmin {
             .toList());
   }
 
-  private static CompletableFuture<?> requireNoLoss(LossCheck check, Rows rows, StreamInfo stream, EstateRoutes.Run request) {
+  private static CompletableFuture<?> requireNoLoss(
+      LossCheck check, Rows rows, StreamInfo stream, EstateRoutes.Run request) {
     Policy policy;
     try {
       policy = policyFor(rows, stream, request.policies().get(stream.name()));

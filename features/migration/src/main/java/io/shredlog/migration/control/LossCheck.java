@@ -60,7 +60,9 @@ final class LossCheck {
   }
 
   CompletableFuture<?> requireOfMigration(StreamInfo stream, Policy next, boolean again) {
-    if (stream.migrating() || Restoring.find(rows) != null || Steps.isAttached(rows, stream, next, again)) {
+    if (stream.migrating()
+        || Restoring.find(rows) != null
+        || Steps.isAttached(rows, stream, next, again)) {
       return Futures.done();
     }
     OrderedPolicy ordered = OrderedPolicy.inForce(rows, stream);
@@ -97,7 +99,8 @@ final class LossCheck {
     String present = stream.policy();
     // Without purposes a person has one key, and only a hold stands against another's erasure.
     boolean hasPurposes =
-        !next.purposes().isEmpty() || (present != null && !Policy.parse(present).purposes().isEmpty());
+        !next.purposes().isEmpty()
+            || (present != null && !Policy.parse(present).purposes().isEmpty());
     Scope scope = present == null ? Scope.PLAINTEXT : Scope.SERVED;
     return stakes()
         .thenCompose(
@@ -115,7 +118,9 @@ final class LossCheck {
           rows.all(PurposeNames.TABLE).isEmpty()
               ? CompletableFuture.completedFuture(new Purposes.Setting[0])
               : ledger.call(LedgerQueries.PURPOSES, Nothing.NOTHING);
-      stakes = purposes.thenCompose(all -> ledger.progress().thenCompose(now -> stakesOf(all, now.end())));
+      stakes =
+          purposes.thenCompose(
+              all -> ledger.progress().thenCompose(now -> stakesOf(all, now.end())));
     }
     return stakes;
   }
@@ -131,13 +136,17 @@ final class LossCheck {
             .thenApply(held -> new Stakes(true, !held.people().isEmpty(), kept));
   }
 
-  private CompletableFuture<Void> search(StreamInfo stream, Policy next, List<String> kept, Scope scope) {
+  private CompletableFuture<Void> search(
+      StreamInfo stream, Policy next, List<String> kept, Scope scope) {
     Releases.require(rows, Release.V0_5, "Searching for what a policy would destroy");
     long deadline = node.env().clock().nanos() + SEARCH_TIME.toNanos();
     return Futures.all(
             IntStream.range(0, stream.partitions())
                 .mapToObj(
-                    n -> search(new LossSearch.Query(stream.group(n), next.text(), kept, scope), deadline))
+                    n ->
+                        search(
+                            new LossSearch.Query(stream.group(n), next.text(), kept, scope),
+                            deadline))
                 .toList())
         .thenAccept(
             done -> {
@@ -162,7 +171,8 @@ final class LossCheck {
   }
 
   /** Moving values to a purpose that is not kept says that they need not stay. */
-  private CompletableFuture<Void> requireKeptSurvive(StreamInfo stream, Policy next, List<String> kept) {
+  private CompletableFuture<Void> requireKeptSurvive(
+      StreamInfo stream, Policy next, List<String> kept) {
     // Before the switch, noting the moves is what refuses them.
     if (stream.policy() == null || !Releases.allows(rows, Release.V0_5)) {
       return Futures.done();
@@ -175,7 +185,8 @@ final class LossCheck {
         move -> requireNobodyStranded(stream, move, 0));
   }
 
-  private CompletableFuture<Void> requireNobodyStranded(StreamInfo stream, KeyMove move, long after) {
+  private CompletableFuture<Void> requireNobodyStranded(
+      StreamInfo stream, KeyMove move, long after) {
     return new LedgerClient(node)
         .call(LedgerQueries.STRANDED, new LedgerQueries.MoveAfter(move, after))
         .thenCompose(

@@ -467,7 +467,8 @@ final class Steps {
       return true;
     }
     if (first && !again) {
-      throw conflict(stream,
+      throw conflict(
+          stream,
           "was migrated with this policy, which has since been amended. Give the amended one or, to migrate back to this one, add --again.");
     }
     return false;

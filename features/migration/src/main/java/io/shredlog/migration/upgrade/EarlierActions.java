@@ -92,7 +92,8 @@ public final class EarlierActions {
   public static CompletableFuture<Void> note(NodeContext node) {
     // Taken first, so that the trail has every migration that it knows of.
     List<StreamInfo> known = node.metadata().image().all(StreamInfo.TABLE);
-    return read(node).thenCompose(actions -> node.metadata().update(tx -> actions.record(tx, known)));
+    return read(node)
+        .thenCompose(actions -> node.metadata().update(tx -> actions.record(tx, known)));
   }
 
   /** The name of every stream that the trail says was deleted. */
