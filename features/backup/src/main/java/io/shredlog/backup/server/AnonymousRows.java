@@ -52,13 +52,13 @@ final class AnonymousRows {
         || !AnonymousTables.isOne(stream)
         || stream.migrating()
         || read.offset() < partition.state().startOffset()) {
-      return reader.read(partition, stream, read.offset(), cut);
+      return reader.read(partition, read);
     }
     return exposedIn(partition, read, cut)
         .thenCompose(
             exposed ->
                 reader
-                    .read(partition, stream, read.offset(), cut)
+                    .read(partition, read)
                     .thenCompose(
                         chunk ->
                             partition
