@@ -17,6 +17,9 @@ public enum RefusalReason {
   UNREACHABLE(" can't be reached."),
   /** The node runs, but lacks the method. */
   UNSERVED("A node is starting. Try again."),
+
+  /** The node runs, but the replica that it was asked about is not open. */
+  UNOPENED("The node has not opened its replica. Try again."),
   /** See {@link RequestScope}. The refusal is {@code TIMED_OUT} if a change had been sent. */
   TOO_LATE(", so its sender may have given up. Send it again."),
   /** A keeper needs no deposit of metadata, as it follows the controller itself. */

@@ -32,6 +32,7 @@ import io.shredlog.cluster.placement.ReplicaKeeper;
 import io.shredlog.cluster.placement.UnheardNodes;
 import io.shredlog.cluster.recovery.DiskWatch;
 import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.cluster.recovery.StartingNodes;
 import io.shredlog.cluster.recovery.Vouching;
 import io.shredlog.cluster.streams.ConsumerRouter;
 import io.shredlog.cluster.streams.ConsumerRoutes;
@@ -53,6 +54,7 @@ import io.shredlog.raft.LogStore;
 import io.shredlog.raft.core.Terms;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -113,6 +115,8 @@ public final class ClusterMember {
     this.leaders = new LeaderFinder(env, groups, settings, cache, keepers);
     this.metadata = new MetadataClient(env, settings, cache, leaders, groups);
     Releases.answer(env.rpc());
+    StartingNodes.answer(
+        env.rpc(), () -> !Enrolment.complete(cache.image(), env.self(), groups.diskId()));
     groups.findHostsWith(new HostFinder(metadata, settings.foundersWith(Role.KEEPER))::hostsOf);
     introduce(settings.founders());
     this.health =
@@ -359,7 +363,7 @@ public final class ClusterMember {
     StreamRoutes.serve(context.admin(), metadata, streams, setup.policies());
     ConsumerRoutes.serve(context.admin(), metadata, setup.policies(), env.entropy());
     AuditTrail.start(context, setup.logs());
-    PartitionRecovery.serve(context);
+    PartitionRecovery.serve(context, Set.copyOf(storedAtStart));
     DiskWatch.start(context);
     Vouching.serve(context);
     NodeRoutes.serve(context.admin(), metadata, health);

@@ -16,6 +16,7 @@ import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.env.Repeat;
 import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
@@ -66,19 +68,25 @@ public final class PartitionRecovery {
     }
   }
 
-  private record Answer(ReplicaView view, List<NodeId> voters) {}
+  private record Answer(ReplicaView view, List<NodeId> voters, boolean starting) {}
 
   /**
    * A group's replicas.
    *
    * @param best the node whose log is furthest ahead, which a recovery keeps
    * @param doubts after a recovery, what it can't vouch for
+   * @param starting the nodes that run, but have yet to open their replicas
    */
   public record Survey(
-      GroupId group, List<ReplicaView> replicas, @Nullable String best, List<String> doubts) {
-    /** Release 0.3.0 names no doubts. */
+      GroupId group, List<ReplicaView> replicas, @Nullable String best, List<String> doubts, List<String> starting) {
+    /** Release 0.3.0 names no doubts, and 0.4.0 no starting nodes. */
     public Survey {
       doubts = Objects.requireNonNullElse(doubts, List.of());
+      starting = Objects.requireNonNullElse(starting, List.of());
+    }
+
+    Survey(GroupId group, List<ReplicaView> replicas, @Nullable String best, List<String> doubts) {
+      this(group, replicas, best, doubts, List.of());
     }
   }
 
@@ -132,6 +140,8 @@ public final class PartitionRecovery {
 
   private static final int GROUPS_AT_ONCE = 256;
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration WAIT_FOR_STARTS = Duration.ofSeconds(10);
+  private static final Duration BETWEEN_SURVEYS = Duration.ofMillis(500);
   private static final Method<GroupId, ReplicaStatus> STATUS =
       Method.of("recovery.status", Method.Lane.CONTROL, GroupId.class, ReplicaStatus.class);
   private static final Method<GroupId, Recovered> GO_ALONE =
@@ -146,12 +156,18 @@ public final class PartitionRecovery {
     this.context = context;
   }
 
-  /** Serves the routes, and answers for this node's replicas. */
-  public static void serve(NodeContext context) {
+  /** Serves the routes, and answers for this node's replicas, of which it had those at its start. */
+  public static void serve(NodeContext context, Set<GroupId> stored) {
     var recovery = new PartitionRecovery(context);
     var rpc = context.env().rpc();
     rpc.serve(
-        STATUS, (_, group) -> CompletableFuture.completedFuture(recovery.hosted(group).status()));
+        STATUS,
+        (_, group) -> {
+          if (!stored.contains(group) && context.groups().find(group).isEmpty()) {
+            throw Refusal.unavailable("The node has nothing of that group.");
+          }
+          return CompletableFuture.completedFuture(recovery.hosted(group).status());
+        });
     rpc.serve(
         GO_ALONE,
         (_, group) ->
@@ -173,9 +189,15 @@ public final class PartitionRecovery {
             RECOVER_ALL,
             (_, _) -> context.metadata().witnessed().thenCompose(recovery::recoverAll));
     context.admin().serve(SHOW, (_, target) -> recovery.survey(target));
-    context
-        .admin()
-        .serve(RECOVER, (_, target) -> recovery.survey(target).thenCompose(recovery::recover));
+    context.admin().serve(RECOVER, (_, target) -> recovery.recover(target));
+  }
+
+  private CompletableFuture<Survey> recover(Target target) {
+    return context
+        .metadata()
+        .latest()
+        .thenCompose(image -> surveyOnceStarted(image, placement(image, target)))
+        .thenCompose(this::recover);
   }
 
   private CompletableFuture<Survey> survey(Target target) {
@@ -196,16 +218,43 @@ public final class PartitionRecovery {
   }
 
   private CompletableFuture<Survey> survey(Rows rows, Placement placement) {
-    GroupId group = placement.group();
-    return Futures.all(placement.hosts().stream().map(node -> view(rows, node, group)).toList())
-        .thenApply(PartitionRecovery::withoutRemovedVotes)
+    return Futures.all(placement.hosts().stream().map(node -> view(rows, node, placement)).toList())
         .thenApply(
-            views ->
-                new Survey(
-                    group,
-                    views,
-                    ranked(views).stream().map(ReplicaView::node).findFirst().orElse(null),
-                    List.of()));
+            answers -> {
+              List<ReplicaView> views = withoutRemovedVotes(answers);
+              return new Survey(
+                  placement.group(),
+                  views,
+                  ranked(views).stream().map(ReplicaView::node).findFirst().orElse(null),
+                  List.of(),
+                  answers.stream().filter(Answer::starting).map(one -> one.view.node).toList());
+            });
+  }
+
+  /** If the group seems lost, it waits a while for its starting nodes, and then refuses. */
+  private CompletableFuture<Survey> surveyOnceStarted(Rows rows, Placement placement) {
+    return surveyOnceStarted(
+        rows, placement, context.env().clock().nanos() + WAIT_FOR_STARTS.toNanos());
+  }
+
+  private CompletableFuture<Survey> surveyOnceStarted(
+      Rows rows, Placement placement, long deadlineNanos) {
+    return survey(rows, placement)
+        .thenCompose(
+            survey -> {
+              if (survey.starting().isEmpty() || !lostMajority(survey)) {
+                return CompletableFuture.completedFuture(survey);
+              }
+              if (context.env().clock().nanos() - deadlineNanos >= 0) {
+                StartingNodes.requireNone(survey.starting());
+              }
+              return context
+                  .env()
+                  .threads()
+                  .sharedLoop()
+                  .sleep(BETWEEN_SURVEYS)
+                  .thenCompose(_ -> surveyOnceStarted(rows, placement, deadlineNanos));
+            });
   }
 
   private CompletableFuture<Survey[]> recoverAll(Rows rows) {
@@ -237,7 +286,7 @@ public final class PartitionRecovery {
             groups.stream()
                 .map(
                     placement ->
-                        survey(rows, placement)
+                        surveyOnceStarted(rows, placement)
                             .thenCombine(first, (survey, _) -> survey)
                             .thenCompose(this::recoverIfLost))
                 .toList())
@@ -259,7 +308,7 @@ public final class PartitionRecovery {
     return Futures.all(
             rows.all(Placement.TABLE).stream()
                 .filter(placement -> placement.kind().role() == Role.CONTROLLER)
-                .map(placement -> survey(rows, placement))
+                .map(placement -> surveyOnceStarted(rows, placement))
                 .toList())
         .thenCompose(
             surveys -> {
@@ -314,6 +363,7 @@ public final class PartitionRecovery {
       throw Refusal.conflict(
           "The partition has a leader or a sound majority, so it needs no recovery. If it is not serving, check the network between its nodes.");
     }
+    StartingNodes.requireNone(survey.starting());
     Optional<StreamInfo> own = ownStreamOf(survey);
     if (survey.best() == null && own.isPresent()) {
       var refilled = new Survey(survey.group(), views, "the keepers' ledger", List.of());
@@ -373,12 +423,12 @@ public final class PartitionRecovery {
         .findAny();
   }
 
-  private CompletableFuture<Answer> view(Rows rows, NodeId node, GroupId group) {
+  private CompletableFuture<Answer> view(Rows rows, NodeId node, Placement placement) {
     String name = NodeInfo.nameOf(rows, node);
     return context
         .env()
         .rpc()
-        .call(node, STATUS, group, TIMEOUT)
+        .call(node, STATUS, placement.group(), TIMEOUT)
         .thenApply(
             status -> {
               boolean usable =
@@ -394,12 +444,14 @@ public final class PartitionRecovery {
                       usable,
                       status.lastTerm(),
                       status.lastIndex());
-              return new Answer(view, status.membership().voters());
+              return new Answer(view, status.membership().voters(), false);
             })
-        .exceptionally(
-            _ ->
-                new Answer(
-                    new ReplicaView(node, name, null, false, 0, false, false, 0, 0), List.of()));
+        .exceptionallyCompose(
+            failure -> {
+              var blank = new ReplicaView(node, name, null, false, 0, false, false, 0, 0);
+              return StartingNodes.includes(context.env().rpc(), node, placement, failure)
+                  .thenApply(starting -> new Answer(blank, List.of(), starting));
+            });
   }
 
   /** A voter is never sent its own removal. */
@@ -420,7 +472,7 @@ public final class PartitionRecovery {
     return context
         .groups()
         .find(group)
-        .orElseThrow(() -> Refusal.unavailable("The node has not opened its replica. Try again."));
+        .orElseThrow(() -> Refusal.because(Refusal.Kind.UNAVAILABLE, "", RefusalReason.UNOPENED));
   }
 
   private static List<ReplicaView> ranked(List<ReplicaView> views) {

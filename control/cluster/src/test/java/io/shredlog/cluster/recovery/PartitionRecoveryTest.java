@@ -168,7 +168,7 @@ class PartitionRecoveryTest {
             .call("operator", PartitionRecovery.RECOVER, new Target("orders", partition)));
   }
 
-  private static boolean host(NodeContext context) {
+  static boolean host(NodeContext context) {
     context
         .hosting()
         .register(

@@ -13,6 +13,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.PartitionRecovery.Survey;
+import io.shredlog.cluster.recovery.StartingNodes;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.Identity;
@@ -118,6 +119,7 @@ final class KeyRecovery {
   }
 
   private static Optional<Damaged> damaged(int shard, Loss loss, Survey survey) {
+    StartingNodes.requireNone(survey.starting());
     List<String> silent =
         survey.replicas().stream()
             .filter(view -> view.standing() == null)
