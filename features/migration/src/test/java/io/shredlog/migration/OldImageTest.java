@@ -4,15 +4,20 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Role;
+import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.erasureapi.CopyHandler;
+import io.shredlog.erasureapi.KeeperHandler;
 import io.shredlog.keeper.ErasureState;
 import java.time.Duration;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -119,17 +124,118 @@ class OldImageTest {
     assertThat(stateOfErasure()).isEqualTo(ErasureState.ERASED);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void removingTheSilentNodeIsNoWriteOff(boolean erasureWaitsAlready) {
+    SimDisk image = retireAndDrain();
+    cutOffWithAKeeper();
+    boot(image);
+    if (erasureWaitsAlready) {
+      assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+    }
+
+    quayside.call(NodeRoutes.REMOVE, new NodeRoutes.Named("node-3"));
+
+    assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+    assertErasedOnceWrittenOff();
+  }
+
+  @Test
+  void norIsReplacingTheSilentKeeper() {
+    boot(retireAndCutOffWithAKeeper());
+    String silent =
+        NodeInfo.nameOf(
+            quayside.anyNode().metadata().image(), new NodeId(Quayside.KEEPERS.getFirst()));
+    machine.kill();
+    quayside.machine(Quayside.KEEPERS.getFirst()).kill();
+    add(109, "spare", Role.KEEPER);
+
+    quayside.call(KeeperHandler.REPLACE, new KeeperHandler.Replace(silent, "spare"));
+    quayside.world.runFor(ofSeconds(60));
+    quayside.call(NodeRoutes.REMOVE, new NodeRoutes.Named(silent));
+
+    assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+    assertErasedOnceWrittenOff();
+  }
+
+  @Test
+  void aRemovedNodeIsClearedByTheReturnOfTheWitness() {
+    retireAndDrain();
+    cutOffWithAKeeper();
+    quayside.world.runFor(A_WHILE);
+    quayside.call(NodeRoutes.REMOVE, new NodeRoutes.Named("node-3"));
+    machine.kill();
+    assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+
+    quayside.world.network().heal();
+
+    quayside.awaitErasure(person, ErasureState.ERASED);
+    assertThat(quayside.copies()).isEmpty();
+  }
+
+  @Test
+  @KnownBug("wrecks-3")
+  void anImageThatStartsAfterItsNodesRemovalHoldsErasuresUp() {
+    SimDisk image = retireAndDrain();
+    quayside.call(NodeRoutes.REMOVE, new NodeRoutes.Named("node-3"));
+    machine.kill();
+    quayside.world.runFor(A_WHILE);
+    cutOffWithAKeeper();
+    boot(image);
+
+    assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+  }
+
+  private void assertErasedOnceWrittenOff() {
+    quayside.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff("unheard-node-3", null));
+    assertThat(stateOfErasure()).isEqualTo(ErasureState.ERASED);
+    assertThat(quayside.anyNode().metadata().image().all(PlaintextCopy.TABLE))
+        .filteredOn(copy -> copy.writtenOff() != null)
+        .extracting(PlaintextCopy::id)
+        .containsExactly("unheard-node-3");
+  }
+
+  private void boot(SimDisk image) {
+    machine.replaceDisk(image);
+    quayside.cluster.start(3);
+    quayside.world.runFor(A_WHILE);
+  }
+
+  private SimDisk retireAndDrain() {
+    quayside.append(0, Orders.history(0, 200, 20));
+    SimDisk image = imageFromBefore(Since.RETIREMENT);
+    add(4, "node-4", Role.LOG, Role.KEY_SHARD, Role.CONTROLLER);
+    quayside.call(NodeRoutes.DRAIN, new NodeRoutes.Drain("node-3", false));
+    quayside.eventually(
+        "the drain",
+        ofSeconds(120),
+        () ->
+            quayside.anyNode().metadata().image().all(Placement.TABLE).stream()
+                .noneMatch(placement -> placement.hosts().contains(machine.id())));
+    quayside.world.runFor(A_WHILE);
+    return image;
+  }
+
+  private void add(int id, String name, Role... roles) {
+    var node =
+        new NodeInfo(
+            new NodeId(id), name, List.of(roles), name, "127.0.0.1", 4001, 4002, 4003, null, false);
+    quayside.cluster.add(quayside.call(NodeRoutes.ADD, node));
+    quayside.cluster.awaitJoined();
+  }
+
   private SimDisk retireAndCutOffWithAKeeper() {
     quayside.append(0, Orders.history(0, 200, 20));
     SimDisk image = imageFromBefore(Since.RETIREMENT);
-    List<NodeId> keepers = Quayside.KEEPERS.stream().map(NodeId::new).toList();
-    quayside
-        .world
-        .network()
-        .partition(
-            List.of(machine.id(), keepers.getFirst()),
-            Stream.concat(OTHERS.stream(), keepers.stream().skip(1)).toList());
+    cutOffWithAKeeper();
     return image;
+  }
+
+  private void cutOffWithAKeeper() {
+    List<NodeId> zone = List.of(machine.id(), new NodeId(Quayside.KEEPERS.getFirst()));
+    List<NodeId> rest =
+        quayside.cluster.ids().stream().map(NodeId::new).filter(id -> !zone.contains(id)).toList();
+    quayside.world.network().partition(zone, rest);
   }
 
   private void startOnImageFromBefore(Since since) {

@@ -165,6 +165,9 @@ public final class NodeRoutes {
       if (!node.draining()) {
         requireRoomElsewhere(tx, node, running);
       }
+      if (!running.contains(node.id())) {
+        OldImages.doubt(tx, node);
+      }
       tx.delete(NodeInfo.TABLE, node.id().toString());
       Releases.forget(tx, node.id());
       DiskEra.forget(tx, node.id());

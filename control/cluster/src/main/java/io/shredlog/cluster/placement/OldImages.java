@@ -13,6 +13,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.DiskId;
+import io.shredlog.cluster.placement.UnheardNodes.Doubt;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
@@ -57,36 +58,29 @@ public final class OldImages {
    * {@link UnheardNodes} that are no longer in doubt. Gives whether it changed the list.
    *
    * @param beforeErasing whether people are about to be called erased. Only then are such nodes
-   *     listed.
+   *     listed as copies.
    */
   public static CompletableFuture<Boolean> review(
       NodeContext node, Rows rows, boolean beforeErasing) {
     if (!Releases.allows(rows, Release.V0_5)) {
       return CompletableFuture.completedFuture(false);
     }
-    boolean doubtsAll = beforeErasing && hasHadPlaintext(rows);
-    List<NodeInfo> doubted =
-        UnheardNodes.candidates(rows).stream()
-            .filter(one -> doubtsAll || UnheardNodes.isListed(rows, one))
-            .toList();
+    List<Doubt> doubted = hasHadPlaintext(rows) ? UnheardNodes.all(rows) : List.of();
     List<NodeId> keepers = node.leaders().keepers().hosts();
     var met = new CopyOnWriteArraySet<Rollback>();
     return askWitnesses(node.env(), keepers, NodeInfo.withRole(rows, Role.CONTROLLER), met)
         .thenCompose(late -> new UnheardNodes(node.env(), met).among(doubted, late))
-        .thenCompose(unheard -> record(node, rows, List.copyOf(met), unheard));
+        .thenCompose(unheard -> record(node, rows, List.copyOf(met), unheard, beforeErasing));
   }
 
   private static CompletableFuture<Boolean> record(
-      NodeContext node, Rows rows, List<Rollback> met, List<NodeInfo> unheard) {
-    List<String> standing = unheard.stream().map(UnheardNodes::idOf).toList();
-    List<String> settled =
-        UnheardNodes.listed(rows).stream()
-            .map(PlaintextCopy::id)
-            .filter(id -> !standing.contains(id))
-            .toList();
+      NodeContext node, Rows rows, List<Rollback> met, List<Doubt> unheard, boolean asCopies) {
+    List<NodeId> standing = unheard.stream().map(Doubt::node).toList();
+    List<Doubt> settled =
+        UnheardNodes.open(rows).stream().filter(one -> !standing.contains(one.node())).toList();
     if (settled.isEmpty()
         && met.stream().allMatch(one -> isKnown(rows, one))
-        && unheard.stream().allMatch(one -> UnheardNodes.isListed(rows, one))) {
+        && unheard.stream().allMatch(one -> one.isIn(rows, asCopies))) {
       return CompletableFuture.completedFuture(false);
     }
     List<NodeId> keepers = node.leaders().keepers().hosts();
@@ -94,8 +88,8 @@ public final class OldImages {
         .update(
             tx -> {
               met.forEach(one -> list(tx, one, keepers));
-              unheard.forEach(one -> UnheardNodes.list(tx, one));
-              settled.forEach(id -> tx.delete(PlaintextCopy.TABLE, id));
+              unheard.forEach(one -> one.addTo(tx, asCopies));
+              settled.forEach(one -> one.removeFrom(tx));
             })
         .thenApply(_ -> true);
   }
@@ -190,6 +184,13 @@ public final class OldImages {
       }
     }
     listed(tx, disk).forEach(copy -> tx.delete(PlaintextCopy.TABLE, copy.id()));
+  }
+
+  /** For a node that is being removed, and doesn't answer. */
+  static void doubt(MetadataEdit tx, NodeInfo node) {
+    if (Releases.allows(tx, Release.V0_5)) {
+      UnheardNodes.keepInMind(tx, node);
+    }
   }
 
   /** The keepers go on remembering the disks of a cluster that was taken over. */

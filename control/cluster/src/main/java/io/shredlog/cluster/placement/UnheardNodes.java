@@ -5,6 +5,7 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.Table;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
@@ -16,10 +17,14 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * Finds the log nodes that may run on an old image of which only a silent witness knows. To the
  * controller, such a zone looks just like one that is down, so erasures wait for both.
+ *
+ * <p>Invariant: only an answer ends a doubt. Removing the node or the witness says nothing about
+ * the image, so the doubt is recorded with both, and outlives them.
  */
 public final class UnheardNodes {
   /** The kind of the copy that stands for such a node. An operator may write it off. */
@@ -30,6 +35,63 @@ public final class UnheardNodes {
       Method.of("cluster.own-rollback", Method.Lane.CONTROL, Nothing.class, Rollback[].class);
 
   private static final Duration LIMIT = Duration.ofSeconds(2);
+
+  /** By the node's id. */
+  private static final Table<Doubt> TABLE = new Table<>("unheard-nodes", Doubt.class);
+
+  /** A silent node, and the other witnesses that have not answered since it was silent with them. */
+  record Doubt(NodeId node, String name, List<NodeId> witnesses) {
+    private static Doubt about(NodeInfo node) {
+      return new Doubt(node.id(), node.name(), List.of());
+    }
+
+    private Doubt with(List<NodeId> more) {
+      Stream<NodeId> all = Stream.concat(witnesses.stream(), more.stream());
+      return new Doubt(node, name, all.filter(one -> !one.equals(node)).distinct().sorted().toList());
+    }
+
+    private Doubt withOnly(List<NodeId> silent) {
+      return new Doubt(node, name, witnesses.stream().filter(silent::contains).toList());
+    }
+
+    private boolean stands() {
+      return !witnesses.isEmpty();
+    }
+
+    private String key() {
+      return node.toString();
+    }
+
+    private String copyId() {
+      return KIND + "-" + node;
+    }
+
+    private boolean isListed(Rows rows) {
+      return rows.get(PlaintextCopy.TABLE, copyId()) != null;
+    }
+
+    boolean isIn(Rows rows, boolean asCopy) {
+      return equals(rows.get(TABLE, key())) && (!asCopy || isListed(rows));
+    }
+
+    /** Only as a copy does it hold erasures up. */
+    void addTo(MetadataEdit tx, boolean asCopy) {
+      tx.put(TABLE, key(), this);
+      if (asCopy && !isListed(tx)) {
+        String what =
+            "any old image on which %s has started, since it is out of reach together with a keeper or controller that may know of one"
+                .formatted(name);
+        PlaintextCopy.of(copyId(), KIND, what, null).listIn(tx);
+      }
+    }
+
+    void removeFrom(MetadataEdit tx) {
+      tx.delete(TABLE, key());
+      if (isListed(tx)) {
+        tx.delete(PlaintextCopy.TABLE, copyId());
+      }
+    }
+  }
 
   private final Env env;
   private final Set<Rollback> met;
@@ -51,30 +113,31 @@ public final class UnheardNodes {
   }
 
   /**
-   * Those of the nodes that don't answer, if one of those witnesses, being another node, doesn't
-   * either.
+   * The doubts that stand: those whose node doesn't answer, nor one of their witnesses or of the
+   * late ones.
    */
-  CompletableFuture<List<NodeInfo>> among(List<NodeInfo> nodes, List<NodeId> lateWitnesses) {
-    List<NodeInfo> doubted =
-        nodes.stream().filter(one -> hasOtherThan(one, lateWitnesses)).toList();
-    if (doubted.isEmpty()) {
+  CompletableFuture<List<Doubt>> among(List<Doubt> suspects, List<NodeId> lateWitnesses) {
+    List<Doubt> doubts =
+        suspects.stream().map(one -> one.with(lateWitnesses)).filter(Doubt::stands).toList();
+    if (doubts.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    CompletableFuture<List<NodeId>> witnesses = silentOf(lateWitnesses, Rollback.ASK);
-    return silentOf(doubted.stream().map(NodeInfo::id).toList(), OWN)
+    CompletableFuture<List<NodeId>> witnesses =
+        silentOf(
+            doubts.stream().flatMap(one -> one.witnesses.stream()).distinct().toList(),
+            Rollback.ASK);
+    return silentOf(doubts.stream().map(Doubt::node).toList(), OWN)
         .thenCompose(
             silent ->
                 silent.isEmpty()
                     ? CompletableFuture.completedFuture(List.of())
                     : witnesses.thenApply(
                         away ->
-                            doubted.stream()
-                                .filter(one -> silent.contains(one.id()) && hasOtherThan(one, away))
+                            doubts.stream()
+                                .filter(one -> silent.contains(one.node))
+                                .map(one -> one.withOnly(away))
+                                .filter(Doubt::stands)
                                 .toList()));
-  }
-
-  private static boolean hasOtherThan(NodeInfo node, List<NodeId> witnesses) {
-    return witnesses.stream().anyMatch(witness -> !witness.equals(node.id()));
   }
 
   private CompletableFuture<List<NodeId>> silentOf(
@@ -91,30 +154,37 @@ public final class UnheardNodes {
         .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
   }
 
-  /** The log nodes that have ever had a disk. */
-  static List<NodeInfo> candidates(Rows rows) {
-    return NodeInfo.withRole(rows, Role.LOG).stream().filter(node -> node.disk() != null).toList();
+  /** The recorded doubts. That of a removed node is settled for good once it is written off. */
+  static List<Doubt> open(Rows rows) {
+    return rows.all(TABLE).stream()
+        .filter(
+            one ->
+                NodeInfo.find(rows, one.node) != null
+                    || !one.isListed(rows)
+                    || PlaintextCopy.isOutstanding(rows, one.copyId()))
+        .toList();
   }
 
-  /** Their copies, written off or not. */
-  static List<PlaintextCopy> listed(Rows rows) {
-    return rows.withPrefix(PlaintextCopy.TABLE, KIND + "-");
+  /** Those, and one with no witness for each other log node that has ever had a disk. */
+  static List<Doubt> all(Rows rows) {
+    List<Doubt> open = open(rows);
+    Stream<Doubt> fresh =
+        rows.all(NodeInfo.TABLE).stream()
+            .filter(UnheardNodes::mayHaveImage)
+            .filter(node -> open.stream().noneMatch(one -> one.node.equals(node.id())))
+            .map(Doubt::about);
+    return Stream.concat(open.stream(), fresh).toList();
   }
 
-  static String idOf(NodeInfo node) {
-    return KIND + "-" + node.id();
-  }
-
-  static boolean isListed(Rows rows, NodeInfo node) {
-    return rows.get(PlaintextCopy.TABLE, idOf(node)) != null;
-  }
-
-  static void list(MetadataEdit tx, NodeInfo node) {
-    if (!isListed(tx, node)) {
-      String what =
-          "any old image on which %s has started, since it is out of reach together with a keeper or controller that may know of one"
-              .formatted(node.name());
-      PlaintextCopy.of(idOf(node), KIND, what, null).listIn(tx);
+  /** Keeps a node that is removed while it is silent in doubt, until the witnesses have answered. */
+  static void keepInMind(MetadataEdit tx, NodeInfo node) {
+    Doubt doubt = Doubt.about(node);
+    if (mayHaveImage(node) && tx.get(TABLE, doubt.key()) == null) {
+      tx.put(TABLE, doubt.key(), doubt);
     }
+  }
+
+  private static boolean mayHaveImage(NodeInfo node) {
+    return node.has(Role.LOG) && node.disk() != null;
   }
 }
