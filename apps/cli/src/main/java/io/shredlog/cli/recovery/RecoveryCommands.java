@@ -38,7 +38,12 @@ public final class RecoveryCommands {
         survey.replicas(),
         view ->
             view.standing() == null
-                ? List.of(view.node(), survey.starting().contains(view.node()) ? "starting" : "no answer", "-", "-", "-")
+                ? List.of(
+                    view.node(),
+                    survey.starting().contains(view.node()) ? "starting" : "no answer",
+                    "-",
+                    "-",
+                    "-")
                 : List.of(
                     view.node(),
                     view.standing(),

@@ -39,7 +39,9 @@ public final class UnheardNodes {
   /** By the node's id. */
   private static final Table<Doubt> TABLE = new Table<>("unheard-nodes", Doubt.class);
 
-  /** A silent node, and the other witnesses that have not answered since it was silent with them. */
+  /**
+   * A silent node, and the other witnesses that have not answered since it was silent with them.
+   */
   record Doubt(NodeId node, String name, List<NodeId> witnesses) {
     private static Doubt about(NodeInfo node) {
       return new Doubt(node.id(), node.name(), List.of());
@@ -47,7 +49,8 @@ public final class UnheardNodes {
 
     private Doubt with(List<NodeId> more) {
       Stream<NodeId> all = Stream.concat(witnesses.stream(), more.stream());
-      return new Doubt(node, name, all.filter(one -> !one.equals(node)).distinct().sorted().toList());
+      return new Doubt(
+          node, name, all.filter(one -> !one.equals(node)).distinct().sorted().toList());
     }
 
     private Doubt withOnly(List<NodeId> silent) {
@@ -176,7 +179,9 @@ public final class UnheardNodes {
     return Stream.concat(open.stream(), fresh).toList();
   }
 
-  /** Keeps a node that is removed while it is silent in doubt, until the witnesses have answered. */
+  /**
+   * Keeps a node that is removed while it is silent in doubt, until the witnesses have answered.
+   */
   static void keepInMind(MetadataEdit tx, NodeInfo node) {
     Doubt doubt = Doubt.about(node);
     if (mayHaveImage(node) && tx.get(TABLE, doubt.key()) == null) {

@@ -78,7 +78,11 @@ public final class PartitionRecovery {
    * @param starting the nodes that run, but have yet to open their replicas
    */
   public record Survey(
-      GroupId group, List<ReplicaView> replicas, @Nullable String best, List<String> doubts, List<String> starting) {
+      GroupId group,
+      List<ReplicaView> replicas,
+      @Nullable String best,
+      List<String> doubts,
+      List<String> starting) {
     /** Release 0.3.0 names no doubts, and 0.4.0 no starting nodes. */
     public Survey {
       doubts = Objects.requireNonNullElse(doubts, List.of());
@@ -156,7 +160,9 @@ public final class PartitionRecovery {
     this.context = context;
   }
 
-  /** Serves the routes, and answers for this node's replicas, of which it had those at its start. */
+  /**
+   * Serves the routes, and answers for this node's replicas, of which it had those at its start.
+   */
   public static void serve(NodeContext context, Set<GroupId> stored) {
     var recovery = new PartitionRecovery(context);
     var rpc = context.env().rpc();

@@ -69,7 +69,10 @@ class StartingNodeTest {
     assertThat(cluster.joined(2)).isFalse();
 
     CompletableFuture<Survey[]> recovery =
-        cluster.context(1).admin().call("operator", PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING);
+        cluster
+            .context(1)
+            .admin()
+            .call("operator", PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING);
 
     assertThatThrownBy(() -> world.await(recovery)).hasMessageContaining("need no recovery");
   }

@@ -1,6 +1,6 @@
-# wrecks-1: a recovery took a starting node for a lost one
+# reckoners-2: a recovery took a starting node for a lost one
 
-**Found by** a tester of recoveries (a model), from reading the code. Its fixer (a model) showed it in the simulator.
+**Found by** a tester of recoveries (a model), from reading the code. The tester of the core (a model) showed it on real processes, and its fixer (a model) in the simulator.
 
 **How it showed.** One node of three was lost, one lagged, and the third had just been started, as the command asks. `partition recover` went on from the one that lagged, and so overruled an acknowledged entry on a running node. `cluster recover` did likewise while a controller waited to join.
 
