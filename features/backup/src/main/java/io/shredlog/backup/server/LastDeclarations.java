@@ -1,5 +1,7 @@
 package io.shredlog.backup.server;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.LastSealedConsumers;
@@ -8,6 +10,7 @@ import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import java.util.List;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -63,13 +66,14 @@ record LastDeclarations(MetadataEdit tx, Rows old, Catalogue catalogue) {
    * the deleted stream sealed.
    */
   private Stream<ConsumerInfo> ofNamesake(StreamInfo stream, Held held, StreamInfo namesake) {
-    List<ConsumerInfo> later =
-        ofLast(stream, held, namesake).filter(here -> !opensMore(stream, here)).toList();
-    return Stream.of(
-            later.stream(),
-            ofDeleted(stream, held).filter(own -> own.reads() == ConsumerInfo.Reads.SEALED),
-            later.stream().filter(ConsumerInfo::declared))
-        .flatMap(consumers -> consumers);
+    List<ConsumerInfo> later = ofLast(stream, held, namesake).toList();
+    Set<String> declared =
+        later.stream().filter(ConsumerInfo::declared).map(ConsumerInfo::name).collect(toSet());
+    return Stream.concat(
+        later.stream().filter(here -> !opensMore(stream, here)),
+        ofDeleted(stream, held)
+            .filter(own -> own.reads() == ConsumerInfo.Reads.SEALED)
+            .filter(own -> !declared.contains(own.name())));
   }
 
   private Stream<ConsumerInfo> ofLast(StreamInfo stream, Held held, StreamInfo last) {
