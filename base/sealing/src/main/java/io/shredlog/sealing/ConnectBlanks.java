@@ -101,6 +101,15 @@ final class ConnectBlanks {
       return;
     }
     for (int pair = map + 1; pair < tape.after(map); pair = tape.after(pair)) {
+      if (tape.isNull(pair) && workLeft >= 0) {
+        copyTo(tape.start(pair));
+        put("[");
+        putLeast(member(schema, "keys"));
+        put(",");
+        putLeast(member(schema, "values"));
+        put("]");
+        copied += tape.length(pair);
+      }
       for (int part = pair + 1; part < tape.after(pair); part = tape.after(part)) {
         mend(member(schema, part == pair + 1 ? "keys" : "values"), part);
       }
@@ -133,6 +142,14 @@ final class ConnectBlanks {
         putBlank(field);
         follows = true;
       }
+    }
+  }
+
+  private void putLeast(int schema) {
+    if (isRequired(schema)) {
+      putBlank(schema);
+    } else {
+      put("null");
     }
   }
 

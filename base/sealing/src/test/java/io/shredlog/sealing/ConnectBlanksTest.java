@@ -56,6 +56,8 @@ class ConnectBlanksTest {
           $.payload.x       | 'type':'map','keys':{'type':'int8'}             | [[1,1]]   | []
           '$.payload.x.*'   | 'type':'map','values':{'type':'int8'}           | {'a':1}   | {'a':0}
           '$.payload.x.*.*' | 'type':'map','keys':{'type':'int8'},'values':{'type':'string'} | [[1,'a']] | [[0,'']]
+          '$.payload.x[*]'  | 'type':'map','keys':{'type':'int8'},'values':{'type':'string'} | [[1,'a'],[2,'b']] | [[0,''],[0,'']]
+          '$.payload.x[*]'  | 'type':'map','keys':{'type':'int8'},'values':{'type':'string','optional':true} | [[1,'a']] | [[0,null]]
           $.payload.x       | 'type':'struct','fields':[{'field':'a','type':'int8'},{'field':'b','type':'int8','optional':true},{'field':'c','type':'string'}] | {'a':1,'b':2,'c':'d'} | {'a':0,'c':''}
           """)
   void aRequiredFieldGetsItsTypesEmptyValue(String owned, String field, String sent, String read) {
