@@ -17,6 +17,8 @@ public enum Budget {
   FETCHED_PARTITIONS(Kind.WORK, 8, 32, 1),
   /** Decoded events that are being sealed. */
   SEALING(Kind.WORK, 32, 0, 3),
+  /** The people of appends that have left that room to wait for their keys. */
+  AWAITED_KEYS(Kind.WORK, 16, 0, 1),
   /** Sealed appends that await their commit. */
   ENTRIES(Kind.WORK, 16, 0, 1),
   JUST_SEALED(Kind.CACHE, 64, 0, 1),

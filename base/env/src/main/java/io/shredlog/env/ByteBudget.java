@@ -83,6 +83,11 @@ public final class ByteBudget {
         .whenComplete((_, _) -> resize.accept(0));
   }
 
+  /** Whether any task is waiting for room. */
+  public synchronized boolean isWanted() {
+    return !waiting.isEmpty();
+  }
+
   private synchronized void enqueue(Share share, long bytes, CompletableFuture<Void> admitted) {
     share.lastTurn = Math.max(share.lastTurn, turn) + bytes;
     waiting.add(new Waiting(share.lastTurn, tasks++, bytes, admitted));

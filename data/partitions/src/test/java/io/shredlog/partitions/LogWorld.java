@@ -68,7 +68,7 @@ final class LogWorld {
   final SimCluster<Optional<Services>> cluster;
 
   private LogWorld(long seed, @Nullable String policy, long retentionMillis, long retentionBytes) {
-    this(seed, policy, retentionMillis, retentionBytes, UnaryOperator.identity());
+    this(seed, policy, retentionMillis, retentionBytes, UnaryOperator.identity(), UnaryOperator.identity());
   }
 
   private LogWorld(
@@ -76,9 +76,10 @@ final class LogWorld {
       @Nullable String policy,
       long retentionMillis,
       long retentionBytes,
-      UnaryOperator<NodeContext> altered) {
+      UnaryOperator<NodeContext> altered,
+ UnaryOperator<Keys> alteredKeys) {
     world = new SimWorld(seed);
-    cluster = new SimCluster<>(world, node -> start(altered.apply(node)));
+    cluster = new SimCluster<>(world, node -> start(altered.apply(node), alteredKeys));
     var contents = policy == null ? StreamInfo.Contents.PLAINTEXT : StreamInfo.Contents.SEALED;
     var stream =
         new Streams.NewStream("orders", 2, contents, policy, retentionMillis, retentionBytes);
@@ -104,7 +105,11 @@ final class LogWorld {
   }
 
   static LogWorld withMemory(long bytes) {
-    return new LogWorld(1, null, 0, 0, node -> AlteredNodes.withMemory(node, bytes));
+    return new LogWorld(1, null, 0, 0, node -> AlteredNodes.withMemory(node, bytes), UnaryOperator.identity());
+  }
+
+  static LogWorld withKeys(String policy, UnaryOperator<Keys> altered) {
+    return new LogWorld(1, policy, 0, 0, UnaryOperator.identity(), altered);
   }
 
   static LogWorld retaining(long millis, long bytes) {
@@ -112,6 +117,10 @@ final class LogWorld {
   }
 
   static Optional<Services> start(NodeContext node) {
+    return start(node, UnaryOperator.identity());
+  }
+
+  private static Optional<Services> start(NodeContext node, UnaryOperator<Keys> altered) {
     if (node.self().has(Role.KEEPER)) {
       KeeperService.start(node);
       return Optional.empty();
@@ -119,7 +128,7 @@ final class LogWorld {
     if (!node.self().has(Role.LOG)) {
       return Optional.empty();
     }
-    Keys keys = KeyService.start(node);
+    Keys keys = altered.apply(KeyService.start(node));
     ErasureService.start(node, keys.inspector());
     return Optional.of(
         new Services(

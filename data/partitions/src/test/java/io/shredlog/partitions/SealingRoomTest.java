@@ -5,7 +5,6 @@ import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.GroupKind;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
@@ -20,9 +19,13 @@ class SealingRoomTest {
   }
 
   @Test
-  @KnownBug("trails-9")
   void soDoMoreThanTheRoomHolds() {
     appendBeside(20);
+  }
+
+  @Test
+  void soDoManyTimesMore() {
+    appendBeside(400);
   }
 
   private void appendBeside(int waiting) {

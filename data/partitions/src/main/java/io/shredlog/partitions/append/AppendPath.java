@@ -1,5 +1,8 @@
 package io.shredlog.partitions.append;
 
+import io.shredlog.partitions.append.KeyWaits.Yields;
+import java.util.function.Function;
+import java.util.Set;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Budget;
 import io.shredlog.env.ByteBudget;
@@ -44,6 +47,7 @@ public final class AppendPath {
   private final ByteBudget memoryOfLarge;
 
   private final long ceilingBytes;
+  private final KeyWaits keyWaits;
 
   final EntryRoom entries;
 
@@ -55,6 +59,12 @@ public final class AppendPath {
     ceilingBytes = sealing.ceilingBytes();
     memory = new ByteBudget(env.threads().live(), sealing);
     memoryOfLarge = new ByteBudget(env.threads().live(), sealing.ceilingBytes() * 4 / 5);
+    keyWaits =
+        new KeyWaits(
+            env.clock(),
+            env.threads().sharedLoop(),
+            node.memory().room(Budget.AWAITED_KEYS),
+            () -> memory.isWanted() || memoryOfLarge.isWanted());
     entries = new EntryRoom(node.memory().room(Budget.ENTRIES), LEAST_ROOM_BYTES);
     taken = new TakenBatches(env.clock());
     var quarantines = new Quarantines(node, keys);
@@ -65,7 +75,7 @@ public final class AppendPath {
         new Pool<>(
             idleMib / 2,
             2 << 20,
-            () -> new Preparer(env, node.time(), keys, quarantines, drafts, replicas.justSealed));
+            () -> new Preparer(env, node.time(), keys, quarantines, drafts, replicas.justSealed, keyWaits));
   }
 
   public Appender appender() {
@@ -88,7 +98,7 @@ public final class AppendPath {
             share,
             claim,
             batches,
-            Math.clamp(GROWTH * sentBytes, LEAST_ROOM_BYTES, Preparer.MAX_DECODED_BYTES))
+            Math.clamp(GROWTH * sentBytes, LEAST_ROOM_BYTES, Preparer.MAX_DECODED_BYTES), true)
         .exceptionally(
             error -> {
               if (!(Futures.cause(error) instanceof Refusal refusal)) {
@@ -104,32 +114,81 @@ public final class AppendPath {
    * room asks for more.
    */
   private CompletableFuture<Void> prepare(
-      ByteBudget.Share share, EntryRoom.Claim claim, List<Submission> batches, long wantedBytes) {
+      ByteBudget.Share share,
+      EntryRoom.Claim claim,
+      List<Submission> batches,
+      long wantedBytes,
+      boolean mayYield) {
     int room = (int) wantedBytes;
-    Supplier<CompletableFuture<Attempt>> work = () -> prepareWithin(room, claim, batches);
+    boolean alone = room > Math.max(ceilingBytes, Appender.MAX_BATCH_BYTES);
+    Yields yields = !mayYield ? Yields.NEVER : alone ? Yields.ALWAYS : Yields.IF_WANTED;
+    Supplier<CompletableFuture<Attempt>> work = () -> prepareWithin(room, claim, batches, yields);
     long bytes = room + DRAFT_BYTES * Math.max(0, batches.size() - 1);
     Workers atOnce = room == LEAST_ROOM_BYTES ? env.threads().nearby() : env.threads().live();
     Supplier<CompletableFuture<Attempt>> inTurn =
         () ->
-            room == LEAST_ROOM_BYTES && bytes <= 2 * LEAST_ROOM_BYTES
-                ? memory.run(bytes, atOnce, work)
-                : memoryOfLarge.run(
-                    share, bytes, atOnce, () -> memory.run(bytes, Runnable::run, work));
+            queued(
+                room == LEAST_ROOM_BYTES && bytes <= 2 * LEAST_ROOM_BYTES
+                    ? memory.run(bytes, atOnce, work)
+                    : memoryOfLarge.run(
+                        share, bytes, atOnce, () -> queued(memory.run(bytes, Runnable::run, work))));
     CompletableFuture<Attempt> tried =
-        room > Math.max(ceilingBytes, Appender.MAX_BATCH_BYTES)
-            ? replicas.largeEvents.sealAlone(bytes, inTurn)
-            : inTurn.get();
-    return tried.thenCompose(
-        attempt ->
-            switch (attempt) {
-              case PREPARED -> Futures.done();
-              case OUTGREW_ITS_ROOM -> prepare(share, claim, batches, moreThan(room));
-              case NO_ROOM_FOR_ENTRIES ->
-                  claim
-                      .awaitRoom()
-                      .thenComposeAsync(
-                          _ -> prepare(share, claim, batches, room), env.threads().live());
-            });
+        alone ? replicas.largeEvents.sealAlone(bytes, inTurn) : inTurn.get();
+    return tried
+        .handle(
+            (attempt, error) -> {
+              if (error != null) {
+                return Futures.cause(error) instanceof KeyWaits.Yielded yielded
+                    ? afterKeys(yielded, batches, rest -> prepare(share, claim, rest, room, false))
+                    : CompletableFuture.<Void>failedFuture(error);
+              }
+              return switch (attempt) {
+                case PREPARED -> Futures.done();
+                case OUTGREW_ITS_ROOM -> prepare(share, claim, batches, moreThan(room), mayYield);
+                case NO_ROOM_FOR_ENTRIES ->
+                    claim
+                        .awaitRoom()
+                        .thenComposeAsync(
+                            _ -> prepare(share, claim, batches, room, mayYield),
+                            env.threads().live());
+              };
+            })
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<Attempt> queued(CompletableFuture<Attempt> attempt) {
+    if (!attempt.isDone()) {
+      keyWaits.look();
+    }
+    return attempt;
+  }
+
+  /** Waits in no room. If the keys don't come, the batches that need none still go on. */
+  private CompletableFuture<Void> afterKeys(
+      KeyWaits.Yielded yielded,
+      List<Submission> batches,
+      Function<List<Submission>, CompletableFuture<Void>> again) {
+    // Their entries are counted nowhere yet.
+    batches.stream()
+        .filter(batch -> batch.entryBytes() > 0)
+        .forEach(batch -> batch.postpone("The batch was not written. Try again."));
+    return yielded
+        .lookup
+        .handle(
+            (_, error) -> {
+              if (error == null) {
+                return batches;
+              }
+              if (!(Futures.cause(error) instanceof Refusal refusal)) {
+                throw new IllegalStateException("sealing failed", error);
+              }
+              yielded.batches.forEach(batch -> batch.postpone(refusal.getMessage()));
+              var rest = new ArrayList<>(batches);
+              rest.removeAll(Set.copyOf(yielded.batches));
+              return rest;
+            })
+        .thenComposeAsync(
+            rest -> rest.isEmpty() ? Futures.done() : again.apply(rest), env.threads().live());
   }
 
   private enum Attempt {
@@ -139,7 +198,7 @@ public final class AppendPath {
   }
 
   private CompletableFuture<Attempt> prepareWithin(
-      int room, EntryRoom.Claim claim, List<Submission> batches) {
+      int room, EntryRoom.Claim claim, List<Submission> batches, Yields yields) {
     if (!claim.hasRoom()) {
       return CompletableFuture.completedFuture(Attempt.NO_ROOM_FOR_ENTRIES);
     }
@@ -147,7 +206,7 @@ public final class AppendPath {
     fresh.removeIf(taken::spares);
     Preparer preparer = preparers.take();
     return preparer
-        .prepare(fresh, room)
+        .prepare(fresh, room, yields)
         .whenComplete((_, _) -> preparers.giveBack(preparer, preparer.heldBytes()))
         .thenApply(
             fit -> {

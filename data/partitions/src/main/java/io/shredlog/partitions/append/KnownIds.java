@@ -16,33 +16,43 @@ final class KnownIds {
   private static final String STRANGER =
       "The record's id is nobody's that the cluster knows, and the policy has known_ids. Migrate the streams that it comes from first. If they are sealed, the policy reads the wrong bytes as the id: see drop_last.";
 
-  private KnownIds() {}
+  private final KeyBatch named = new KeyBatch();
 
   /**
-   * Rejects a planned batch if it names a stranger.
+   * For a planned batch. It keeps nothing of the plan.
    *
    * @param needed everyone whose key the plan would find or make
    */
-  static CompletableFuture<Void> check(
-      Keys keys, Submission batch, SealPlan plan, int events, KeyBatch needed) {
-    var named = new KeyBatch();
+  KnownIds(SealPlan plan, int events, KeyBatch needed) {
     for (int event = 0; event < events; event++) {
       plan.named(event).stream()
           .filter(id -> needed.indexOf(id.hi(), id.lo()) >= 0 && !AnonymousKey.is(id))
           .forEach(named::add);
     }
-    return keys.resolve(named, Keys.Need.FIND, Keys.Urgency.LIVE)
-        .thenRun(
-            () ->
-                IntStream.range(0, named.count(KeyBatch.Outcome.UNKNOWN) == 0 ? 0 : events)
-                    .filter(
-                        event -> plan.named(event).stream().anyMatch(id -> isUnknown(named, id)))
-                    .findFirst()
-                    .ifPresent(event -> batch.reject(event, STRANGER)))
-        .whenComplete((_, _) -> named.clear());
   }
 
-  private static boolean isUnknown(KeyBatch named, KeyId id) {
+  int people() {
+    return named.size();
+  }
+
+  CompletableFuture<?> lookUp(Keys keys) {
+    return keys.resolve(named, Keys.Need.FIND, Keys.Urgency.LIVE);
+  }
+
+  /** Rejects the batch if the look-up has shown that it names a stranger. */
+  void judge(Submission batch, SealPlan plan, int events) {
+    IntStream.range(0, named.count(KeyBatch.Outcome.UNKNOWN) == 0 ? 0 : events)
+        .filter(event -> plan.named(event).stream().anyMatch(this::isUnknown))
+        .findFirst()
+        .ifPresent(event -> batch.reject(event, STRANGER));
+  }
+
+  /** Zeroes the keys, once the look-up has ended. */
+  void clear() {
+    named.clear();
+  }
+
+  private boolean isUnknown(KeyId id) {
     int entry = named.indexOf(id.hi(), id.lo());
     return entry >= 0 && named.outcome(entry) == KeyBatch.Outcome.UNKNOWN;
   }

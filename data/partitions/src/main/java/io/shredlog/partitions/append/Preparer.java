@@ -103,7 +103,8 @@ final class Preparer {
   private final Env env;
   private final AgreedTime time;
   private final Keys keys;
-  private final Sealing sealing;
+  private final Quarantines quarantines;
+  private final KeyWaits keyWaits;
   private final Pool<Draft> drafts;
   private final JustSealed justSealed;
   private final EventBatch sealed = new EventBatch();
@@ -113,6 +114,8 @@ final class Preparer {
   private final List<Checked> checked = new ArrayList<>();
   private final List<Checked> needKnownIds = new ArrayList<>();
 
+  private Sealing sealing;
+  private KeyWaits.Yields yields = KeyWaits.Yields.NEVER;
   private long decodedBytes;
   private long weightBytes;
   private int roomBytes;
@@ -123,7 +126,10 @@ final class Preparer {
       Keys keys,
       Quarantines quarantines,
       Pool<Draft> drafts,
-      JustSealed justSealed) {
+      JustSealed justSealed,
+      KeyWaits keyWaits) {
+    this.keyWaits = keyWaits;
+    this.quarantines = quarantines;
     this.justSealed = justSealed;
     this.time = time;
     this.sealing = new Sealing(env, keys, quarantines);
@@ -138,8 +144,10 @@ final class Preparer {
 
   /**
    * Leaves each batch ready, rejected or postponed, if the request fits. Runs on the live workers.
+   * It may fail with {@link KeyWaits.Yielded}.
    */
-  CompletableFuture<Fit> prepare(List<Submission> request, int room) {
+  CompletableFuture<Fit> prepare(List<Submission> request, int room, KeyWaits.Yields yields) {
+    this.yields = yields;
     decodedBytes = 0;
     weightBytes = 0;
     roomBytes = room;
@@ -437,6 +445,9 @@ final class Preparer {
                     refused -> refused ? Futures.done() : findKeysAndSeal(), env.threads().live());
     return done.exceptionally(
         error -> {
+          if (Futures.cause(error) instanceof KeyWaits.Yielded yielded) {
+            throw yielded;
+          }
           if (!(Futures.cause(error) instanceof Refusal refusal)) {
             throw new IllegalStateException("sealing failed", error);
           }
@@ -450,22 +461,52 @@ final class Preparer {
   }
 
   private CompletableFuture<Boolean> refuseStrangers() {
-    return Futures.all(
-            needKnownIds.stream()
-                .map(
-                    one ->
-                        KnownIds.check(
-                            keys,
-                            one.batch,
-                            one.draft.plan,
-                            one.draft.events.count(),
-                            sealing.people()))
-                .toList())
-        .thenApply(_ -> needKnownIds.stream().anyMatch(one -> one.batch.invalid()));
+    List<KnownIds> checks =
+        needKnownIds.stream()
+            .map(one -> new KnownIds(one.draft.plan, one.draft.events.count(), sealing.people()))
+            .toList();
+    CompletableFuture<Void> lookup =
+        CompletableFuture.allOf(
+            checks.stream().map(check -> check.lookUp(keys)).toArray(CompletableFuture[]::new));
+    return await(lookup, checks.stream().mapToInt(KnownIds::people).sum())
+        .thenApply(
+            _ -> {
+              for (int n = 0; n < checks.size(); n++) {
+                Checked one = needKnownIds.get(n);
+                checks.get(n).judge(one.batch, one.draft.plan, one.draft.events.count());
+              }
+              return needKnownIds.stream().anyMatch(one -> one.batch.invalid());
+            })
+        .whenComplete((_, _) -> lookup.whenComplete((_, _) -> checks.forEach(KnownIds::clear)));
   }
 
   private CompletableFuture<Void> findKeysAndSeal() {
-    return sealing.findKeys(Keys.Urgency.LIVE).thenRun(this::seal);
+    int people = sealing.people().size();
+    CompletableFuture<Void> lookup = sealing.findKeys(Keys.Urgency.LIVE);
+    return await(lookup, people)
+        .whenComplete(
+            (_, error) -> {
+              if (error != null && Futures.cause(error) instanceof KeyWaits.Yielded) {
+                leaveSealingTo(lookup);
+              }
+            })
+        .thenRun(this::seal);
+  }
+
+  /** The look-up has yet to write its keys there. */
+  private void leaveSealingTo(CompletableFuture<Void> lookup) {
+    Sealing left = sealing;
+    sealing = new Sealing(env, keys, quarantines);
+    lookup.whenComplete((_, _) -> left.clear());
+  }
+
+  private CompletableFuture<Void> await(CompletableFuture<Void> lookup, int people) {
+    if (lookup.isDone()) {
+      return lookup;
+    }
+    List<Submission> toSeal =
+        checked.stream().filter(one -> one.policy != null).map(Checked::batch).toList();
+    return keyWaits.await(lookup, toSeal, people, yields);
   }
 
   private void seal() {
