@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.env.RequestScope;
 import static java.util.stream.Collectors.toSet;
 
 import io.shredlog.cluster.NodeContext;
@@ -78,6 +79,9 @@ public record FormSearch(NodeContext node, People people, KeyInspector keys) {
             start -> {
               if (partial.get()) {
                 return Futures.done();
+              }
+              if (start > 0) {
+                RequestScope.requireWanted(); // Or it would slow the request that repeats this one.
               }
               List<String> slice = ids.subList(start, Math.min(ids.size(), start + size));
               List<Guess> guesses = guesses(hasher, slice, listed, mostCases);

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.client;
 
+import io.shredlog.env.RequestScope;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
@@ -18,7 +19,8 @@ import java.util.stream.Stream;
  * Looks a list of ids up in the ledger, one short page after another.
  *
  * <p>A call that is late is sent again, while the leader still works on the first. So no call may
- * take a starved leader anywhere near its time limit, or the copies crowd out the leases.
+ * take a starved leader anywhere near its time limit, or the copies crowd out the leases. For the same
+ * reason it stops when its request's sender gives up.
  */
 final class PagedLookup {
   static final int IDS_A_PAGE = 2000;
@@ -35,6 +37,9 @@ final class PagedLookup {
   }
 
   CompletableFuture<Found> readRest() {
+    if (!pages.isEmpty()) {
+      RequestScope.requireWanted();
+    }
     int from = pages.size() * IDS_A_PAGE;
     int to = Math.min(ids.size(), from + IDS_A_PAGE);
     return ledger

@@ -1,5 +1,6 @@
 package io.shredlog.keyshards.client;
 
+import io.shredlog.env.RequestScope;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
@@ -67,6 +68,12 @@ final class ShardQueue {
     if (!enqueue(ask)) {
       return CompletableFuture.failedFuture(unreachable());
     }
+    // Several requests share a question, so it is asked on behalf of none.
+    RequestScope.apart(() -> dispatch(ask));
+    return RequestScope.rejoin(ask.answers());
+  }
+
+  private void dispatch(PendingLookup ask) {
     if (method.equals(LookupRequest.LIVE)) {
       // It leaves from the Raft loop anyway, so a whole round of requests can share a question.
       env.threads().raftLoop().executeTogether(this::sendWaiting);
@@ -76,7 +83,6 @@ final class ShardQueue {
     if (detour != null) {
       detour.watch(ask);
     }
-    return ask.answers();
   }
 
   private synchronized boolean enqueue(PendingLookup ask) {
