@@ -22,8 +22,13 @@ Pages alone were not measured. Renewing on another loop is unsafe, since a renew
 **Mended so far.** Every lookup of a list goes page by page (`PagedLookup`). A long list with the same people, reference, terms and user shares the outcome of one that the leader has proposed and not applied (`ListsUnderWay`).
 The leader confirms its leadership first, so nobody has been told of a later command, and the answer is not stale.
 
-**Still open.** Appends went on, but the lists were not answered. A request looks its people up several times, and on such cores it outlasts the admin API's own time limit. A repeat starts all of that again. Joining whole requests on the node has not been tried.
+A request whose sender has given up now stops at its next page or slice, where it used to run beside its own repeat. That work also turned up [brims-2](../key-shards/brims-2-an-erasure-in-anothers-scope.md).
+In the recorded history that had failed, whose caller waits 30 s and then tries any node, both lists were answered after 183 s before this, and after 92 s with it. Each is one run on four busy cores, and a build shared them in the first.
 
-**Tests.** `testing/bugs/keeper/heaps-3.py` shows what is open. In `LongListTest`, three tests fail with the pages, the joining and the longer wait turned off.
+**Still open.** Appends go on, but on two busy cores one pass outlasts the admin API's 60 s, and a repeat starts again. One timed pass took 10 s to search for other forms, 13 s to look up quoted ids, 20 s to commit and 4 s to destroy the keys. It was still looking up what is kept when its time ran out.
+
+Joining a repeat to the request under way was worked through, and not built. The repeat would inherit look-ups from before it was sent. It could then miss another form of an id, or a hold on its quoted form, that was acknowledged between the two. A repeat may also reach another node.
+
+**Tests.** `testing/bugs/keeper/heaps-3.py` shows what is open. In `LongListTest`, three tests fail with the pages, the joining and the longer wait turned off. Two in `AbandonedErasureTest` failed before abandoned requests stopped.
 
 **Cost.** A lookup takes a round trip for each 2,000 ids. A command of 100,000 key ids waits 34 s for silent keepers, where it waited 14 s.

@@ -68,7 +68,13 @@ final class LogWorld {
   final SimCluster<Optional<Services>> cluster;
 
   private LogWorld(long seed, @Nullable String policy, long retentionMillis, long retentionBytes) {
-    this(seed, policy, retentionMillis, retentionBytes, UnaryOperator.identity(), UnaryOperator.identity());
+    this(
+        seed,
+        policy,
+        retentionMillis,
+        retentionBytes,
+        UnaryOperator.identity(),
+        UnaryOperator.identity());
   }
 
   private LogWorld(
@@ -77,7 +83,7 @@ final class LogWorld {
       long retentionMillis,
       long retentionBytes,
       UnaryOperator<NodeContext> altered,
- UnaryOperator<Keys> alteredKeys) {
+      UnaryOperator<Keys> alteredKeys) {
     world = new SimWorld(seed);
     cluster = new SimCluster<>(world, node -> start(altered.apply(node), alteredKeys));
     var contents = policy == null ? StreamInfo.Contents.PLAINTEXT : StreamInfo.Contents.SEALED;
@@ -105,7 +111,8 @@ final class LogWorld {
   }
 
   static LogWorld withMemory(long bytes) {
-    return new LogWorld(1, null, 0, 0, node -> AlteredNodes.withMemory(node, bytes), UnaryOperator.identity());
+    return new LogWorld(
+        1, null, 0, 0, node -> AlteredNodes.withMemory(node, bytes), UnaryOperator.identity());
   }
 
   static LogWorld withKeys(String policy, UnaryOperator<Keys> altered) {

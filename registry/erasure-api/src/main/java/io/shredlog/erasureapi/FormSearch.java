@@ -1,11 +1,11 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.env.RequestScope;
 import static java.util.stream.Collectors.toSet;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Repeat;
+import io.shredlog.env.RequestScope;
 import io.shredlog.erasureapi.ErasureRoutes.OtherCase;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.KeyInspector;

@@ -1,8 +1,5 @@
 package io.shredlog.partitions.append;
 
-import io.shredlog.partitions.append.KeyWaits.Yields;
-import java.util.function.Function;
-import java.util.Set;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Budget;
 import io.shredlog.env.ByteBudget;
@@ -14,11 +11,14 @@ import io.shredlog.env.Room;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.Appender;
+import io.shredlog.partitions.append.KeyWaits.Yields;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.partitions.replica.Replicas;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** What all of a node's appenders share. Thread-safe. */
@@ -75,7 +75,9 @@ public final class AppendPath {
         new Pool<>(
             idleMib / 2,
             2 << 20,
-            () -> new Preparer(env, node.time(), keys, quarantines, drafts, replicas.justSealed, keyWaits));
+            () ->
+                new Preparer(
+                    env, node.time(), keys, quarantines, drafts, replicas.justSealed, keyWaits));
   }
 
   public Appender appender() {
@@ -98,7 +100,8 @@ public final class AppendPath {
             share,
             claim,
             batches,
-            Math.clamp(GROWTH * sentBytes, LEAST_ROOM_BYTES, Preparer.MAX_DECODED_BYTES), true)
+            Math.clamp(GROWTH * sentBytes, LEAST_ROOM_BYTES, Preparer.MAX_DECODED_BYTES),
+            true)
         .exceptionally(
             error -> {
               if (!(Futures.cause(error) instanceof Refusal refusal)) {
@@ -131,7 +134,10 @@ public final class AppendPath {
                 room == LEAST_ROOM_BYTES && bytes <= 2 * LEAST_ROOM_BYTES
                     ? memory.run(bytes, atOnce, work)
                     : memoryOfLarge.run(
-                        share, bytes, atOnce, () -> queued(memory.run(bytes, Runnable::run, work))));
+                        share,
+                        bytes,
+                        atOnce,
+                        () -> queued(memory.run(bytes, Runnable::run, work))));
     CompletableFuture<Attempt> tried =
         alone ? replicas.largeEvents.sealAlone(bytes, inTurn) : inTurn.get();
     return tried

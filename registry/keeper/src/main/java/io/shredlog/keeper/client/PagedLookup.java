@@ -19,8 +19,8 @@ import java.util.stream.Stream;
  * Looks a list of ids up in the ledger, one short page after another.
  *
  * <p>A call that is late is sent again, while the leader still works on the first. So no call may
- * take a starved leader anywhere near its time limit, or the copies crowd out the leases. For the same
- * reason it stops when its request's sender gives up.
+ * take a starved leader anywhere near its time limit, or the copies crowd out the leases. For the
+ * same reason it stops when its request's sender gives up.
  */
 final class PagedLookup {
   static final int IDS_A_PAGE = 2000;

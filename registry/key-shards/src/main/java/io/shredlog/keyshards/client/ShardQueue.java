@@ -1,6 +1,5 @@
 package io.shredlog.keyshards.client;
 
-import io.shredlog.env.RequestScope;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
@@ -8,6 +7,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Env;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RequestScope;
 import io.shredlog.keyshards.Keys.Urgency;
 import io.shredlog.keyshards.shard.LookupRequest;
 import io.shredlog.keyshards.shard.LookupResults;
