@@ -10,6 +10,8 @@
 
 **Weighed.** Always searching would read every history twice. With nobody erased no key has gone, and with no purpose and no hold nothing stands against an erasure.
 
+**On the way.** Asking the keepers first kept the readers step from taking effect while they were away, which `SinceTheBackupTest` caught. It now goes on without them if the policy has no purposes, and the cluster has never stamped a hold or taken over. A hold from a release that stamped none is missed then.
+
 **Test.** `LossCheckTest`, which also checks that nothing is read where nothing is at stake.
 
 **Cost.** The readers step asks the keepers one question, or two once anyone is erased. With a hold or a purpose as well, it reads the stream and waits for open transactions. Until the switch to 0.5.0 it is then refused.

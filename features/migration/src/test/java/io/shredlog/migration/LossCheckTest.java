@@ -3,8 +3,10 @@ package io.shredlog.migration;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.migration.api.EstateRoutes;
@@ -99,6 +101,19 @@ class LossCheckTest {
     release();
     migrate(BUYER + SELLER);
     assertThat(served()).doesNotContain("Ada");
+  }
+
+  @Test
+  void afterAHoldNoMigrationBeginsWhileTheKeepersAreAway() {
+    append(DAMAGED);
+    hold();
+    quayside.erase(KEY_DESTROYED, "ben");
+    Quayside.KEEPERS.forEach(id -> quayside.machine(id).kill());
+    var asked =
+        quayside.anyNode().admin().call("tester", MigrationRoutes.READERS, order(BUYER + SELLER));
+
+    assertThatThrownBy(() -> quayside.world.await(asked)).hasMessageContaining("ledger");
+    assertThat(StreamInfo.require(quayside.anyNode().metadata().image(), STREAM).policy()).isNull();
   }
 
   @Test

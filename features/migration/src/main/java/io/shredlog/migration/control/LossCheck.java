@@ -1,11 +1,14 @@
 package io.shredlog.migration.control;
 
+import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.KeyMove;
+import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PurposeNames;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -103,12 +106,27 @@ final class LossCheck {
             || (present != null && !Policy.parse(present).purposes().isEmpty());
     Scope scope = present == null ? Scope.PLAINTEXT : Scope.SERVED;
     return stakes()
+        .exceptionallyCompose(
+            error ->
+                hasPurposes || !Refusal.of(error).retriable() || mayHaveHolds(stream)
+                    ? CompletableFuture.failedFuture(error)
+                    : CompletableFuture.completedFuture(new Stakes(false, false, List.of())))
         .thenCompose(
             at ->
                 at.anyHeld || (at.anyErased && hasPurposes)
                     ? requireKeptSurvive(stream, next, at.kept)
                         .thenCompose(_ -> search(stream, next, at.kept, scope))
                     : Futures.done());
+  }
+
+  /**
+   * As far as the metadata tells, for when the keepers are away. A cluster that took over has holds
+   * that it never stamped, and its streams skip offsets.
+   */
+  private boolean mayHaveHolds(StreamInfo stream) {
+    return !HoldStamp.of(rows).value().isEmpty()
+        || LostOffsets.marked(rows, stream.id())
+        || UsedOffsets.firstIn(rows, stream.name(), stream.id()) >= LostOffsets.SKIP;
   }
 
   private synchronized CompletableFuture<Stakes> stakes() {
