@@ -29,6 +29,8 @@ In the recorded history that had failed, whose caller waits 30 s and then tries 
 
 Joining a repeat to the request under way was worked through, and not built. The repeat would inherit look-ups from before it was sent. It could then miss another form of an id, or a hold on its quoted form, that was acknowledged between the two. A repeat may also reach another node.
 
+Asking for four pages at once was built, and dropped. With the clients on the same two cores, no list was answered with it or without, and the longest gap in appends was 18 s with it and 14 s without. As the script is meant to be run, the present code answered no list, and its longest gap was 2.7 s.
+
 **Tests.** `testing/bugs/keeper/heaps-3.py` shows what is open. In `LongListTest`, three tests fail with the pages, the joining and the longer wait turned off. Two in `AbandonedErasureTest` failed before abandoned requests stopped.
 
 **Cost.** A lookup takes a round trip for each 2,000 ids. A command of 100,000 key ids waits 34 s for silent keepers, where it waited 14 s.
