@@ -1,11 +1,16 @@
-# trails-8: a `--start latest` group skips events after a recovery has lost its only position
+# trails-8: a `--start latest` group skipped events after a recovery had lost its only position
 
-**Found by** the fixer who tried the testers' leads (a model). **Open.**
+**Found by** the fixer who tried the testers' leads (a model).
 
-**How it showed.** On real processes, a group began at offset 0 while one node was down, and an event was appended. The two other replicas of its shard were lost. After `partition recover-all` the group was given offset 1. The manual says only that events are read again.
+**How it showed.** On real processes, a group began at offset 0 while one node was down, and an event was appended. The two other replicas of its shard were lost. After `partition recover-all` the group was given offset 1. The manual said only that events are read again.
 
-**Cause.** `GroupStarts` takes a group with no position for a new one. `BegunGroups` has its name, but only a takeover reads that.
+**Cause.** `GroupStarts` took a group with no position for a new one. `BegunGroups` had its name, but only a takeover read that.
 
-**Weighed, and not tried.** Such a group could go on from the log's start, but that replays history which it had declined. It could wait under `group-waiting`, but a deleted group stays in `BegunGroups` too, so deletions must first be recorded there.
+**Fix.** Before a shard of the consumer groups is recovered, its begun groups are recorded in `DoubtedStarts`. So are a stream's before one of its partitions goes on with no sound replica, since nodes that were restored together lose positions with no recovery of the shard. Such a group waits under `group-waiting` wherever it lacks a position, until its offsets are set or it is declared `earliest`. A partition that is added later is not in doubt. Deleting a group now forgets its name, so that it can begin afresh.
 
-**Test.** `testing/bugs/run trails-8`, which is expected to fail.
+**Not taken.** Going on from the log's start, which replays history that the group had declined. Keeping first positions in the metadata, which would need a value for each group and partition.
+
+**Test.** `LostPositionsTest`, on real processes, and `DoubtedStartsTest`.
+
+**Cost.** After a recovery, a group also waits for a partition that it had never asked about, or whose offset was deleted on purpose. So does one that was deleted while the controller was away. Deleting a group waits up to 0.5 s for the controller.
+A group is still taken for a new one if it began while the controller was away and its node was lost before noting it, or if the recovery comes before the switch to 0.5.0.

@@ -39,6 +39,18 @@ public record BegunGroups(String key, List<String> groups) {
         .toList();
   }
 
+  /** With those that only a later commit shows, as before release 0.5.0 or with no controller. */
+  public static Set<String> knownOn(Rows rows, String streamId) {
+    var groups = new LinkedHashSet<>(of(rows, streamId));
+    for (Readership reader : Readership.of(rows, streamId)) {
+      ConsumerInfo consumer = rows.get(ConsumerInfo.TABLE, reader.key());
+      if (consumer != null && consumer.habits().start() == ConsumerInfo.Start.LATEST) {
+        groups.addAll(reader.groups());
+      }
+    }
+    return groups;
+  }
+
   /** Those in the row where a group belongs. */
   public static List<String> beside(Rows rows, StreamInfo stream, String group) {
     BegunGroups row = rows.get(TABLE, keyOf(stream, group));
@@ -62,6 +74,30 @@ public record BegunGroups(String key, List<String> groups) {
   /** For a stream that is being deleted. */
   public static void forgetAll(MetadataEdit tx, String streamId) {
     tx.withPrefix(TABLE, streamId + "/").forEach(row -> tx.delete(TABLE, row.key));
+    DoubtedStarts.forgetAll(tx, streamId);
+  }
+
+  /** Forgets a deleted group, whose name may begin afresh. It waits only a moment and never fails. */
+  public static CompletableFuture<Void> forgetDeleted(NodeContext node, String group) {
+    Image image = node.metadata().image();
+    List<StreamInfo> streams =
+        image.all(StreamInfo.TABLE).stream()
+            .filter(stream -> beside(image, stream, group).contains(group) || DoubtedStarts.has(image, stream, group, 0))
+            .toList();
+    if (streams.isEmpty()) {
+      return Futures.done();
+    }
+    var forgotten = new CompletableFuture<Void>();
+    RequestScope.apart(
+        () -> Futures.forward(node.metadata().update(tx -> forgetOn(tx, streams, group)), forgotten));
+    return node.env().threads().sharedLoop().within(WAIT, forgotten, "").exceptionally(_ -> null);
+  }
+
+  private static void forgetOn(MetadataEdit tx, List<StreamInfo> streams, String group) {
+    for (StreamInfo stream : streams) {
+      change(tx, stream, List.of(group), Set::removeAll);
+      DoubtedStarts.forget(tx, stream, group);
+    }
   }
 
   private static void change(
@@ -80,7 +116,7 @@ public record BegunGroups(String key, List<String> groups) {
             });
   }
 
-  private static String keyOf(StreamInfo stream, String group) {
+  static String keyOf(StreamInfo stream, String group) {
     return stream.id() + "/" + Math.abs(group.hashCode() % ROWS);
   }
 

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.recovery;
 
+import io.shredlog.cluster.DoubtedStarts;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
@@ -364,12 +365,27 @@ public final class PartitionRecovery {
 
   /** Makes the best replica of a group that has lost its majority the only voter. */
   public CompletableFuture<Survey> recover(Survey survey) {
-    List<ReplicaView> views = survey.replicas();
     if (!lostMajority(survey)) {
       throw Refusal.conflict(
           "The partition has a leader or a sound majority, so it needs no recovery. If it is not serving, check the network between its nodes.");
     }
     StartingNodes.requireNone(survey.starting());
+    return doubtStarts(survey).thenCompose(_ -> restart(survey));
+  }
+
+  private CompletableFuture<Void> doubtStarts(Survey survey) {
+    Placement placement = Placement.find(context.metadata().image(), survey.group());
+    if (placement != null && placement.kind() == GroupKind.GROUP_SHARD) {
+      return DoubtedStarts.noteShard(context, placement.number());
+    }
+    String streamId = placement == null ? null : placement.streamId();
+    return streamId != null && sound(survey.replicas()) == 0
+        ? DoubtedStarts.noteStream(context, streamId)
+        : Futures.done();
+  }
+
+  private CompletableFuture<Survey> restart(Survey survey) {
+    List<ReplicaView> views = survey.replicas();
     Optional<StreamInfo> own = ownStreamOf(survey);
     if (survey.best() == null && own.isPresent()) {
       var refilled = new Survey(survey.group(), views, "the keepers' ledger", List.of());

@@ -185,7 +185,7 @@ class PartitionRecoveryTest {
     return true;
   }
 
-  private static final class Stateless implements StateMachine<Long> {
+  static final class Stateless implements StateMachine<Long> {
     @Override
     public Long apply(Entry command) {
       return command.index();

@@ -115,11 +115,13 @@ public final class GroupAdminApi {
                     .thenCompose(_ -> deleteAudited(request, group)),
             (group, error) ->
                 new DeletableGroupResult().setGroupId(group).setErrorCode(error.code()))
+        .thenCompose(
+            results ->
+                Futures.all(results.stream()
+                  .filter(result -> result.errorCode() == Errors.NONE.code())
+                  .map(result -> readers.deleted(result.groupId())).toList()).thenApply(_ -> results))
         .thenApply(
             results -> {
-              results.stream()
-                  .filter(result -> result.errorCode() == Errors.NONE.code())
-                  .forEach(result -> readers.deleted(result.groupId()));
               var response = new DeleteGroupsResponseData();
               // A result can be in only one of Kafka's collections.
               results.forEach(result -> response.results().add(result.duplicate()));

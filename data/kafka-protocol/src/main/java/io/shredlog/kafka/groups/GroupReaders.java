@@ -1,5 +1,6 @@
 package io.shredlog.kafka.groups;
 
+import io.shredlog.cluster.BegunGroups;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Readerships;
@@ -126,8 +127,9 @@ public final class GroupReaders {
     return reply;
   }
 
-  void deleted(String group) {
+  CompletableFuture<Void> deleted(String group) {
     readerships.forget(group);
+    return BegunGroups.forgetDeleted(node, group);
   }
 
   private CompletableFuture<GroupCommits> askShards(Question asked) {

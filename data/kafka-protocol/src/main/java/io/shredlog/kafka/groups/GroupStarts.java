@@ -4,6 +4,7 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.BegunGroups;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.ConsumerInfo.Start;
+import io.shredlog.cluster.DoubtedStarts;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
@@ -77,6 +78,9 @@ final class GroupStarts {
                 throw Refusal.unavailable("Its start isn't declared.");
               });
     }
+    if (start == Start.LATEST) {
+      requireNotLost(group, consumer, stream, lacking.values());
+    }
     node.alarms().clear(waiting(group, consumer, stream));
     if (start == null) {
       return Futures.done();
@@ -88,7 +92,14 @@ final class GroupStarts {
                     lacking.values().stream()
                         .map(one -> first(group, stream, one, start))
                         .toList()))
-        .thenCompose(firsts -> storeIfAbsent(group, stream, firsts))
+        .thenCompose(
+            firsts -> {
+              // The ends may have waited for a recovery.
+              if (start == Start.LATEST) {
+                requireNotLost(group, consumer, stream, lacking.values());
+              }
+              return storeIfAbsent(group, stream, firsts);
+            })
         .thenCompose(_ -> start == Start.LATEST ? book.begun.note(stream, group) : Futures.done())
         .thenCompose(
             _ -> coordinator.positions(group, stream, List.copyOf(lacking.keySet()), false))
@@ -115,12 +126,31 @@ final class GroupStarts {
         && (Releases.allows(image, Release.V0_4) || request.peer().library().isEmpty());
   }
 
+  private void requireNotLost(
+      String group, ConsumerInfo consumer, StreamInfo stream, Collection<OffsetFetchResponsePartitions> lacking) {
+    Image image = node.metadata().image();
+    if (lacking.stream()
+        .filter(one -> one.committedOffset() == Committed.NONE && !hasNotedEnd(one))
+        .anyMatch(one -> DoubtedStarts.has(image, stream, group, one.partitionIndex()))) {
+      String message =
+          ("Group '%s' waits, since a recovery may have lost its position in '%s', and the end would skip events."
+                  + " Stop its consumers and set its offsets, or declare '%s' with `--start earliest`.")
+              .formatted(group, stream.name(), consumer.name());
+      node.alarms().raise(waiting(group, consumer, stream, message));
+      throw Refusal.unavailable(message);
+    }
+  }
+
   private static Alarm waiting(String group, ConsumerInfo consumer, StreamInfo stream) {
     String message =
         ("Group '%s' waits, since it lacks a position in '%s', and consumer '%s' has types but no"
                 + " start. Once every node is upgraded, repeat its `shredlog consumer set` with"
                 + " `--start earliest` or `--start latest`.")
             .formatted(group, stream.name(), consumer.name());
+    return waiting(group, consumer, stream, message);
+  }
+
+  private static Alarm waiting(String group, ConsumerInfo consumer, StreamInfo stream, String message) {
     return Alarm.of("group-waiting", message)
         .onStream(stream.name())
         .onConsumer(consumer.name())

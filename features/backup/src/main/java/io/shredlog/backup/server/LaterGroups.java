@@ -1,10 +1,8 @@
 package io.shredlog.backup.server;
 
 import io.shredlog.cluster.BegunGroups;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Readership;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
@@ -14,7 +12,6 @@ import io.shredlog.partitions.LogBounds;
 import io.shredlog.raft.GroupId;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -58,18 +55,10 @@ record LaterGroups(NodeContext node, String principal) {
     }
   }
 
-  /** Before release 0.5.0, and without the controller, only a later commit shows a group. */
   private static Set<String> groupsOf(Rows old, StreamInfo stream) {
     // Groups go by the name, which another stream may have taken.
     String id = Objects.requireNonNullElse(old.get(StreamInfo.TABLE, stream.name()), stream).id();
-    var groups = new LinkedHashSet<>(BegunGroups.of(old, id));
-    for (Readership reader : Readership.of(old, id)) {
-      ConsumerInfo consumer = old.get(ConsumerInfo.TABLE, reader.key());
-      if (consumer != null && consumer.habits().start() == ConsumerInfo.Start.LATEST) {
-        groups.addAll(reader.groups());
-      }
-    }
-    return groups;
+    return BegunGroups.knownOn(old, id);
   }
 
   /** Puts those that have no position at the backup's end. Call it before any append. */
