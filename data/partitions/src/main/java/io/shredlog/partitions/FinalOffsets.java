@@ -6,6 +6,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.raft.GroupId;
@@ -29,7 +30,7 @@ public final class FinalOffsets {
 
   /** It never fails, since a stream that has lost a partition must still be deleted. */
   static CompletableFuture<Long> of(NodeContext node, StreamInfo stream) {
-    return askAll(node, stream).thenApply(ends -> bound(ends, node.metadata().image(), stream));
+    return askAll(node, stream).thenApply(ends -> bound(ends, node, stream));
   }
 
   /** Whether every partition has committed all that it had taken. It needs release 0.3.0. */
@@ -46,13 +47,26 @@ public final class FinalOffsets {
   }
 
   /** A silent partition may have skipped several times past wherever it began. */
-  private static long bound(List<Long> ends, Rows rows, StreamInfo stream) {
+  private static long bound(List<Long> ends, NodeContext node, StreamInfo stream) {
     long furthest = ends.stream().reduce(0L, Math::max);
     if (!ends.contains(UNKNOWN)) {
       return furthest;
     }
-    long skips = LostOffsets.skipsFrom(rows, stream.id(), 0) + LostOffsets.SLACK;
+    Rows rows = node.metadata().image();
+    long skips = LostOffsets.skipsFrom(rows, stream.id(), 0) + LostOffsets.SLACK + skipsOfRecoveries(node, stream);
     long began = UsedOffsets.firstIn(rows, stream.name(), stream.id());
     return Math.max(furthest, began) + skips * LostOffsets.SKIP;
+  }
+
+  /**
+   * A recovery skips once for each step of its number, which is at least how many old disks the
+   * cluster has met. Not every one is on record. One more skip passes the events that followed.
+   */
+  private static long skipsOfRecoveries(NodeContext node, StreamInfo stream) {
+    long highest =
+        stream.groups().stream()
+            .mapToLong(group -> RecoveryCount.of(node.metadata().image(), group))
+            .reduce(node.groups().rollbacksMet(), Math::max);
+    return highest == 0 ? 0 : highest + 1;
   }
 }
