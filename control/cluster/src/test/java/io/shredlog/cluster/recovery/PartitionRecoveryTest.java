@@ -135,6 +135,23 @@ class PartitionRecoveryTest {
         .allMatch(status -> Terms.recoveries(status.lastTerm()) == recoveries);
   }
 
+  @Test
+  void aLoneSurvivorThatIsKilledLeadsAgainWithNoOperator() {
+    Placement placement = mostlyOffTheControllers();
+    List<NodeId> nodes = placement.replicas().stream().sorted().toList();
+    NodeId survivor = nodes.getFirst();
+    world.runFor(Duration.ofSeconds(10));
+    nodes.subList(1, 3).forEach(node -> world.machine(node).kill());
+    recoverOn(survivor, placement);
+    world.runFor(Duration.ofSeconds(5));
+
+    world.machine(survivor).kill();
+    cluster.start(survivor.value());
+    world.runFor(Duration.ofSeconds(15));
+
+    assertThat(replica(survivor, placement).hasLeaderLease()).isTrue();
+  }
+
   private Replica<?> recoverOn(NodeId survivor, Placement placement) {
     world.runFor(Duration.ofSeconds(15));
     assertThat(recover(survivor.value(), placement.number()).best()).isEqualTo("node-" + survivor);
