@@ -9,6 +9,16 @@ All seeds are from 930,000,000 on.
 | The same | `7b69fd8a` | All passed, with [the scenario's changed demand](tests-replaced-before-0.5.0.md). |
 | 200 `transfer` seeds | `1f95a728` | Eight failed: [draws-1](bugs/transactions/draws-1-room-for-one-id.md). |
 | The same | `c1a464b8` | All passed. |
-| The first 46 of 85 planted bugs | `34a325e4` | 45 were caught, among them the first 13 of 15 in `raft`. **1,000 seeds missed "a witness that was down or frozen vouches for an old disk".** That was not traced. |
+| The first 46 of 85 planted bugs | `34a325e4` | 45 were caught, among them the first 13 of 15 in `raft`. **1,000 seeds missed "a witness that was down or frozen vouches for an old disk".** See below. |
 | `ImportFaultsTest`, on busy cores | `1f95a728` | 15 passes in two series, and no failure. |
 | Recorded histories of all features, with backups and a second migration | `34a325e4` | Two passed. In the third, lists of erasures timed out for over 100 s, as in heaps-3. |
+
+## The planted bug that was missed
+
+It is not harmless: with it, four cases of `WitnessTest` and two of `HiddenRunTest` fail, and CI runs those. But no staging had the witnesses away from when an image is taken until it is put back. In one they hear the later counts, and in the other they see the last run end, so they rightly vouch. Only a storm's opening could show the bug, by chance.
+
+`LogStagings.returnToAbsentWitnesses` now stages that in one calm of 40. With the staging in every calm, five of six seeds failed with the bug, four of them by P1. Without the bug, eight of eight passed. The 1,000 seeds were not run again.
+
+## The `sealed` consumer in `recovery`
+
+The scenario demanded the sealed form only from a retirement on, forgot that at a takeover, and excused events with lost values. It now demands it from the consumer's own cutover, through every disaster.

@@ -115,6 +115,38 @@ final class LogStagings {
     cast.recover();
   }
 
+  /**
+   * All but A and B, which leads, freeze as A is imaged, and those two go on under their leases.
+   * Then the image is put back, and the rest wake as B dies. They know no better than the image.
+   */
+  void returnToAbsentWitnesses() {
+    List<NodeId> voters = shuffledVoters();
+    GroupId group = partitionOn(voters.getFirst()).orElseThrow().replica().id();
+    site.leadersOf(group).stream()
+        .filter(voters::contains)
+        .forEach(leader -> Collections.swap(voters, 1, voters.indexOf(leader)));
+    List<NodeId> pair = voters.subList(0, 2);
+    SimMachine a = world.machine(pair.getFirst());
+    SimMachine b = world.machine(pair.getLast());
+    List<NodeId> absent =
+        site.members().stream().map(NodeInfo::id).filter(id -> !pair.contains(id)).toList();
+    world.network().partition(pair, absent);
+    absent.forEach(id -> world.machine(id).pause());
+    SimDisk image = a.disk().copy();
+    world.runFor(WITNESSING.multipliedBy(3));
+    Optional<ReplicaStatus> last = site.status(b.id(), group);
+    cast.nemesis().rollBack(a, image);
+    b.kill();
+    absent.forEach(id -> world.machine(id).resume());
+    world.network().heal();
+    site.boot(a);
+    if (last.isPresent() && lacksCommitOf(last.get(), voters.get(2), group)) {
+      site.reached(Trap.ABSENT_WITNESSES);
+    }
+    world.runFor(TWO_ELECTIONS.multipliedBy(4));
+    cast.recover();
+  }
+
   /** The leader is frozen while another takes appends, and wakes to a fetch before any news. */
   void fetchFromDeposedLeader() {
     GroupId group = partitionOn(shuffledVoters().getFirst()).orElseThrow().replica().id();

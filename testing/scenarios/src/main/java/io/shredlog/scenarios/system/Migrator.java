@@ -23,6 +23,7 @@ final class Migrator {
   private boolean held = true;
   private boolean keysMayBeLost;
   private boolean warehouseWentBack;
+  private boolean cutOver;
 
   /** It begins held. */
   Migrator(Site site, Truth truth, int migrations) {
@@ -63,9 +64,9 @@ final class Migrator {
     return status.hasFinished(Step.RETIRE) && status.generation() >= migrations;
   }
 
-  /** Whether the cluster has said that every consumer reads a sealed stream. */
+  /** Whether any cluster has said that the sealed consumer has moved. No disaster undoes that. */
   boolean isCutOver() {
-    return status.generation() > 1 || status.step() == Step.RETIRE;
+    return cutOver;
   }
 
   @Override
@@ -96,7 +97,7 @@ final class Migrator {
       case WRITERS ->
           site.admin(
               MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(Orders.STREAM, 0L, null));
-      case BACKFILL -> cutOver(Reader.Kind.WAREHOUSE.name());
+      case BACKFILL -> cutOver(Reader.Kind.WAREHOUSE.name()).thenRun(() -> cutOver = true);
       case CUTOVER ->
           now.consumersMoved() < now.consumersTotal()
               ? site.admin(
@@ -114,6 +115,7 @@ final class Migrator {
   private void observe(MigrationStatus now) {
     MigrationStatus before = status;
     status = now;
+    cutOver |= now.generation() > 1 || now.step() == Step.RETIRE;
     site.violations()
         .require(
             now.generation() > before.generation()

@@ -197,6 +197,7 @@ public final class SystemScenario implements Nemesis.Target {
   private void stageSomething() {
     sometimes(60, log::returnOnOldDisk);
     sometimes(40, log::hideRunBehindImage);
+    sometimes(40, log::returnToAbsentWitnesses);
     sometimes(40, log::fetchFromDeposedLeader);
     sometimes(operator.isCutOver() ? 15 : 60, new Refits(cast)::refitLogNodes);
     sometimes(60, new Refits(cast)::refitKeepers);

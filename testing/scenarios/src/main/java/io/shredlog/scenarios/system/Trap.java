@@ -8,6 +8,7 @@ enum Trap {
   OLD_DISK_VOTES(
       "an old disk and a stale replica, both lacking a committed entry, were a majority"),
   HIDDEN_RUN("a node ran where no witness but its partner heard it, and was put back to an image"),
+  ABSENT_WITNESSES("an image was put back among witnesses that had been frozen since it was taken"),
   FORGED_ENVELOPE("history that looks like an envelope was read from the new stream"),
   DEPOSED_SHARD_LEADER(
       "a deposed shard leader was fed the tombstone of a key that its successor made"),
