@@ -1,17 +1,17 @@
 package io.shredlog.cluster;
 
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedMap;
-import java.util.TreeMap;
+import java.util.Optional;
 
 /**
  * The groups that a consumer asked for its position on a stream, while it had committed in none. An
  * exactly-once job's consumer never commits, and one that hangs may never get to.
  *
- * @param groups for each, whether it has ever lacked a position that it was asked for
+ * @param groups for each, oldest first, whether it has ever lacked a position that it was asked for
  */
-public record AskedGroups(String key, SortedMap<String, Boolean> groups) {
+public record AskedGroups(String key, Map<String, Boolean> groups) {
   /** By {@link ConsumerInfo#keyOf}. A row goes with its consumer's. */
   static final Table<AskedGroups> TABLE = new Table<>("asked-groups", AskedGroups.class);
 
@@ -33,18 +33,32 @@ public record AskedGroups(String key, SortedMap<String, Boolean> groups) {
         .toList();
   }
 
-  /** Whether that consumer's question is worth recording, and there is room. */
-  static boolean lacks(Rows rows, String key, String group, boolean gotNone) {
+  /** Whether that consumer's question is worth recording, and there is room. A monitor asks every
+   * group, so only one that would count takes another's place. */
+  static boolean lacks(Rows rows, String streamId, String key, String group, boolean gotNone) {
     Readership reader = rows.get(Readership.TABLE, key);
     Map<String, Boolean> asked = of(rows, key);
     Boolean known = asked.get(group);
+    boolean counts = gotNone || UnclaimedGroup.isAbandoned(rows, streamId, group);
     return (reader == null || reader.groups().isEmpty())
-        && (known == null ? asked.size() < MOST : (gotNone && !known))
+        && (known == null ? asked.size() < MOST || (counts && oldestIdle(rows, streamId, asked).isPresent()) : (gotNone && !known))
         && group.length() <= Readership.LONGEST_GROUP;
   }
 
-  static void add(MetadataEdit tx, String key, String group, boolean gotNone) {
-    var asked = new TreeMap<>(of(tx, key));
+  /** One that doesn't count, or isn't known to have commits. */
+  private static Optional<String> oldestIdle(Rows rows, String streamId, Map<String, Boolean> asked) {
+    return asked.entrySet().stream()
+        .filter(one -> !one.getValue() || !UnclaimedGroup.isListed(rows, streamId, one.getKey()))
+        .map(Map.Entry::getKey)
+        .filter(group -> !UnclaimedGroup.isAbandoned(rows, streamId, group))
+        .findFirst();
+  }
+
+  static void add(MetadataEdit tx, String streamId, String key, String group, boolean gotNone) {
+    var asked = new LinkedHashMap<>(of(tx, key));
+    if (asked.size() >= MOST && !asked.containsKey(group)) {
+      oldestIdle(tx, streamId, asked).ifPresent(asked::remove);
+    }
     asked.merge(group, gotNone, Boolean::logicalOr);
     tx.put(TABLE, key, new AskedGroups(key, asked));
   }
@@ -58,7 +72,7 @@ public record AskedGroups(String key, SortedMap<String, Boolean> groups) {
   }
 
   static void drop(MetadataEdit tx, String key, String group) {
-    var left = new TreeMap<>(of(tx, key));
+    var left = new LinkedHashMap<>(of(tx, key));
     left.remove(group);
     if (left.isEmpty()) {
       forget(tx, key);

@@ -57,15 +57,15 @@ public final class Readerships {
     }
   }
 
-  private record Asks(String key, String group, boolean gotNone) implements Sign {
+  private record Asks(String streamId, String key, String group, boolean gotNone) implements Sign {
     @Override
     public boolean isIn(Rows rows) {
-      return !AskedGroups.lacks(rows, key, group, gotNone);
+      return !AskedGroups.lacks(rows, streamId, key, group, gotNone);
     }
 
     @Override
     public void addTo(MetadataEdit tx) {
-      AskedGroups.add(tx, key, group, gotNone);
+      AskedGroups.add(tx, streamId, key, group, gotNone);
     }
   }
 
@@ -115,7 +115,7 @@ public final class Readerships {
     if (pending.size() < MOST_PENDING / 2
         && Releases.allows(node.metadata().image(), Release.V0_5)) {
       note(
-          new Asks(
+          new Asks(streamId,
               ConsumerInfo.keyOf(streamId, node.consumers().recordedName(consumer)),
               group,
               gotNone));

@@ -50,6 +50,10 @@ public record UnclaimedGroup(String streamId, String group) {
     }
   }
 
+  static boolean isListed(Rows rows, String streamId, String group) {
+    return rows.get(TABLE, ConsumerInfo.keyOf(streamId, group)) != null;
+  }
+
   static boolean isAbandoned(Rows rows, String streamId, String group) {
     return rows.get(ABANDONED, ConsumerInfo.keyOf(streamId, group)) != null;
   }

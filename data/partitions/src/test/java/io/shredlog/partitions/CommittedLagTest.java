@@ -10,6 +10,7 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Readerships;
 import io.shredlog.cluster.UnclaimedGroup;
+import io.shredlog.cluster.UnclaimedGroup;
 import io.shredlog.partitions.watch.GroupCommits;
 import io.shredlog.partitions.watch.LogRoutes;
 import java.time.Duration;
@@ -107,6 +108,37 @@ class CommittedLagTest {
     commit("billing", "g", 0, 3);
     pass(19);
     assertThat(stalled()).isEmpty();
+  }
+
+  @Test
+  void unusedGroupsKeepNoJobFromBeingJudgedByItsOwn() {
+    log.append(order("a"), order("b"), order("c"));
+    fetchAllAndStay(new AtomicBoolean(), 4);
+    askUnusedGroups("earlier-", 10);
+
+    ask("job");
+    commits.put("job", new TreeMap<>(Map.of(0, 1L)));
+    pass(5);
+    assertThat(behind("billing")).isEqualTo(2);
+
+    var used = new UnclaimedGroup(log.streamId(), "job");
+    log.world.await(
+        log.cluster.context(1).metadata().update(tx -> tx.put(UnclaimedGroup.TABLE, used.key(), used)));
+    askUnusedGroups("later-", 20);
+    pass(5);
+    assertThat(behind("billing")).isEqualTo(2);
+  }
+
+  private void askUnusedGroups(String prefix, int count) {
+    for (int n = 0; n < count; n++) {
+      commits.put(prefix + n, Map.of());
+      ask(prefix + n);
+    }
+  }
+
+  private void ask(String group) {
+    new Readerships(log.cluster.context(log.leader())).asks("billing", log.streamId(), group, true);
+    pass(1);
   }
 
   @Test
