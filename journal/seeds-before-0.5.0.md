@@ -21,4 +21,4 @@ It is not harmless: with it, four cases of `WitnessTest` and two of `HiddenRunTe
 
 ## The `sealed` consumer in `recovery`
 
-The scenario demanded the sealed form only from a retirement on, forgot that at a takeover, and excused events with lost values. It now demands it from the consumer's own cutover, through every disaster.
+The scenario demanded the sealed form only from a retirement on, forgot that at a takeover, and excused events with lost values. It now demands it from the consumer's own cutover, through every disaster. Seeds 0 to 199 pass.

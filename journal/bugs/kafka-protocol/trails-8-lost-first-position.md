@@ -10,7 +10,7 @@
 
 **Not taken.** Going on from the log's start, which replays history that the group had declined. Keeping first positions in the metadata, which would need a value for each group and partition.
 
-**Test.** `LostPositionsTest`, on real processes, and `DoubtedStartsTest`.
+**Test.** `LostPositionsTest`, on real processes, and `DoubtedStartsTest`. The old script demanded the first offset, and now times out while the group waits, so they replace it.
 
 **Cost.** After a recovery, a group also waits for a partition that it had never asked about, or whose offset was deleted on purpose. So does one that was deleted while the controller was away. Deleting a group waits up to 0.5 s for the controller.
 A group is still taken for a new one if it began while the controller was away and its node was lost before noting it, or if the recovery comes before the switch to 0.5.0.

@@ -33,20 +33,25 @@ public record AskedGroups(String key, Map<String, Boolean> groups) {
         .toList();
   }
 
-  /** Whether that consumer's question is worth recording, and there is room. A monitor asks every
-   * group, so only one that would count takes another's place. */
+  /**
+   * Whether that consumer's question is worth recording, and there is room. A monitor asks every
+   * group, so only one that would count takes another's place.
+   */
   static boolean lacks(Rows rows, String streamId, String key, String group, boolean gotNone) {
     Readership reader = rows.get(Readership.TABLE, key);
     Map<String, Boolean> asked = of(rows, key);
     Boolean known = asked.get(group);
     boolean counts = gotNone || UnclaimedGroup.isAbandoned(rows, streamId, group);
     return (reader == null || reader.groups().isEmpty())
-        && (known == null ? asked.size() < MOST || (counts && oldestIdle(rows, streamId, asked).isPresent()) : (gotNone && !known))
+        && (known == null
+            ? asked.size() < MOST || (counts && oldestIdle(rows, streamId, asked).isPresent())
+            : (gotNone && !known))
         && group.length() <= Readership.LONGEST_GROUP;
   }
 
   /** One that doesn't count, or isn't known to have commits. */
-  private static Optional<String> oldestIdle(Rows rows, String streamId, Map<String, Boolean> asked) {
+  private static Optional<String> oldestIdle(
+      Rows rows, String streamId, Map<String, Boolean> asked) {
     return asked.entrySet().stream()
         .filter(one -> !one.getValue() || !UnclaimedGroup.isListed(rows, streamId, one.getKey()))
         .map(Map.Entry::getKey)

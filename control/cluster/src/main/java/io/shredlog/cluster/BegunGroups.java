@@ -77,19 +77,25 @@ public record BegunGroups(String key, List<String> groups) {
     DoubtedStarts.forgetAll(tx, streamId);
   }
 
-  /** Forgets a deleted group, whose name may begin afresh. It waits only a moment and never fails. */
+  /**
+   * Forgets a deleted group, whose name may begin afresh. It waits only a moment and never fails.
+   */
   public static CompletableFuture<Void> forgetDeleted(NodeContext node, String group) {
     Image image = node.metadata().image();
     List<StreamInfo> streams =
         image.all(StreamInfo.TABLE).stream()
-            .filter(stream -> beside(image, stream, group).contains(group) || DoubtedStarts.has(image, stream, group, 0))
+            .filter(
+                stream ->
+                    beside(image, stream, group).contains(group)
+                        || DoubtedStarts.has(image, stream, group, 0))
             .toList();
     if (streams.isEmpty()) {
       return Futures.done();
     }
     var forgotten = new CompletableFuture<Void>();
     RequestScope.apart(
-        () -> Futures.forward(node.metadata().update(tx -> forgetOn(tx, streams, group)), forgotten));
+        () ->
+            Futures.forward(node.metadata().update(tx -> forgetOn(tx, streams, group)), forgotten));
     return node.env().threads().sharedLoop().within(WAIT, forgotten, "").exceptionally(_ -> null);
   }
 

@@ -115,7 +115,8 @@ public final class Readerships {
     if (pending.size() < MOST_PENDING / 2
         && Releases.allows(node.metadata().image(), Release.V0_5)) {
       note(
-          new Asks(streamId,
+          new Asks(
+              streamId,
               ConsumerInfo.keyOf(streamId, node.consumers().recordedName(consumer)),
               group,
               gotNone));

@@ -53,7 +53,10 @@ public final class FinalOffsets {
       return furthest;
     }
     Rows rows = node.metadata().image();
-    long skips = LostOffsets.skipsFrom(rows, stream.id(), 0) + LostOffsets.SLACK + skipsOfRecoveries(node, stream);
+    long skips =
+        LostOffsets.skipsFrom(rows, stream.id(), 0)
+            + LostOffsets.SLACK
+            + skipsOfRecoveries(node, stream);
     long began = UsedOffsets.firstIn(rows, stream.name(), stream.id());
     return Math.max(furthest, began) + skips * LostOffsets.SKIP;
   }

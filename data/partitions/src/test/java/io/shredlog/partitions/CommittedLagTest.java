@@ -10,7 +10,6 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Readerships;
 import io.shredlog.cluster.UnclaimedGroup;
-import io.shredlog.cluster.UnclaimedGroup;
 import io.shredlog.partitions.watch.GroupCommits;
 import io.shredlog.partitions.watch.LogRoutes;
 import java.time.Duration;
@@ -123,7 +122,10 @@ class CommittedLagTest {
 
     var used = new UnclaimedGroup(log.streamId(), "job");
     log.world.await(
-        log.cluster.context(1).metadata().update(tx -> tx.put(UnclaimedGroup.TABLE, used.key(), used)));
+        log.cluster
+            .context(1)
+            .metadata()
+            .update(tx -> tx.put(UnclaimedGroup.TABLE, used.key(), used)));
     askUnusedGroups("later-", 20);
     pass(5);
     assertThat(behind("billing")).isEqualTo(2);

@@ -26,7 +26,8 @@ class FinalOffsetsTest {
     log.offer(batch("first"));
     // So high a number is given once the cluster has met that many old disks.
     var counts = new Table<>("recovery-counts", RecoveryCount.class);
-    log.world.await(node().metadata().update(tx -> tx.put(counts, partition.name(), new RecoveryCount(40))));
+    log.world.await(
+        node().metadata().update(tx -> tx.put(counts, partition.name(), new RecoveryCount(40))));
     loseItsMajority();
     log.world.await(node().admin().call("admin", PartitionRecovery.RECOVER_ALL, Nothing.NOTHING));
     log.world.runFor(ofSeconds(20));
@@ -35,7 +36,8 @@ class FinalOffsetsTest {
     loseItsMajority();
 
     log.world.await(node().streams().delete("orders"));
-    log.world.await(node().streams().create(new NewStream("orders", 2, Contents.PLAINTEXT, null, 0, 0)));
+    log.world.await(
+        node().streams().create(new NewStream("orders", 2, Contents.PLAINTEXT, null, 0, 0)));
     log.world.runFor(ofSeconds(5));
 
     assertThat(log.offer(batch("made again")).baseOffset()).isGreaterThan(used);

@@ -191,9 +191,14 @@ final class DiskCounter {
         >= Testimony.answersNeeded(witnesses.size());
   }
 
-  /** Whether the witnesses vouch for the disk, and one of these has answered with no objection. A lone voter has no other to hear from. */
+  /**
+   * Whether the witnesses vouch for the disk, and one of these has answered with no objection. A
+   * lone voter has no other to hear from.
+   */
   boolean isBelievedFor(List<NodeId> voters) {
-    return believed && !judged && (voters.equals(List.of(env.self())) || voters.stream().anyMatch(agreeing::contains));
+    return believed
+        && !judged
+        && (voters.equals(List.of(env.self())) || voters.stream().anyMatch(agreeing::contains));
   }
 
   /** Whether the outsiders have had their say. If they know better, partitions have a new era. */

@@ -28,14 +28,19 @@ class DoubtedStartsTest {
   private final SimWorld world = new SimWorld(1);
   private final SimCluster<Boolean> cluster = new SimCluster<>(world, DoubtedStartsTest::host);
   private final StreamInfo stream =
-      world.await(node().streams().create(new NewStream("orders", 1, StreamInfo.Contents.NO_PERSONAL_DATA, null, 0, 0)));
+      world.await(
+          node()
+              .streams()
+              .create(
+                  new NewStream("orders", 1, StreamInfo.Contents.NO_PERSONAL_DATA, null, 0, 0)));
 
   @Test
   void thoseOfTheShardUntilTheyAreDeleted() {
     recoverAfterLosing(GroupKind.GROUP_SHARD.group(0), 1, 2);
 
     int shards = node().settings().groupShards();
-    List<String> expected = GROUPS.stream().filter(group -> group.hashCode() % shards == 0).toList();
+    List<String> expected =
+        GROUPS.stream().filter(group -> group.hashCode() % shards == 0).toList();
     assertThat(doubtedIn(0)).isNotEmpty().isEqualTo(expected);
     assertThat(doubtedIn(1)).as("in a partition that is added later").isEmpty();
 
@@ -53,7 +58,8 @@ class DoubtedStartsTest {
   @Test
   void allOfAStreamWhoseNodesWereRestoredTogether() {
     world.runFor(ofSeconds(10));
-    List<SimDisk> images = IntStream.of(1, 2, 3).mapToObj(id -> cluster.machine(id).disk().copy()).toList();
+    List<SimDisk> images =
+        IntStream.of(1, 2, 3).mapToObj(id -> cluster.machine(id).disk().copy()).toList();
     begin();
     for (int id = 1; id <= 3; id++) {
       cluster.machine(id).replaceDisk(images.get(id - 1));
@@ -83,7 +89,10 @@ class DoubtedStartsTest {
   private void recoverAll() {
     cluster.startAll();
     world.runFor(ofSeconds(30));
-    assertThat(world.await(node().admin().call("test", PartitionRecovery.RECOVER_ALL, Nothing.NOTHING))).isNotEmpty();
+    assertThat(
+            world.await(
+                node().admin().call("test", PartitionRecovery.RECOVER_ALL, Nothing.NOTHING)))
+        .isNotEmpty();
   }
 
   private List<String> doubtedIn(int partition) {
@@ -94,11 +103,21 @@ class DoubtedStartsTest {
 
   private static boolean host(NodeContext context) {
     for (GroupKind kind : List.of(GroupKind.PARTITION, GroupKind.GROUP_SHARD)) {
-      context.hosting().register(kind, (placement, founded) -> {
-        var spec = GroupSpec.of(placement.group(), placement.founders(), founded, new PartitionRecoveryTest.Stateless());
-        Replica<Long> replica = context.groups().open(kind == GroupKind.PARTITION ? spec.asOneOfMany() : spec);
-        return () -> replica;
-      });
+      context
+          .hosting()
+          .register(
+              kind,
+              (placement, founded) -> {
+                var spec =
+                    GroupSpec.of(
+                        placement.group(),
+                        placement.founders(),
+                        founded,
+                        new PartitionRecoveryTest.Stateless());
+                Replica<Long> replica =
+                    context.groups().open(kind == GroupKind.PARTITION ? spec.asOneOfMany() : spec);
+                return () -> replica;
+              });
     }
     return true;
   }

@@ -117,9 +117,12 @@ public final class GroupAdminApi {
                 new DeletableGroupResult().setGroupId(group).setErrorCode(error.code()))
         .thenCompose(
             results ->
-                Futures.all(results.stream()
-                  .filter(result -> result.errorCode() == Errors.NONE.code())
-                  .map(result -> readers.deleted(result.groupId())).toList()).thenApply(_ -> results))
+                Futures.all(
+                        results.stream()
+                            .filter(result -> result.errorCode() == Errors.NONE.code())
+                            .map(result -> readers.deleted(result.groupId()))
+                            .toList())
+                    .thenApply(_ -> results))
         .thenApply(
             results -> {
               var response = new DeleteGroupsResponseData();

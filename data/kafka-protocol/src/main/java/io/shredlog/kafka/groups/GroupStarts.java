@@ -127,7 +127,10 @@ final class GroupStarts {
   }
 
   private void requireNotLost(
-      String group, ConsumerInfo consumer, StreamInfo stream, Collection<OffsetFetchResponsePartitions> lacking) {
+      String group,
+      ConsumerInfo consumer,
+      StreamInfo stream,
+      Collection<OffsetFetchResponsePartitions> lacking) {
     Image image = node.metadata().image();
     if (lacking.stream()
         .filter(one -> one.committedOffset() == Committed.NONE && !hasNotedEnd(one))
@@ -150,7 +153,8 @@ final class GroupStarts {
     return waiting(group, consumer, stream, message);
   }
 
-  private static Alarm waiting(String group, ConsumerInfo consumer, StreamInfo stream, String message) {
+  private static Alarm waiting(
+      String group, ConsumerInfo consumer, StreamInfo stream, String message) {
     return Alarm.of("group-waiting", message)
         .onStream(stream.name())
         .onConsumer(consumer.name())

@@ -32,7 +32,16 @@ class LostPositionsTest {
     try (LocalCluster cluster = Clusters.start()) {
       Shredlog shredlog = cluster.shredlog();
       shredlog.run("stream", "create", "orders", "--partitions", 1, "--no-personal-data");
-      shredlog.run("consumer", "set", "billing", "--stream", "orders", "--reads", "open", "--start", "latest");
+      shredlog.run(
+          "consumer",
+          "set",
+          "billing",
+          "--stream",
+          "orders",
+          "--reads",
+          "open",
+          "--start",
+          "latest");
       assertThat(position(cluster, "begun", PATIENCE)).contains(0L);
       assertThat(position(cluster, "deleted", PATIENCE)).contains(0L);
       try (var admin = Account.on(cluster, "adminclient-1").admin();
@@ -49,7 +58,10 @@ class LostPositionsTest {
       assertThat(position(cluster, "deleted", PATIENCE)).contains(1L);
       assertThat(position(cluster, "new", PATIENCE)).contains(1L);
       try (var admin = Account.on(cluster, "adminclient-1").admin()) {
-        admin.alterConsumerGroupOffsets("begun", Map.of(ORDERS, new OffsetAndMetadata(0))).all().get();
+        admin
+            .alterConsumerGroupOffsets("begun", Map.of(ORDERS, new OffsetAndMetadata(0)))
+            .all()
+            .get();
       }
       assertThat(position(cluster, "begun", PATIENCE)).contains(0L);
     }
@@ -77,7 +89,8 @@ class LostPositionsTest {
   }
 
   private static Optional<Long> position(LocalCluster cluster, String group, Duration limit) {
-    try (var consumer = Account.on(cluster, "billing").consumer("group.id=" + group, "enable.auto.commit=false")) {
+    try (var consumer =
+        Account.on(cluster, "billing").consumer("group.id=" + group, "enable.auto.commit=false")) {
       return Optional.of(consumer.committed(Set.of(ORDERS), limit).get(ORDERS).offset());
     } catch (TimeoutException _) {
       return Optional.empty();

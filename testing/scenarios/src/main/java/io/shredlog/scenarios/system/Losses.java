@@ -69,7 +69,8 @@ final class Losses {
       gaps.put(partition, new Gap(event.offset() + 1, LostOffsets.SKIP));
     }
     boolean marked = event.headers().stream().anyMatch(one -> one.name().equals(LOST_HEADER));
-    truth.served(reader, marked && view == Truth.View.OPEN ? Truth.View.EITHER : view, partition, event);
+    truth.served(
+        reader, marked && view == Truth.View.OPEN ? Truth.View.EITHER : view, partition, event);
     Integer number = truth.log(partition).get(event.offset());
     if (marked && number != null) {
       // Every value of a sealed event is blank, so only its list says which are lost.
