@@ -1,4 +1,4 @@
-"""trails-11: a stream that was deleted under 0.2.0, and is made again before the switch to 0.5.0, uses its offsets again."""
+"""trails-11: a stream that was deleted under 0.2.0, and is made again right after the upgrade, uses its offsets again."""
 import os
 import signal
 import sys
@@ -24,6 +24,6 @@ with tempfile.TemporaryDirectory() as work, closing(Cluster(f"{work}/cluster", 3
     cluster.api.cli("stream", "delete", "orders", "--yes")
     cluster.kill(*cluster.all, how=signal.SIGTERM)
     cluster.launchers = dict.fromkeys(cluster.all, SHREDLOG)
-    cluster.start(*cluster.nodes, *cluster.keepers[:-1])
+    cluster.start(*cluster.all)
     print("The first began at", used, "and the second at", again := first_offset(cluster.api))
     sys.exit(0 if again > used else 1)
