@@ -12,3 +12,5 @@
 
 **Cost.** An optional field in the manifest. A drill can't settle a doubt, so it withholds a table that was backed up before its first comparison.
 A drill, unlike a takeover, knows nothing of holes that were met while the backup ran, or of those in an earlier release's backup.
+
+**Still open.** The backup would have to save the holes again after its events, in a new member, since the later row may be a promoted one. Reading them from the keepers' metadata helps only until the stream is deleted, which the alarm advises. Neither was built. `SuccessionTest.aDrillLearnsOfWhatAnImportMetDuringTheBackup` is expected to fail. It has a stand-in for the import.

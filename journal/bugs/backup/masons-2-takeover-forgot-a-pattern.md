@@ -11,3 +11,5 @@
 **Test.** `SavedImportsTest.aJobOfWhichNothingIsPromotedComesBackWithItsLoginAndPolicies`.
 
 **Cost.** The job takes new topics before its imports are resumed. One with no stream in the backup ends, like one whose streams are all deleted, so its command must be given whole again.
+
+**Still open.** Such a job could be kept by making its lost topics due, but then nothing could end it if its source were lost too. That was not built. `SavedImportsTest.soDoesOneThatHasNoStreamInTheBackup` is expected to fail.

@@ -12,3 +12,4 @@ Promoting it in the takeover would be simpler, but would abandon what was copied
 **Test.** `SavedImportsTest.oneThatWasPromotedAfterTheBackupIsCopiedNoFurtherThroughTwoTakeovers` and the next two. Only the finder's script has run the reader's cut against a broker.
 
 **Cost.** An optional field in the import's row, and a table. The source's later events must be sent here. A promotion that no keeper heard of is still unknown to a takeover.
+So no promotion, nor its repeat, is confirmed until most keepers have it (`UnsavedPromotionTest`). It still takes effect first, since producers are waiting. That remainder is known only from reading: appends end within 5 s of the keepers' going, and the tries with every keeper killed promoted too late for one.

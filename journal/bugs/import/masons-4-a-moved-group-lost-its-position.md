@@ -15,3 +15,4 @@
 **Cost.** Until the import is finished, fetching a moved group's position reads its shard, as an unmoved group's does.
 
 **Limits.** A request to delete any of a group's offsets counts for all of its imports, even if it is refused. Such a group, or one with no position at the source, goes by `auto.offset.reset` if it then loses every commit, as on any stream. Before the switch to 0.5.0 every row counts as a deletion.
+The deletion is noted before it is made, so that no crash brings the source's position back, and nothing takes the note back. No fix was tried. `DeletedPositionTest` is expected to fail.

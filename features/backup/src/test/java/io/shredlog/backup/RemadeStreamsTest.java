@@ -16,6 +16,7 @@ import io.shredlog.cluster.Table;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
@@ -196,6 +197,52 @@ class RemadeStreamsTest {
     owner.erase("ada", ErasureState.ERASED);
 
     assertThat(streamOf(takeOver(owner)).policy()).isEqualTo(Site.STRICTER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneWhoseNamesakeSealedMoreIsTakenOverOnlyWithAPolicy(boolean stricter) {
+    Site owner = Site.owner(12, POLICY).visit("ada");
+    owner.backUp(store);
+    remake(owner, Contents.SEALED, Site.STRICTER);
+    Site heir = owner.attached();
+
+    assertThatThrownBy(() -> heir.restoreAndTakeOver(store)).hasMessageContaining(ASKS);
+    assertThat(owner.ownsKeepers()).isTrue();
+
+    owner.loseLogNodes();
+    heir.restoreAndTakeOver(store, giving(stricter ? Site.STRICTER : POLICY)).visit("ben", "cat");
+    heir.erase("ben", ErasureState.KEY_DESTROYED);
+    assertThat(heir.names()).containsExactly("ADA", "null", "CAT");
+    assertThat(heir.cities()).containsExactly(true, !stricter, true);
+
+    heir.migrate(streamOf(heir).policy(), Step.BACKFILL, Step.RETIRE);
+    assertThat(heir.names()).containsExactly("ADA", "null", "CAT");
+  }
+
+  @Test
+  void thatNamesakesSealedConsumerWaitsForItsCutover() {
+    Site owner = Site.owner(13, POLICY).visit("ada");
+    owner.backUp(store);
+    remake(owner, Contents.SEALED, Site.STRICTER);
+    SinceTheBackupTest.declareSealed(owner, "reader");
+
+    Site heir = owner.attached().restoreAndTakeOver(store, giving(Site.STRICTER));
+
+    assertThat(SinceTheBackupTest.isServed(heir, "reader")).isFalse();
+    heir.migrate(streamOf(heir).policy(), Step.BACKFILL, Step.CUTOVER);
+    assertThat(heir.cities()).containsExactly(false);
+  }
+
+  @Test
+  @KnownBug("bequests-6")
+  void oneThatWasMigratedAfterTheBackupNeedsAPolicyTooIfItsNamesakeSealedMore() {
+    Site owner = Site.owner(14, null).visit("ada");
+    owner.backUp(store);
+    owner.migrate(POLICY, Step.READERS, Step.RETIRE);
+    remake(owner, Contents.SEALED, Site.STRICTER);
+
+    assertThatThrownBy(() -> takeOver(owner)).hasMessageContaining(ASKS);
   }
 
   @Test

@@ -309,6 +309,13 @@ final class Site implements AdminCalls, JobHost {
   /** What stands in for the imports: a stream's name, in a table of the same. */
   static final class Feeds implements CarriedRows {
     static final Table<String> TABLE = new Table<>("feeds", String.class);
+    static final Table<String> ON_DRILL = new Table<>("feeds-on-drill", String.class);
+
+    /** What no backup has, and a takeover inherits. */
+    static final Table<String> JOBS = new Table<>("feed-jobs", String.class);
+
+    /** Any row makes that fail. */
+    static final Table<String> FAULTS = new Table<>("feed-faults", String.class);
 
     @Override
     public byte[] save(Rows rows, StreamInfo stream) {
@@ -321,7 +328,9 @@ final class Site implements AdminCalls, JobHost {
     }
 
     @Override
-    public void restoreOnDrill(MetadataEdit tx, byte[] saved) {}
+    public void restoreOnDrill(MetadataEdit tx, byte[] saved) {
+      tx.put(ON_DRILL, new String(saved, UTF_8), "withheld");
+    }
 
     @Override
     public void restoreUnsaved(
@@ -330,7 +339,12 @@ final class Site implements AdminCalls, JobHost {
     }
 
     @Override
-    public void inherit(MetadataEdit tx, Rows old) {}
+    public void inherit(MetadataEdit tx, Rows old) {
+      if (!tx.all(FAULTS).isEmpty()) {
+        throw Refusal.conflict("The last edit fails.");
+      }
+      old.all(JOBS).forEach(job -> tx.put(JOBS, job, job));
+    }
 
     @Override
     public void keysAreGivenUp(MetadataEdit tx) {}

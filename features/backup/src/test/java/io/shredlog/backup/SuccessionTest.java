@@ -7,6 +7,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.RestoreRoutes;
 import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.TakeoverJob;
@@ -26,6 +27,7 @@ import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Ledger;
@@ -78,6 +80,31 @@ class SuccessionTest {
     heir.restoreAndTakeOver(store);
 
     assertThat(heir.rows().all(RULES)).containsExactly("added");
+  }
+
+  @Test
+  void importsOutliveAnHeirThatDiedJustBeforeItsLastEdit() {
+    owner.edit(tx -> tx.put(Site.Feeds.JOBS, "job", "job"));
+    Site first = drill();
+    first.edit(tx -> tx.put(Site.Feeds.FAULTS, "now", "now"));
+    assertThatThrownBy(() -> first.restoreAndTakeOver(store)).hasMessageContaining("last edit");
+    first.world.await(first.node().metadata().awaitSavedByKeepers());
+    first.loseLogNodes();
+
+    Site second = owner.attached().restoreAndTakeOver(store);
+
+    assertThat(second.rows().all(Site.Feeds.JOBS)).containsExactly("job");
+  }
+
+  @Test
+  @KnownBug("masons-1")
+  void aDrillLearnsOfWhatAnImportMetDuringTheBackup() {
+    owner.backUp(
+        store,
+        BackupRoutes.BOUNDS,
+        () -> owner.edit(tx -> tx.put(Site.Feeds.TABLE, Site.STREAM, "a hole")));
+
+    assertThat(owner.attached().restore(store).rows().all(Site.Feeds.ON_DRILL)).isNotEmpty();
   }
 
   @Test

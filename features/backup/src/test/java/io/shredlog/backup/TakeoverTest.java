@@ -13,6 +13,7 @@ import io.shredlog.backup.client.RestoreJob;
 import io.shredlog.backup.client.TakeoverJob;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Outcome;
@@ -341,6 +342,25 @@ class TakeoverTest {
     assertThat(new TakeoverJob(heir, heir).fence(repository, found, null))
         .map(shard -> (long) shard.keys())
         .containsExactly(older.getFirst().end(), tables.get(1).end(), tables.get(2).end());
+  }
+
+  @Test
+  @KnownBug("bequests-7")
+  void norTheLaterChunksOfItsOwnShard() {
+    Site old = Site.owner(50, POLICY).visit("ada");
+    old.backUp(store);
+    Site heir = old.attached().restore(store);
+    old.visit(IntStream.range(0, 30).mapToObj(n -> "p" + n).toArray(String[]::new)).backUp(store);
+    var repository = new Repository(store);
+    var lost = repository.newest().manifest().keys().getFirst().chunks().getLast();
+    old.visit(IntStream.range(0, 30).mapToObj(n -> "q" + n).toArray(String[]::new));
+    BackupInfo newest = old.backUp(store).backup();
+    store.objects.remove("chunks/" + lost.sha256());
+
+    var found = new KeySource(heir, repository, true).find(newest, _ -> {});
+
+    assertThat((long) new TakeoverJob(heir, heir).fence(repository, found, null).getFirst().keys())
+        .isGreaterThan(lost.from());
   }
 
   @Test

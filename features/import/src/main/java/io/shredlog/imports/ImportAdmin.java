@@ -32,9 +32,16 @@ final class ImportAdmin {
     new ImportJobAdmin(node, positions).serve(own);
     node.admin().serve(ImportRoutes.START, (_, start) -> own.submit(() -> imports.start(start)));
     node.admin().serve(ImportRoutes.STATUS, (_, q) -> own.submit(() -> imports.status(q.name())));
-    node.admin().serve(ImportRoutes.PROMOTE, (_, q) -> own.submit(() -> imports.promote(q)));
+    node.admin()
+        .serve(ImportRoutes.PROMOTE, (_, q) -> own.submit(() -> saved(node, imports.promote(q))));
     node.admin()
         .serve(ImportRoutes.ACCEPT_POSITIONS, (_, q) -> own.submit(() -> imports.accept(q)));
+  }
+
+  /** A takeover learns of a promotion from the keepers, so none is confirmed until they have it. */
+  static <T> T saved(NodeContext node, T answer) {
+    node.metadata().awaitSavedByKeepers().join();
+    return answer;
   }
 
   private Status start(Start start) {

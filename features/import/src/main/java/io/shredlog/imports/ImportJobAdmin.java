@@ -18,7 +18,10 @@ record ImportJobAdmin(NodeContext node, Positions positions) {
   void serve(Workers own) {
     node.admin().serve(ImportJobRoutes.START, (_, q) -> own.submit(() -> start(q)));
     node.admin().serve(ImportJobRoutes.STATUS, (_, q) -> own.submit(() -> status(q.match())));
-    node.admin().serve(ImportJobRoutes.PROMOTE, (_, q) -> own.submit(() -> promote(q)));
+    node.admin()
+        .serve(
+            ImportJobRoutes.PROMOTE,
+            (_, q) -> own.submit(() -> ImportAdmin.saved(node, promote(q))));
     node.admin().serve(ImportJobRoutes.ACCEPT_POSITIONS, (_, q) -> own.submit(() -> accept(q)));
     node.admin()
         .serve(

@@ -10,6 +10,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.env.Release;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.SourceStarts;
@@ -206,6 +207,22 @@ class SavedImportsTest {
     job.inherit(lacking, old);
     assertThat(job.topic(lacking, "orders"))
         .isEqualTo(ImportJob.Topic.waiting("orders", ImportJob.Turn.EXPECTED, "given"));
+  }
+
+  @Test
+  @KnownBug("masons-2")
+  void soDoesOneThatHasNoStreamInTheBackup() {
+    var order = new ImportJob.Order(List.of("*", "!hr.*"), false, true, false);
+    var job = new ImportJob("source", "kafka:9092", null, List.of(order), 0);
+    Tables old = with(FOLLOWING);
+    old.put(ImportJob.TABLE, "source", job);
+    job.put(old, new ImportJob.Topic("orders", ImportJob.Turn.TAKEN, "given", "topic", ID));
+    var heir = new Tables();
+    heir.delete(StreamInfo.TABLE, "orders");
+
+    new SavedImports().inherit(heir, old);
+
+    assertThat(heir.all(ImportJob.TABLE)).filteredOn(one -> !one.isOver(heir)).containsExactly(job);
   }
 
   @Test

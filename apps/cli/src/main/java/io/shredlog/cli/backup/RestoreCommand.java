@@ -119,12 +119,13 @@ abstract class RestoreCommand extends ClusterCommand {
             "A takeover fences the old cluster for ever, and what it took after backup %s is lost. Stop its nodes: one that is cut off from the keepers goes on taking appends to streams with no policy."
                 .formatted(manifest.id()));
       }
-      repository.verify(manifest.chunks(), workshop);
+      KeySource.Found keys = verify(repository, backup, workshop);
       Profile profile = target();
       long startNanos = System.nanoTime();
       AdminCalls admin = JobResources.adminOf(profile);
       var job =
           new RestoreJob(admin, repository, backup, workshop)
+              .withKeys(keys)
               .withPolicies(policies)
               .acceptingUnknownQuarantine(acceptUnknownQuarantine);
       BackupRoutes.Standing standing = check(job);
@@ -160,6 +161,30 @@ abstract class RestoreCommand extends ClusterCommand {
               plaintext,
               destroyed);
       print(restored, () -> describe(restored));
+    }
+  }
+
+  /**
+   * Refuses a damaged backup, unless only files of keys are and the operator has said where to look
+   * for those. Every backup of a chain shares them, so there may be no sound one.
+   */
+  private KeySource.Found verify(Repository repository, Stored backup, JobResources workshop) {
+    var keys = KeySource.Found.withSoundKeys(repository, backup);
+    List<Manifest.Chunk> chunks = backup.manifest().chunks();
+    repository.verify(chunks.stream().filter(keys::isSound).toList(), workshop);
+    try {
+      repository.verify(chunks.stream().filter(chunk -> !keys.isSound(chunk)).toList(), workshop);
+      return KeySource.Found.whole(backup);
+    } catch (Refusal damage) {
+      if (keysFrom == null) {
+        throw Refusal.invalid(
+            damage.getMessage()
+                + " It holds keys. If you have neither, a takeover with --keys-from goes on without those that it can't find.");
+      }
+      say(
+          "Backup %s has a damaged file of keys. Its events' values are lost if their keys are nowhere else."
+              .formatted(backup.manifest().id()));
+      return keys;
     }
   }
 

@@ -26,11 +26,22 @@ public record KeySource(AdminCalls admin, Repository repository, boolean chosen)
       return new Found(List.of(backup), Set.of());
     }
 
+    /** One backup, without whichever of its key files are damaged or missing. */
+    public static Found withSoundKeys(Repository repository, Repository.Stored backup) {
+      return new Found(
+          List.of(backup),
+          backup.manifest().keys().stream()
+              .flatMap(run -> run.chunks().stream())
+              .filter(chunk -> !repository.isIntact(chunk))
+              .map(Chunk::sha256)
+              .collect(Collectors.toSet()));
+    }
+
     public Repository.Stored newest() {
       return backups.getLast();
     }
 
-    boolean isSound(Chunk chunk) {
+    public boolean isSound(Chunk chunk) {
       return !damaged.contains(chunk.sha256());
     }
   }

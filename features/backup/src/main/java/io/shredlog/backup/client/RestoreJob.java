@@ -47,6 +47,7 @@ public final class RestoreJob {
   private final JobHost host;
   private final Map<String, String> policies = new TreeMap<>();
   private boolean acceptsUnknownQuarantine;
+  private KeySource.Found keys;
 
   public RestoreJob(AdminCalls admin, Repository repository, Stored backup, JobHost host) {
     this.admin = admin;
@@ -54,6 +55,13 @@ public final class RestoreJob {
     this.backup = backup;
     this.manifest = backup.manifest();
     this.host = host;
+    this.keys = KeySource.Found.whole(backup);
+  }
+
+  /** Loads only these of the backup's keys, before a takeover that looks for the rest. */
+  public RestoreJob withKeys(KeySource.Found sound) {
+    keys = sound;
+    return this;
   }
 
   /** Gives a takeover the policies that it asks for, by stream name, as a user wrote them. */
@@ -132,7 +140,7 @@ public final class RestoreJob {
     List<StreamInfo> here =
         all.stream().map(SavedStream::info).filter(s -> begun.streams().contains(s.id())).toList();
     if (begun.loading()) {
-      KeyLoader.load(admin, repository, KeySource.Found.whole(backup), host);
+      KeyLoader.load(admin, repository, keys, host);
       SchemaChunks.load(admin, repository, KeySource.Found.whole(backup));
       loadEvents(wanted.stream().filter(s -> !begun.loaded().contains(s.info().id())).toList());
       restoreOffsets(

@@ -31,6 +31,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /** The steps by which a new cluster becomes a drill: a read-only copy of a backup. */
 final class Drills {
@@ -61,34 +62,38 @@ final class Drills {
     backup.requireReadable(request.streams().stream().map(StreamInfo::name).toList());
     List<Held> saved = catalogue.require(backup.id()).held();
     String fresh = node.env().entropy().hex(4);
-    return node.metadata()
-        .transact(
-            tx -> {
-              List<String> loaded = close(tx, identity, request, saved, fresh);
-              requireNoGuess(tx, catalogue, request, wanted(saved, request, loaded));
-              return loaded;
-            })
-        .thenCompose(
-            loaded -> {
-              List<Held> held = wanted(saved, request, loaded);
-              // Once the old cluster is fenced, the groups here may be the real ones.
-              List<String> settled = request.takeover() && !identity.owner() ? List.of() : loaded;
-              return declare(catalogue, identity, backup.id(), held, loaded)
-                  .thenCompose(_ -> node.metadata().awaitSpread())
-                  .thenCompose(
-                      _ ->
-                          Repeat.forEach(
-                              node.env().threads().live(), request.streams(), this::create))
-                  .thenCompose(_ -> classify(catalogue, held))
-                  .thenCompose(
-                      _ ->
-                          node.metadata()
-                              .update(tx -> prepare(tx, catalogue, request, held, settled)))
-                  .thenApply(
-                      _ ->
-                          new RestoreRoutes.Begun(
-                              true, held.stream().map(Held::streamId).toList(), loaded, settled));
-            });
+    BiFunction<MetadataEdit, Rows, List<String>> closing =
+        (tx, old) -> {
+          List<String> loaded = close(tx, identity, request, saved, fresh);
+          requireNoGuess(tx, old, catalogue, request, wanted(saved, request, loaded));
+          return loaded;
+        };
+    // Only a policy that was given is checked against the old cluster's streams.
+    CompletableFuture<List<String>> closed =
+        request.policies().isEmpty()
+            ? node.metadata().transact(tx -> closing.apply(tx, tx))
+            : node.metadata()
+                .inherit(
+                    catalogue.heirs(),
+                    Succession::isDue,
+                    from -> closing.apply(from.tx(), from.old()));
+    return closed.thenCompose(
+        loaded -> {
+          List<Held> held = wanted(saved, request, loaded);
+          // Once the old cluster is fenced, the groups here may be the real ones.
+          List<String> settled = request.takeover() && !identity.owner() ? List.of() : loaded;
+          return declare(catalogue, identity, backup.id(), held, loaded)
+              .thenCompose(_ -> node.metadata().awaitSpread())
+              .thenCompose(
+                  _ -> Repeat.forEach(node.env().threads().live(), request.streams(), this::create))
+              .thenCompose(_ -> classify(catalogue, held))
+              .thenCompose(
+                  _ -> node.metadata().update(tx -> prepare(tx, catalogue, request, held, settled)))
+              .thenApply(
+                  _ ->
+                      new RestoreRoutes.Begun(
+                          true, held.stream().map(Held::streamId).toList(), loaded, settled));
+        });
   }
 
   /** The streams that the cluster will have. One that it has loaded can no longer be left out. */
@@ -101,10 +106,14 @@ final class Drills {
 
   /** Refuses, before anything changes, a stream about which the operator has yet to decide. */
   private void requireNoGuess(
-      MetadataEdit tx, Catalogue catalogue, RestoreRoutes.Begin request, List<Held> held) {
+      MetadataEdit tx,
+      Rows old,
+      Catalogue catalogue,
+      RestoreRoutes.Begin request,
+      List<Held> held) {
     UnknownQuarantine.settle(tx, keys, catalogue, request, held);
     if (request.takeover()) {
-      NamesakePolicies.choose(tx, catalogue, held, request.policies());
+      NamesakePolicies.choose(tx, old, catalogue, held, request.policies());
     } else if (!request.policies().isEmpty()) {
       throw Refusal.invalid("Only a takeover is given a policy.");
     }

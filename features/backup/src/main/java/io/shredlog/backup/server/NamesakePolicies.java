@@ -3,6 +3,7 @@ package io.shredlog.backup.server;
 import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.backup.server.BackupFact.Namesake;
 import io.shredlog.backup.server.BackupFact.NamesakeHad;
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
@@ -14,11 +15,12 @@ import io.shredlog.sealing.Policy;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
- * A takeover brings back a deleted stream that had no policy, though a later stream of its name had
- * one. That stream's producers expect their events to be sealed, but its policy was not written for
- * the older events. So the operator chooses one.
+ * A takeover brings back a deleted stream that had no policy, or a looser one than a later stream
+ * of its name. That stream's producers expect their events to be sealed, but its policy was not
+ * written for the older events. So the operator chooses one.
  */
 final class NamesakePolicies {
   private static final String KIND = "borrowed-policy";
@@ -32,14 +34,18 @@ final class NamesakePolicies {
    * Records the policies that were given, by stream name. Refuses if any other stream needs one.
    */
   static void choose(
-      MetadataEdit tx, Catalogue catalogue, List<Held> held, Map<String, String> policies) {
+      MetadataEdit tx,
+      Rows old,
+      Catalogue catalogue,
+      List<Held> held,
+      Map<String, String> policies) {
     policies.forEach(
         (name, written) -> {
           Policy policy = Policy.given(written);
           String text = policy.text();
           Held one =
               held.stream()
-                  .filter(any -> any.stream().equals(name) && mayTake(catalogue, any, text))
+                  .filter(any -> any.stream().equals(name) && mayTake(old, catalogue, any, text))
                   .findAny()
                   .orElseThrow(
                       () ->
@@ -55,8 +61,8 @@ final class NamesakePolicies {
   }
 
   /** A takeover that is run again may have noted the choice as the stream's own policy. */
-  private static boolean mayTake(Catalogue catalogue, Held held, String text) {
-    return namesakeOf(catalogue, held).isPresent()
+  private static boolean mayTake(Rows old, Catalogue catalogue, Held held, String text) {
+    return (namesakeOf(catalogue, held).isPresent() || namesakesPolicy(old, held).isPresent())
         && catalogue.laterPolicy(held).stream().allMatch(own -> own.policy().equals(text));
   }
 
@@ -81,6 +87,51 @@ final class NamesakePolicies {
     throw Refusal.conflict(
         "The backup's '%s' had no policy, and was deleted. A later stream of that name had one, which may not fit these events. Give a policy that fits both with --policy %1$s=FILE, or restore into a new cluster with --skip-stream %1$s."
             .formatted(held.stream()));
+  }
+
+  /**
+   * Refuses a sealed stream that would seal its namesake's events less well than that did. One that
+   * was migrated since the backup must keep that policy, by which the ledger numbers its backups.
+   */
+  static void requireNoneLooser(Rows rows, Rows old, Catalogue catalogue) {
+    for (Held held : catalogue.require(Drills.mark(rows).backup()).held()) {
+      StreamInfo here = StreamInfo.withId(rows, held.streamId());
+      String own = here == null || isChosen(rows, here) ? null : here.policy();
+      if (own != null
+          && catalogue.laterPolicy(held).isEmpty()
+          && namesakesPolicy(old, held)
+              .filter(later -> !Policy.parse(own).sealsAsMuchAs(Policy.parse(later)))
+              .isPresent()) {
+        throw Refusal.conflict(
+            "The backup's '%s' was deleted. A later stream of that name had a policy which may seal more. Give a policy that fits both with --policy %1$s=FILE, or restore into a new cluster with --skip-stream %1$s."
+                .formatted(held.stream()));
+      }
+    }
+  }
+
+  /** Under a chosen policy, a namesake's sealed consumers wait for their cutover. */
+  static void markMoved(MetadataEdit tx, Rows old) {
+    for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
+      StreamInfo last = old.get(StreamInfo.TABLE, stream.name());
+      if (last != null && !last.id().equals(stream.id()) && isChosen(tx, stream)) {
+        ConsumerInfo.of(old, last).stream()
+            .filter(theirs -> theirs.hasLeftPlaintext(last))
+            .map(
+                theirs ->
+                    tx.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), theirs.name())))
+            .flatMap(Stream::ofNullable)
+            .toList()
+            .forEach(
+                here -> tx.put(ConsumerInfo.TABLE, here.key(), here.inheritedBy(stream, true)));
+      }
+    }
+  }
+
+  /** That of the old cluster's last stream with a sealed copy's name, if it is another stream. */
+  private static Optional<String> namesakesPolicy(Rows old, Held held) {
+    return Optional.ofNullable(old.get(StreamInfo.TABLE, held.stream()))
+        .filter(last -> held.generation() > 0 && !last.id().equals(held.streamId()))
+        .map(StreamInfo::policy);
   }
 
   private static Optional<Namesake> namesakeOf(Catalogue catalogue, Held held) {

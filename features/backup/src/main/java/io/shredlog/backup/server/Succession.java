@@ -57,6 +57,7 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
     // Release 0.4.0 took an override on a drill, where no real hold could end it.
     tx.all(StreamInfo.TABLE).forEach(stream -> HoldStamp.forgetOverride(tx, stream.id()));
     new LastDeclarations(tx, from.old(), catalogue).inherit();
+    NamesakePolicies.markMoved(tx, from.old());
     LaterGroups.inherit(tx, from.old());
     List<String> plaintextAgain =
         tx.all(StreamInfo.TABLE).stream()

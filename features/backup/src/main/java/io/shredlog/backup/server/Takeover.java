@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -149,8 +150,9 @@ final class Takeover {
   private CompletableFuture<?> listAndFence(
       RestoreRoutes.Fence request, List<PlaintextCopy> writtenOff) {
     return inheriting(
-            from -> {
+            (from, catalogue) -> {
               MetadataEdit tx = from.tx();
+              NamesakePolicies.requireNoneLooser(tx, from.old(), catalogue);
               writtenOff.forEach(copy -> inherit(copy, tx));
               request.copies().forEach(copy -> inherit(copy, tx));
               inherit(unknownPlaintext(), tx);
@@ -179,6 +181,16 @@ final class Takeover {
    * personal data. The notes are read first, since one is deleted only once that has its fact.
    */
   private <T> CompletableFuture<T> inheriting(BiFunction<Metadata.Inheritance, Catalogue, T> edit) {
+    return inheriting(Succession::isDue, edit);
+  }
+
+  /** The same, from the last cluster that made its last edit: only that has the imports' rows. */
+  private <T> CompletableFuture<T> inheritingImports(Function<Metadata.Inheritance, T> edit) {
+    return inheriting(rows -> Restoring.find(rows) != null, (from, _) -> edit.apply(from));
+  }
+
+  private <T> CompletableFuture<T> inheriting(
+      Predicate<Rows> tooEarly, BiFunction<Metadata.Inheritance, Catalogue, T> edit) {
     return RecipientNotes.inherit(ledger, node.metadata())
         .thenCompose(_ -> Catalogue.read(ledger))
         .thenCompose(
@@ -186,7 +198,7 @@ final class Takeover {
                 node.metadata()
                     .inherit(
                         catalogue.heirs(),
-                        Succession::isDue,
+                        tooEarly,
                         from -> {
                           Drills.requireLoaded(from.tx());
                           inheritSources(from.tx(), from.old());
@@ -363,6 +375,7 @@ final class Takeover {
       throw Refusal.conflict("A stream was given a policy during the takeover. Run it again.");
     }
     NamesakePolicies.requireAllChosen(tx, catalogue);
+    NamesakePolicies.requireNoneLooser(tx, from.old(), catalogue);
     tx.put(
         Restoring.TABLE,
         Restoring.KEY,
@@ -414,13 +427,14 @@ final class Takeover {
                                     slots.shard(), slots.fromSlot(), slots.toSlot()))
                         .toList()))
         .thenCompose(_ -> secrets.living())
-        .thenCompose(living -> inheriting(from -> secrets.among(living, from.tx(), from.old())))
+        .thenCompose(
+            living -> inheritingImports(from -> secrets.among(living, from.tx(), from.old())))
         .thenCompose(secrets::destroy)
         .thenCompose(_ -> drills.end(identity))
         .thenCompose(_ -> LaterAssignments.all(ledger))
         .thenCompose(
             assigned ->
-                inheriting(
+                inheritingImports(
                     from -> {
                       LaterAssignments.inherit(from.tx(), assigned);
                       imports.inherit(from.tx(), from.old());

@@ -25,9 +25,7 @@ class RecoveredImportTest extends ImportingByPattern {
     awaitCaughtUp("short");
     awaitCaughtUp("whole");
     move("early", whole);
-    cluster.nodes().forEach(Server::freeze);
-    cluster.nodes().forEach(node -> Folders.copy(node.folder(), imageOf(node)));
-    cluster.nodes().forEach(Server::thaw);
+    takeImages();
     move("late", whole);
     write(kafka.account("w"), "short", 0, 50);
     awaitChecked("short", 100);
@@ -58,7 +56,7 @@ class RecoveredImportTest extends ImportingByPattern {
     return shredlog.attempt("stream", "import-status").text();
   }
 
-  private static void move(String group, TopicPartition partition) throws Exception {
+  static void move(String group, TopicPartition partition) throws Exception {
     commitAtSource(group, partition, 20);
     assertThat(committedHere(group, partition)).isEqualTo(20);
     try (var consumer = Account.on(cluster, group).consumer()) {
@@ -66,7 +64,7 @@ class RecoveredImportTest extends ImportingByPattern {
     }
   }
 
-  private static OffsetAndMetadata positionOf(String group, TopicPartition partition) {
+  static OffsetAndMetadata positionOf(String group, TopicPartition partition) {
     try (var consumer = Account.on(cluster, group).consumer()) {
       return consumer.committed(Set.of(partition)).get(partition);
     }
@@ -76,7 +74,13 @@ class RecoveredImportTest extends ImportingByPattern {
     return cluster.scratch().resolve("image-of-" + node.name());
   }
 
-  private static void putImagesBack() {
+  static void takeImages() {
+    cluster.nodes().forEach(Server::freeze);
+    cluster.nodes().forEach(node -> Folders.copy(node.folder(), imageOf(node)));
+    cluster.nodes().forEach(Server::thaw);
+  }
+
+  static void putImagesBack() {
     // A disk is known to be old by a counter that rises every second, and that nothing shows.
     Time.sleep(Duration.ofSeconds(5));
     Server.killTogether(cluster.nodes());
