@@ -12,4 +12,4 @@
 
 **Cost.** One read of the trail in an upgraded cluster.
 
-**Still open.** A namesake that is made before that read begins at 0, and its offsets can't be taken back. Holding every creation until the read would stop them for as long as an upgrade lasts, so that was not built. `testing/bugs/run trails-11` makes one as soon as the upgraded nodes are up, and is expected to fail. With a wait it began at 5 × 10^11 in one run on real processes. In another, on a busy machine, it still began at 0 after 20 s, and whether the cluster had switched was not recorded.
+**Still open.** A namesake that is made before that read begins at 0, and its offsets can't be taken back. Holding every creation until the read would stop them for as long as an upgrade lasts, so that was not built. `testing/bugs/run trails-11` makes one as soon as the upgraded nodes are up, so it races that read and may pass. Holding the switch back, by a keeper that was down or stayed on 0.2.0, gave no verdict. On real processes the stream began at 5 × 10^11 in two runs. In a third, on a busy machine, it still began at 0 after 20 s, and whether the cluster had switched was not recorded.
