@@ -332,8 +332,44 @@ class SuccessionTest {
         .filteredOn(offset -> offset.partition() == 0)
         .containsExactly(
             saved,
-            new OffsetRoutes.Committed("LATEST", Site.STREAM, 0, 1, ""),
+            new OffsetRoutes.Committed("LATEST", Site.STREAM, 0, 0, ""),
             new OffsetRoutes.Committed("quiet", Site.STREAM, 0, 1, ""));
+  }
+
+  @Test
+  void aLaterGroupOfAnImportGoesOnFollowingItsSourceThroughTwoTakeovers() {
+    Site heir = drill();
+    StreamInfo stream = stream(owner, Site.STREAM);
+    var habits = new ConsumerInfo.Habits(ConsumerInfo.Start.LATEST, false, false);
+    var consumer =
+        new ConsumerInfo(
+            "billing", stream.id(), true, ConsumerInfo.Reads.OPEN, List.of(), 45_000, 0, habits);
+    var reader = new Readership(stream.id(), "billing", List.of("moved", "new"), false);
+    String source = PlaintextCopy.idOfSource(stream.id());
+    owner.edit(
+        tx -> {
+          tx.put(ConsumerInfo.TABLE, consumer.key(), consumer);
+          tx.put(Readership.TABLE, reader.key(), reader);
+          BegunGroups.add(tx, stream, List.of("new"));
+          tx.put(
+              PlaintextCopy.TABLE,
+              source,
+              PlaintextCopy.of(source, PlaintextCopy.IMPORT_SOURCE, "a topic", Site.STREAM));
+        });
+
+    owner.loseLogNodes();
+    heir.restoreAndTakeOver(store).sleep(ofSeconds(10));
+    heir.loseLogNodes();
+
+    Site second = owner.attached().restoreAndTakeOver(store);
+
+    for (Site site : List.of(heir, second)) {
+      assertThat(site.offsets)
+          .filteredOn(offset -> offset.partition() == 0)
+          .containsExactly(
+              new OffsetRoutes.Committed("moved", Site.STREAM, 0, 0, "").asCopied(),
+              new OffsetRoutes.Committed("new", Site.STREAM, 0, 1, "").asCopied());
+    }
   }
 
   @Test

@@ -140,7 +140,7 @@ public final class ImportService implements KafkaService.Imports {
     if (row.equals(tx.get(Import.TABLE, row.stream())) && finished(tx, row)) {
       tx.delete(Import.TABLE, row.stream());
       tx.delete(SourceStarts.TABLE, String.valueOf(row.streamId()));
-      MovedGroups.forget(tx, row);
+      MovedGroups.forget(tx, String.valueOf(row.streamId()));
       KeyLosses.forget(tx, row);
 
       tx.unchecked()

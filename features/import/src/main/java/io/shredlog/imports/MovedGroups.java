@@ -28,7 +28,7 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
   }
 
   /** Both are by stream id and group. */
-  private static final Table<Moved> COMMITTED = new Table<>("import-moves", Moved.class);
+  static final Table<Moved> COMMITTED = new Table<>("import-moves", Moved.class);
 
   private static final Table<Moved> KEEPING = new Table<>("import-joins", Moved.class);
 
@@ -102,16 +102,37 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
     }
   }
 
-  /** Commits since the backup are lost, so the source's may again be the later ones. */
-  static void inherit(MetadataEdit tx, Rows old, Import row) {
-    old.withPrefix(KEEPING, row.keyOf(""))
-        .forEach(moved -> tx.put(KEEPING, row.keyOf(moved.group), moved));
+  /**
+   * The signs for a backup. Those of earlier releases count too: the backup has the group's own
+   * commit unless that was deleted.
+   */
+  static List<Moved> toSave(Rows rows, String streamId) {
+    return rows.withPrefix(COMMITTED, streamId + "/").stream()
+        .filter(moved -> !Boolean.FALSE.equals(moved.deleted))
+        .toList();
   }
 
-  static void forget(MetadataEdit tx, Import row) {
+  static void restore(MetadataEdit tx, String streamId, List<Moved> signs) {
+    signs.stream()
+        .filter(sign -> sign.addsTo(tx.get(COMMITTED, streamId + "/" + sign.group)))
+        .forEach(sign -> tx.put(COMMITTED, streamId + "/" + sign.group, sign));
+  }
+
+  /**
+   * Commits since the backup are lost, so the source's may again be the later ones, unless the
+   * group is known to have been deleted.
+   */
+  static void inherit(MetadataEdit tx, String streamId, Rows old, String oldId) {
+    old.withPrefix(KEEPING, oldId + "/")
+        .forEach(moved -> tx.put(KEEPING, streamId + "/" + moved.group, moved));
+    restore(
+        tx, streamId, toSave(old, oldId).stream().filter(moved -> moved.deleted != null).toList());
+  }
+
+  static void forget(MetadataEdit tx, String streamId) {
     for (Table<Moved> table : List.of(COMMITTED, KEEPING)) {
-      tx.withPrefix(table, row.keyOf(""))
-          .forEach(moved -> tx.delete(table, row.keyOf(moved.group)));
+      tx.withPrefix(table, streamId + "/")
+          .forEach(moved -> tx.delete(table, streamId + "/" + moved.group));
     }
   }
 }

@@ -169,7 +169,8 @@ final class Promoter implements AutoCloseable {
     lap("closing");
     requireNoGrowth(atSource);
     Reach.ask(node, rows, LEADER_WAIT)
-        .forEach(reach -> setbacks.attempt(reach.row(), () -> requireSameEnds(reach)));
+        .forEach(
+            reach -> setbacks.attempt(reach.row(), () -> reach.requireEnds(endsOf(reach.row()))));
     requireNoRefusal();
     patterns.ifPresent(this::requireEveryTopic);
     lap("last look");
@@ -370,25 +371,6 @@ final class Promoter implements AutoCloseable {
                         .formatted(named == null ? "" : ", perhaps " + Objections.some(named))));
           }
         });
-  }
-
-  /** Only each leader's own word counts: a log may have gone back since it was compared. */
-  private void requireSameEnds(Reach reach) {
-    List<Long> ends = endsOf(reach.row());
-    Map<Integer, Long> here = reach.logEnds();
-    for (int partition = 0; partition < ends.size(); partition++) {
-      Long end = here.get(partition);
-      if (end == null || end < ends.get(partition)) {
-        throw Refusal.conflict(
-            "Partition %d has no leader here, or is behind its source. Let it catch up."
-                .formatted(partition));
-      }
-      if (end > ends.get(partition)) {
-        throw Refusal.conflict(
-            "Partition %d is longer here than at the source, which is being written to or was truncated."
-                .formatted(partition));
-      }
-    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.shredlog.imports;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
+import io.shredlog.env.Refusal;
 import io.shredlog.partitions.watch.LogRoutes;
 import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
 import java.time.Duration;
@@ -86,6 +87,24 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
                     logEnds.getOrDefault(c.partition(), c.through()),
                     row.startOffsets().get(c.partition()) - 1))
         .toList();
+  }
+
+  /** Only each leader's own word counts: a log may have gone back since it was compared. */
+  void requireEnds(List<Long> ends) {
+    for (int partition = 0; partition < ends.size(); partition++) {
+      Long end = logEnds.get(partition);
+      if (end == null || end < ends.get(partition)) {
+        throw Refusal.conflict(
+            "Partition %d has no leader here, or is behind its source. Let it catch up."
+                .formatted(partition));
+      }
+      // A backup that ran across a lost promotion holds events that were appended after it.
+      if (end > ends.get(partition) && ends.get(partition) < row.limit(partition)) {
+        throw Refusal.conflict(
+            "Partition %d is longer here than at the source, which is being written to or was truncated."
+                .formatted(partition));
+      }
+    }
   }
 
   long toCopy(List<Long> ends) {

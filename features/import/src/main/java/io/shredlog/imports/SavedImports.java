@@ -22,14 +22,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Carries an import that is not yet promoted through a backup, without its login. Of a promoted one
- * it carries only where retention must stop, and a takeover finds the rest in the old metadata, as
- * it does the jobs and later promotions.
+ * it carries only where retention must stop and which groups were deleted, and a takeover finds the
+ * rest in the old metadata, as it does the jobs and later promotions.
  */
 public final class SavedImports implements CarriedRows {
   private record Saved(
-      String streamId, @Nullable Import row, SourceStarts starts, List<CheckProgress> doubts) {
+      String streamId,
+      @Nullable Import row,
+      SourceStarts starts,
+      List<CheckProgress> doubts,
+      List<MovedGroups.Moved> moves) {
     Saved {
       doubts = Objects.requireNonNullElse(doubts, List.of());
+      moves = Objects.requireNonNullElse(moves, List.of());
     }
   }
 
@@ -46,8 +51,11 @@ public final class SavedImports implements CarriedRows {
   public byte @Nullable [] save(Rows rows, StreamInfo stream) {
     Import row = Import.of(rows, stream.name());
     SourceStarts starts = rows.get(SourceStarts.TABLE, stream.id());
+    List<MovedGroups.Moved> moves = MovedGroups.toSave(rows, stream.id());
     if (row == null || row.finalOffsets() != null) {
-      return starts == null ? null : CODEC.encode(new Saved(stream.id(), null, starts, List.of()));
+      return starts == null
+          ? null
+          : CODEC.encode(new Saved(stream.id(), null, starts, List.of(), moves));
     }
     var stopped =
         new Import(
@@ -68,7 +76,8 @@ public final class SavedImports implements CarriedRows {
             stream.id(),
             stopped,
             starts == null ? new SourceStarts(row.startOffsets()) : starts,
-            Releases.allows(rows, Release.V0_4) ? CheckProgress.doubtsOf(rows, row) : List.of()));
+            Releases.allows(rows, Release.V0_4) ? CheckProgress.doubtsOf(rows, row) : List.of(),
+            moves));
   }
 
   @Override
@@ -90,6 +99,7 @@ public final class SavedImports implements CarriedRows {
             stream.id(),
             unsaved(stream, source, startOffsets),
             new SourceStarts(startOffsets),
+            List.of(),
             List.of()));
   }
 
@@ -98,17 +108,24 @@ public final class SavedImports implements CarriedRows {
     for (Import row : inheritable(tx, old)) {
       tx.put(Import.TABLE, row.stream(), row);
       UsedOffsets.noteImport(tx, StreamInfo.require(tx, row.stream()));
-      MovedGroups.inherit(tx, old, row);
       KeyLosses.inherit(tx, old, row);
       Sighting.of(old, row).ifPresent(seen -> Sighting.note(tx, row, seen.clusterId()));
     }
+    surviving(tx, old)
+        .map(row -> Objects.requireNonNull(row.streamId()))
+        .forEach(id -> MovedGroups.inherit(tx, id, old, id));
     LostPromotions.inherit(tx, old);
+    LostStreams.inherit(tx, old);
     jobs(tx, old).forEach(job -> job.inherit(tx, old));
     Import.started(tx).forEach(row -> inheritDoubts(tx, old, row));
     tx.all(StreamInfo.TABLE).stream()
         .filter(stream -> tx.get(SourceStarts.TABLE, stream.id()) != null)
         .filter(stream -> Import.of(tx, stream.name()) == null && isFinished(tx, old, stream.id()))
-        .forEach(stream -> tx.delete(SourceStarts.TABLE, stream.id()));
+        .forEach(
+            stream -> {
+              tx.delete(SourceStarts.TABLE, stream.id());
+              MovedGroups.forget(tx, stream.id());
+            });
   }
 
   /** A hole may have been met while the backup ran, and releases before 0.5.0 saved none. */
@@ -197,5 +214,6 @@ public final class SavedImports implements CarriedRows {
     }
     tx.put(SourceStarts.TABLE, saved.streamId, saved.starts);
     putDoubts(tx, saved.doubts);
+    MovedGroups.restore(tx, saved.streamId, saved.moves);
   }
 }

@@ -137,6 +137,9 @@ final class Starter {
   /** Sets an import going, whose stream has been made and whose topic that address has shown. */
   static void follow(
       MetadataEdit tx, Import row, Import.Address address, String topicId, String sourceId) {
+    if (row.streamId() == null) {
+      LostStreams.revive(tx, row.stream(), topicId);
+    }
     StreamInfo stream = StreamInfo.require(tx, row.stream());
     Import following = LostPromotions.bind(tx, row.following(stream.id(), address, topicId));
     tx.put(Import.TABLE, stream.name(), following);

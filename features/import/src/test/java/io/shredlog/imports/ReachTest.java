@@ -1,6 +1,7 @@
 package io.shredlog.imports;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -31,6 +32,16 @@ class ReachTest {
 
     assertThat(Reach.ask(List.of(ROW), _ -> answers.next(), Duration.ofMinutes(1)))
         .containsExactly(WHOLE);
+  }
+
+  @Test
+  void aLogMayBeLongerThanItsSourceOnlyPastALostPromotion() {
+    var restored = new Reach(ROW.limitedTo(List.of(5L, 9L)), List.of(), WHOLE.logEnds());
+
+    restored.requireEnds(List.of(5L, 9L));
+
+    assertThatThrownBy(() -> restored.requireEnds(List.of(4L, 9L))).hasMessageContaining("longer");
+    assertThatThrownBy(() -> WHOLE.requireEnds(List.of(5L, 9L))).hasMessageContaining("longer");
   }
 
   @Test

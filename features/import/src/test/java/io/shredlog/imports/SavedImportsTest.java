@@ -2,6 +2,7 @@ package io.shredlog.imports;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
@@ -22,6 +23,8 @@ import org.junit.jupiter.api.Test;
 
 class SavedImportsTest {
   private static final String ID = "ab".repeat(16);
+  private static final String NEW_ID = "cd".repeat(16);
+  private static final Table<MovedGroups.Moved> MOVES = MovedGroups.COMMITTED;
   private static final StreamInfo STREAM =
       new StreamInfo(
           "orders",
@@ -251,6 +254,85 @@ class SavedImportsTest {
         .containsOnly(3L);
     assertThat(DrillDoubts.alarms(drill)).hasSize(1);
     assertThat(CheckProgress.of(drill, FOLLOWING, 0).isAheadOf(FOLLOWING, 2)).isTrue();
+  }
+
+  private static Tables withGroup(Import row, Boolean deleted) {
+    Tables old = with(row);
+    old.put(MOVES, row.keyOf("search"), new MovedGroups.Moved("search", deleted));
+    old.put(MOVES, row.keyOf("billing"), new MovedGroups.Moved("billing", false));
+    return old;
+  }
+
+  @Test
+  void onlyADeletedGroupStopsFollowingTheSourceAfterATakeover() {
+    for (Import row : List.of(FOLLOWING, PROMOTED)) {
+      Tables old = withGroup(row, true);
+
+      // A restored import follows its groups before the takeover's last edit.
+      for (Rows heir : List.of(afterATakeover(old), heirOf(old, old), heirOf(with(row), old))) {
+        assertThat(heir.all(MOVES)).containsExactly(new MovedGroups.Moved("search", true));
+      }
+    }
+  }
+
+  @Test
+  void soDoesOneThatHadMovedByTheBackupUnderAnEarlierRelease() {
+    Tables old = withGroup(PROMOTED, null);
+
+    assertThat(heirOf(old, old).all(MOVES)).containsExactly(new MovedGroups.Moved("search", null));
+    assertThat(heirOf(with(PROMOTED), old).all(MOVES)).isEmpty();
+    assertThat(heirOf(old, new Tables()).all(MOVES)).isEmpty();
+  }
+
+  /** The stream after two takeovers from a backup that lacks it, and a new import. */
+  private static Tables importedAgain(Rows old, StreamInfo.Contents contents, String topicId) {
+    Rows last = old;
+    var heir = new Tables();
+    for (int takeover = 0; takeover < 2; takeover++) {
+      heir = new Tables();
+      heir.delete(StreamInfo.TABLE, "orders");
+      new SavedImports().inherit(heir, last);
+      last = heir;
+    }
+    heir.put(
+        StreamInfo.TABLE,
+        "orders",
+        new StreamInfo(
+            "orders", NEW_ID, 1, contents, null, null, 0, 0, 1000, 0, false, null, null));
+    Import claim = FOLLOWING.following(null, FOLLOWING.source(), topicId);
+    Starter.follow(heir, claim, claim.source(), topicId, "source");
+    return heir;
+  }
+
+  @Test
+  void aLostStreamThatIsImportedAgainHasItsDeclarationsAndDeletedGroups() {
+    Tables old = withGroup(FOLLOWING, true);
+    for (ConsumerInfo.Reads reads : ConsumerInfo.Reads.values()) {
+      var consumer = new ConsumerInfo(reads.name(), ID, true, reads, List.of(), 45_000, 0);
+      old.put(ConsumerInfo.TABLE, consumer.key(), consumer);
+    }
+
+    Tables same = importedAgain(old, STREAM.contents(), "topic");
+    Tables namesake = importedAgain(old, STREAM.contents(), "another topic");
+
+    assertThat(ConsumerInfo.of(same, StreamInfo.require(same, "orders")))
+        .map(one -> one.name() + " " + one.reads())
+        .containsExactlyInAnyOrder("OPEN OPEN", "SEALED SEALED");
+    assertThat(same.withPrefix(MOVES, NEW_ID))
+        .containsExactly(new MovedGroups.Moved("search", true));
+    assertThat(ConsumerInfo.of(namesake, StreamInfo.require(namesake, "orders")))
+        .map(ConsumerInfo::name)
+        .containsExactly("SEALED");
+    assertThat(namesake.all(MOVES)).isEmpty();
+  }
+
+  @Test
+  void aLostStreamIsPlaintextAgainWhateverItsRuleSaysAndKeepsEventsAsLong() {
+    Tables heir = importedAgain(with(FOLLOWING), StreamInfo.Contents.NO_PERSONAL_DATA, "topic");
+
+    assertThat(StreamInfo.require(heir, "orders").contents())
+        .isEqualTo(StreamInfo.Contents.PLAINTEXT);
+    assertThat(StreamInfo.require(heir, "orders").retentionMillis()).isZero();
   }
 
   @Test

@@ -302,11 +302,7 @@ final class Takeover {
             lost ->
                 succeed(principal)
                     .thenCompose(
-                        _ ->
-                            inheriting(
-                                from ->
-                                    LaterGroups.seatsIn(
-                                        from.old(), from.tx().all(StreamInfo.TABLE))))
+                        _ -> inheriting(from -> LaterGroups.seatsIn(from.old(), from.tx())))
                     .thenCompose(new LaterGroups(node, principal)::place)
                     .thenCompose(_ -> Catalogue.read(ledger))
                     .thenCompose(catalogue -> prepareStreams(catalogue, identity))
