@@ -176,6 +176,57 @@ class ProducerAnswersTest {
   }
 
   @Test
+  void aSequenceThatStaysReusedIsRefusedFinallyAndNeverAcknowledged() {
+    var log = LogWorld.plaintext(7);
+    Appender connection = log.appender();
+    assertThat(outcome(log, connection, batch(KAFKAJS, 0, 0, "a"))).isEqualTo(Outcome.OK);
+    for (int i = 0; i < 4; i++) {
+      assertThat(outcome(log, connection, batch(KAFKAJS, 0, 0, "b"))).isEqualTo(Outcome.TRY_AGAIN);
+      log.world.runFor(Duration.ofSeconds(31));
+    }
+
+    assertThat(outcome(log, connection, batch(KAFKAJS, 0, 0, "b"))).isEqualTo(Outcome.OUT_OF_ORDER);
+    assertThat(outcome(log, connection, batch(KAFKAJS, 0, 0, "c", "d")))
+        .isEqualTo(Outcome.OUT_OF_ORDER);
+    assertThat(outcome(log, connection, batch(KAFKAJS, 0, 0, "a"))).isEqualTo(Outcome.OK);
+    assertThat(outcome(log, connection, batch(KAFKAJS, 0, 1, "b"))).isEqualTo(Outcome.OK);
+    assertThat(outcome(log, connection, batch(KAFKAJS, 0, 1, "c"))).isEqualTo(Outcome.TRY_AGAIN);
+    assertThat(log.values("reader")).containsExactly("a", "b");
+  }
+
+  @Test
+  void aReusedSequenceStaysRetriableWhileItsFirstBatchWaitsForTheKeepers() {
+    var log = LogWorld.sealed(7);
+    Appender connection = log.appender();
+    outcome(log, connection, batch(KAFKAJS, 0, 0, order("ada")));
+    assertThat(outcome(log, connection, batch(KAFKAJS, 0, 0, order("ben"))))
+        .isEqualTo(Outcome.TRY_AGAIN);
+    log.stopKeepers();
+    for (int i = 0; i < 5; i++) {
+      log.world.runFor(Duration.ofSeconds(30));
+      assertThat(outcome(log, connection, batch(KAFKAJS, 0, 0, order("ada"))))
+          .isEqualTo(Outcome.TIMED_OUT);
+    }
+    log.cluster.startAll();
+    log.world.runFor(Duration.ofSeconds(20));
+
+    assertThat(outcome(log, connection, batch(KAFKAJS, 0, 0, order("ben"))))
+        .isEqualTo(Outcome.TRY_AGAIN);
+  }
+
+  @Test
+  void aSequenceThatWasReusedLongAgoDoesNotCountAgainstALaterOne() {
+    var log = LogWorld.plaintext(7);
+    Appender connection = log.appender();
+    log.offer(batch(KAFKAJS, 0, 0, "a"));
+    assertThat(outcome(log, connection, batch(KAFKAJS, 0, 0, "b"))).isEqualTo(Outcome.TRY_AGAIN);
+    log.world.runFor(Duration.ofSeconds(125));
+    log.offer(batch(KAFKAJS, 0, 1, "b"));
+
+    assertThat(outcome(log, connection, batch(KAFKAJS, 0, 1, "c"))).isEqualTo(Outcome.TRY_AGAIN);
+  }
+
+  @Test
   void aSendIsNoRepeatOfEventsThatExpiredBehindAHeldOne() {
     var log = LogWorld.sealed(8);
     log.append(order("held"));

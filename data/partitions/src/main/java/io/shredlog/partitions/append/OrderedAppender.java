@@ -34,6 +34,7 @@ final class OrderedAppender implements Appender {
 
   private final AppendPath path;
   private final ProducerTrails trails;
+  private final ReusedSequences reused;
   private final TransactionGate gate;
   private final long connection;
   private final ByteBudget.Share share = new ByteBudget.Share();
@@ -49,6 +50,7 @@ final class OrderedAppender implements Appender {
     connection = path.renumberings.nextConnection();
     gate = new TransactionGate(connection);
     trails = new ProducerTrails(path.env.clock(), path.replicas.producerRoom.leastIdle());
+    reused = new ReusedSequences(path.env.clock());
   }
 
   @Override
@@ -253,8 +255,12 @@ final class OrderedAppender implements Appender {
 
   private void answer(Submission batch, CompletableFuture<Result> offered, boolean knownProducer) {
     LocalPartition partition = batch.partition;
+    CompletableFuture<Result> bounded =
+        batch.sequence().mayBeReused()
+            ? offered.thenApply(answer -> reused.unlessOverdue(batch, answer))
+            : offered;
     CompletableFuture<Result> result =
-        offered.thenApply(
+        bounded.thenApply(
             answer ->
                 path.replicas.permit.vouchFor(
                     answer, partition == null ? 0 : partition.leasedEnd()));
