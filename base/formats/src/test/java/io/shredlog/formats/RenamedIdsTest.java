@@ -19,8 +19,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.Timeout.ThreadMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -151,7 +154,22 @@ class RenamedIdsTest {
         withHeader(bytes(json), "about", "{'order_id':7}"),
         withHeader(bytes(json), "about", "{'courier_id':7}"));
     assertRefusesOnlyTheSecond(
+        withHeader(bytes(json), "gift", "{'id':7}"),
+        withHeader(bytes(json), "courier", "{'id':7}"));
+    assertRefusesOnlyTheSecond(
         withHeader(bytes(json), "courier-id", "1"), withHeader(bytes(json), "courier-id", "7"));
+  }
+
+  /** If the name were read again for each element, this would hang. */
+  @Test
+  @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = ThreadMode.SEPARATE_THREAD)
+  void norAfterALongListUnderALongName() {
+    stream = new FramedStream(NAMED.formatted(BUYER + "{id: $.courier.id}"));
+    String list = "'%s':[%s1]".formatted("a".repeat(200_000), "{'id':2},'{}',".repeat(50_000));
+    String json = "{'buyer':1,'courier':null," + list + ",'%s':7}";
+    assertThat(stream.flaw(event(bytes(json.formatted("gift_id"))))).isNull();
+    assertThat(stream.flaw(event(bytes(json.formatted("courier_id")))))
+        .isEqualTo(Finding.Reason.UNDECLARED_FIELD);
   }
 
   @Test

@@ -27,13 +27,20 @@ final class IdNames {
    * courierId}, {@code trip_courier_id}, and {@code id} within {@code courier}.
    */
   record Own(String letters, Pattern spellings) {
+    /** The parent is the {@linkplain #lettersOf(String) letters} of the name that is over it. */
     boolean is(String name, Supplier<String> parent) {
       String given = lettersOf(name);
       return !letters.isEmpty()
           && !given.isEmpty()
           && (spellings.matcher(given).matches()
               || ((letters.endsWith(given) || FOR_IDS.contains(given))
-                  && spellings.matcher(lettersOf(parent.get()) + given).matches()));
+                  && isWithin(parent.get(), given)));
+    }
+
+    /** No spelling is longer than the pattern, so a long name is never copied. */
+    private boolean isWithin(String parent, String given) {
+      return parent.length() < spellings.pattern().length()
+          && spellings.matcher(parent + given).matches();
     }
   }
 
@@ -92,7 +99,7 @@ final class IdNames {
     return path.stream().flatMap(step -> Stream.ofNullable(step.name())).map(IdNames::lettersOf);
   }
 
-  private static String lettersOf(String name) {
+  static String lettersOf(String name) {
     return wordsOf(name).collect(joining());
   }
 

@@ -169,7 +169,7 @@ final class MissingIds {
     if (classifier.value.isPresent() && walk.entity.json() && classifier.result == null) {
       classifier.result = classifier.value.scan(events.bytes(), false);
     }
-    moved.search(role, undeclaredBytes(), events, event);
+    moved.search(role, undeclaredBytes(), events, event, headers);
     if (walk.entity.headers().other().value().isUndeclared()) {
       noteHeaders(
           (name, header) ->

@@ -46,7 +46,7 @@ final class MovedIds {
    *
    * @param undeclared the undeclared values' bytes, from the event's start
    */
-  void search(int role, BitSet undeclared, EventBatch events, int event) {
+  void search(int role, BitSet undeclared, EventBatch events, int event, int headers) {
     this.role = role;
     this.undeclared = undeclared;
     eventStart = events.bodyStart(event);
@@ -61,6 +61,12 @@ final class MovedIds {
     if (key != null) {
       search(key.document(), "");
     }
+    var headerAt = new HashMap<Integer, Integer>();
+    for (int header = 0; header < headers; header++) {
+      if (events.headerValueLength(event, header) > 0) {
+        headerAt.put(events.headerValueStart(event, header), header);
+      }
+    }
     PersonalSpans holes = walk.found.holes;
     for (int hole = 0; hole < holes.size(); hole++) {
       Kind kind = holes.kind(hole);
@@ -70,7 +76,9 @@ final class MovedIds {
           && holes.length(hole) <= MOST_UNDECLARED_BYTES
           && Classifier.isOnTape(
               whole.scan(events.bytes(), holes.start(hole), holes.length(hole)))) {
-        search(whole, "");
+        Integer header = headerAt.get(holes.start(hole));
+        String name = header == null ? "" : OwnHeaders.servedName(events, event, header);
+        search(whole, IdNames.lettersOf(name));
       }
     }
     whole.release();
@@ -83,9 +91,10 @@ final class MovedIds {
         && namesAnother();
   }
 
-  /** The holder is the name of the string that the document is in. */
+  /** The holder is the letters of the name of the string or header that the document is in. */
   private void search(Document document, String holder) {
     Tape tape = document.tape();
+    var over = new Holders(tape, holder, new HashMap<>());
     for (int value = 0; value < tape.after(0); value++) {
       if (tape.isNull(value) || tape.isEmpty(value)) {
         continue;
@@ -96,7 +105,7 @@ final class MovedIds {
         continue;
       }
       boolean isUndeclared = undeclared.get(start - eventStart);
-      if (isUndeclared && hasOwnName(tape, value, holder) && mayNameAnother(document, value)) {
+      if (isUndeclared && hasOwnName(tape, value, over) && mayNameAnother(document, value)) {
         found.accept(start, end);
       } else if (tape.canHoldJson(value)
           && document.nesting() < MOST_NESTING
@@ -104,27 +113,31 @@ final class MovedIds {
               ? tape.length(value) <= MOST_UNDECLARED_BYTES
               : !undeclared.get(start - eventStart, end - eventStart).isEmpty())
           && Classifier.isOnTape(document.scanInside(value))) {
-        search(document.inner(), nameOver(tape, value, holder));
+        search(document.inner(), over.lettersOf(value));
       }
     }
   }
 
-  private boolean hasOwnName(Tape tape, int value, String holder) {
+  private boolean hasOwnName(Tape tape, int value, Holders over) {
     if (!tape.isMember(value)) {
       return false;
     }
     String name = tape.name(value);
-    return names.stream()
-        .anyMatch(own -> own.is(name, () -> nameOver(tape, tape.parent(value), holder)));
+    return names.stream().anyMatch(own -> own.is(name, () -> over.lettersOf(tape.parent(value))));
   }
 
-  /** The name of the nearest member that is the value or has it. */
-  private static String nameOver(Tape tape, int value, String holder) {
-    int at = value;
-    while (at > 0 && !tape.isMember(at)) {
-      at = tape.parent(at);
+  /** The names over a document's values. Each is read once, however much it has. */
+  private record Holders(Tape tape, String ofDocument, Map<Integer, String> known) {
+    /** Those of the nearest member that is the value or has it. */
+    String lettersOf(int value) {
+      int at = value;
+      while (at > 0 && !tape.isMember(at)) {
+        at = tape.parent(at);
+      }
+      return at > 0
+          ? known.computeIfAbsent(at, member -> IdNames.lettersOf(tape.name(member)))
+          : ofDocument;
     }
-    return at > 0 ? tape.name(at) : holder;
   }
 
   private boolean mayNameAnother(Document document, int value) {
