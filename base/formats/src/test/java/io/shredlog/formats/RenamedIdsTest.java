@@ -165,7 +165,7 @@ class RenamedIdsTest {
   @Timeout(value = 1, unit = TimeUnit.MINUTES, threadMode = ThreadMode.SEPARATE_THREAD)
   void norAfterALongListUnderALongName() {
     stream = new FramedStream(NAMED.formatted(BUYER + "{id: $.courier.id}"));
-    String list = "'%s':[%s1]".formatted("a".repeat(200_000), "{'id':2},'{}',".repeat(50_000));
+    String list = "'%s':[%s1]".formatted("a".repeat(900_000), "{'id':2},'{}',".repeat(150_000));
     String json = "{'buyer':1,'courier':null," + list + ",'%s':7}";
     assertThat(stream.flaw(event(bytes(json.formatted("gift_id"))))).isNull();
     assertThat(stream.flaw(event(bytes(json.formatted("courier_id")))))
