@@ -15,6 +15,7 @@ import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -35,6 +36,7 @@ class LossCheckTest {
             - {id: $.id, owns: [$.name]}
       """;
   private static final String ADS = "      - {id: $.id, purpose: ads, owns: [$.likes]}\n";
+  private static final String TAX = "      - {id: $.id, purpose: tax, owns: [$.invoice]}\n";
   private static final String SELLER = "      - {id: $.seller, owns: [$.shop]}\n";
   private static final String REFUNDS =
       """
@@ -195,6 +197,122 @@ class LossCheckTest {
             .admin()
             .call("tester", MigrationRoutes.READERS, order));
     assertThat(searches).hasValue(0);
+  }
+
+  @Test
+  void aHoldBetweenTwoRequestsCoversWhatWasSearchedAlready() {
+    append(ORDER);
+    withdraw();
+    TableTransaction open = leaveUnfinished();
+    hold();
+    open.end(false);
+    assertRefused(BUYER + ADS);
+  }
+
+  @Test
+  void soDoesAnErasure() {
+    append(DAMAGED);
+    quayside.erase(KEY_DESTROYED, "ben");
+    TableTransaction open = leaveUnfinished();
+    withdraw();
+    open.end(false);
+    assertRefused(BUYER + ADS);
+  }
+
+  @Test
+  void otherPeoplesHoldsAndErasuresLetASearchEnd() {
+    append(ORDER);
+    withdraw();
+    TableTransaction open = leaveUnfinished();
+    quayside.erase(KEY_DESTROYED, "ben");
+    open.end(false);
+    open = begin("second");
+    assertUnfinished();
+
+    quayside.erase(KEY_DESTROYED, "cy");
+    quayside.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("di"), "case"));
+    open.end(false);
+    // Any further pass would wait for this one.
+    begin("third");
+    quayside.call(MigrationRoutes.READERS, order(BUYER + ADS));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"readers", "job", "amendment"})
+  void aHoldBetweenTheSearchAndTheCommitIsSeen(String kind) {
+    String policy = BUYER + REFUNDS + ADS;
+    append(REFUND);
+    if (kind.equals("amendment")) {
+      migrate(BUYER);
+    }
+    withdraw();
+    var answers = new AtomicInteger();
+    quayside
+        .world
+        .network()
+        .intercept(
+            (_, _, method, reply) ->
+                reply && method.equals("migration.losses") && answers.getAndIncrement() == 0
+                    ? Duration.ofSeconds(4)
+                    : Duration.ZERO);
+    var admin = quayside.cluster.context(quayside.leader(0) % 3 + 1).admin();
+    CompletableFuture<?> asked =
+        switch (kind) {
+          case "readers" -> admin.call("tester", MigrationRoutes.READERS, order(policy));
+          case "job" ->
+              admin.call(
+                  "tester",
+                  EstateRoutes.RUN,
+                  new EstateRoutes.Run(List.of(STREAM), Map.of(STREAM, policy), null, null));
+          default ->
+              admin.call(
+                  "tester", MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, policy));
+        };
+    quayside.eventually("the search ends", Duration.ofSeconds(10), () -> answers.get() > 0);
+    hold();
+
+    assertThatThrownBy(() -> quayside.world.await(asked)).hasMessageContaining("hold was placed");
+    assertRefused(policy);
+  }
+
+  @Test
+  void aHoldAfterAnErasureInPartDoesNotKeepAnUndeclaredField() {
+    append("{'t':'order','id':'ada','name':'Ada','invoice':'I-1','note':'undeclared'}");
+    eraseInPartAndHold();
+    migrate(BUYER + TAX);
+    assertThat(served()).contains("I-1").doesNotContain("Ada", "undeclared");
+  }
+
+  @Test
+  void butKeepsADamagedEventWithKeptValues() {
+    append("{'t':'order','id':'ada','name':'Ada','name':'Ada L','invoice':'I-1'}");
+    eraseInPartAndHold();
+    assertRefused(BUYER + TAX);
+  }
+
+  private void eraseInPartAndHold() {
+    quayside.call(PurposeHandler.SET, new PurposeHandler.Row("tax", "10y", null));
+    quayside.erase(KEY_DESTROYED, "ada");
+    hold();
+  }
+
+  /** Has a search read what there is, and stop at a transaction. */
+  private TableTransaction leaveUnfinished() {
+    TableTransaction open = begin("first");
+    assertUnfinished();
+    return open;
+  }
+
+  private TableTransaction begin(String id) {
+    var open = new TableTransaction(quayside, id);
+    open.write(List.of(Event.of(0, null, "{}")));
+    return open;
+  }
+
+  private void assertUnfinished() {
+    var asked =
+        quayside.anyNode().admin().call("tester", MigrationRoutes.READERS, order(BUYER + ADS));
+    assertThatThrownBy(() -> quayside.world.await(asked)).hasMessageContaining("is being searched");
   }
 
   private void append(String... events) {

@@ -18,11 +18,14 @@ import io.shredlog.raft.GroupId;
 import io.shredlog.schemas.HeldSchemas;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyChanges;
+import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Looks through a partition for {@link Losses}, a while at a time. A search may outlast the request
  * that needs it, so the leader remembers how far it has got for as long as it is asked again.
+ *
+ * <p>What has been searched stands only while no new hold bears on it. An erasure meanwhile brings
+ * a second pass but no third, so that a trickle of them can't keep the search from ending.
  */
 public final class LossSearch {
   /** What a policy is compared with. */
@@ -55,7 +61,24 @@ public final class LossSearch {
 
   private static final Duration REMEMBERED_FOR = Duration.ofSeconds(30);
 
-  private record Progress(long next, long end, long atNanos) {}
+  private static final int MOST_EXPOSED = 10_000;
+
+  /** One reading of the partition, with where it and the ledger ended as it began. */
+  private record Pass(long end, long ledgerEnd, boolean isSecond) {}
+
+  /**
+   * How far a pass has got, and under which holds.
+   *
+   * @param exposed the ids whose hold could change the verdict so far. A full set stands for all.
+   */
+  private record Progress(
+      Pass pass, long next, LegalHolds.Held held, Set<KeyId> exposed, long atNanos) {
+    boolean standsUnder(LegalHolds.Held now) {
+      return exposed.size() >= MOST_EXPOSED
+          ? now.isWithin(held.people())
+          : exposed.stream().filter(now.people()::containsKey).allMatch(held.people()::containsKey);
+    }
+  }
 
   private final NodeContext node;
   private final Keys keys;
@@ -82,12 +105,14 @@ public final class LossSearch {
             (_, query) -> {
               long began = now();
               underWay.values().removeIf(one -> began - one.atNanos > REMEMBERED_FOR.toNanos());
+              long deadline = began + MisplacedSearch.ENOUGH_TIME.toNanos();
               return holds
                   .latest()
-                  .thenComposeAsync(
-                      held ->
-                          new Stint(query, held).run(began + MisplacedSearch.ENOUGH_TIME.toNanos()),
-                      bulk);
+                  .thenCombineAsync(
+                      new LedgerClient(node).progress(),
+                      (held, ledger) -> new Stint(query, held, ledger.end()),
+                      bulk)
+                  .thenCompose(stint -> stint.run(deadline));
             });
   }
 
@@ -105,12 +130,18 @@ public final class LossSearch {
     private final Losses losses;
     private final EventPage page = new EventPage();
     private final KeyChanges changes = new KeyChanges();
-    private final long end;
+    private final LegalHolds.Held held;
+    private final long ledgerEnd;
+    private final Set<KeyId> exposed = new HashSet<>();
+    private Pass pass;
+    private long end;
     private long next;
     private long unopenable = -1;
 
-    Stint(Query query, LegalHolds.Held held) {
+    Stint(Query query, LegalHolds.Held held, long ledgerEnd) {
       this.query = query;
+      this.held = held;
+      this.ledgerEnd = ledgerEnd;
       partition = histories.require(query.group).partition();
       if (!partition.replica().hasLeaderLease()) {
         throw Refusal.notLeader(partition.replica().status().leader());
@@ -143,9 +174,27 @@ public final class LossSearch {
               present != null && policy.joinsSpellingsOf(present.policy()),
               query.kept,
               held.people().keySet());
-      Progress soFar = underWay.getOrDefault(query, new Progress(0, state.appendedEnd(), 0));
-      next = Math.max(soFar.next, state.startOffset());
-      end = Math.min(soFar.end, state.appendedEnd());
+      Progress soFar = underWay.get(query);
+      if (soFar != null && soFar.standsUnder(held)) {
+        pass = soFar.pass;
+        next = soFar.next;
+        exposed.addAll(soFar.exposed);
+      } else {
+        pass = new Pass(state.appendedEnd(), ledgerEnd, false);
+      }
+      next = Math.max(next, state.startOffset());
+      end = Math.min(pass.end, state.appendedEnd());
+    }
+
+    private void repeatIfOutdated() {
+      if (next >= end && !pass.isSecond && pass.ledgerEnd != ledgerEnd) {
+        PartitionState state = partition.state();
+        pass = new Pass(state.appendedEnd(), ledgerEnd, true);
+        next = state.startOffset();
+        end = pass.end;
+        unopenable = -1;
+        exposed.clear();
+      }
     }
 
     CompletableFuture<Boolean> run(long deadline) {
@@ -153,8 +202,9 @@ public final class LossSearch {
               bulk, () -> next >= end ? Repeat.STOP : step().thenApply(_ -> now() - deadline < 0))
           .thenApply(
               _ -> {
-                if (now() - deadline >= 0 || underWay.containsKey(query)) {
-                  underWay.put(query, new Progress(next, end, now()));
+                repeatIfOutdated();
+                if (next < end || now() - deadline >= 0 || underWay.containsKey(query)) {
+                  underWay.put(query, new Progress(pass, next, held, exposed, now()));
                 }
                 return next >= end;
               });
@@ -182,7 +232,13 @@ public final class LossSearch {
 
     private List<KeyChanges.Change> changesInPage() {
       Form form = query.scope == Scope.PLAINTEXT ? Form.PRODUCED : Form.MASKED;
-      return changes.in(page.events(), form, present, tried, losses::mayComeWith).stream()
+      List<KeyChanges.Change> all =
+          changes.in(page.events(), form, present, tried, losses::mayComeWith);
+      all.stream()
+          .flatMap(Losses::idsOf)
+          .takeWhile(_ -> exposed.size() < MOST_EXPOSED)
+          .forEach(exposed::add);
+      return all.stream()
           .filter(change -> query.scope != Scope.STORED || losses.isHeld(change))
           .toList();
     }

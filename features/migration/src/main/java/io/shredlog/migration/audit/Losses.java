@@ -100,7 +100,7 @@ record Losses(
         return Optional.empty();
       }
       // Once case is ignored, its own person has another id, and passes for someone else.
-      return isHeld(change) && !(joinsSpellings && takesTheHeld(change))
+      return isCovered(change) && !(joinsSpellings && takesTheHeld(change))
           ? Optional.of(SHARED)
           : Optional.of(UNDECLARED).filter(_ -> joinsSpellings && isKept);
     } else if (!change.isDeclared()) {
@@ -114,7 +114,22 @@ record Losses(
 
   /** Whether the value has, or would have, a key of someone who is held. */
   boolean isHeld(Change change) {
-    return Stream.concat(change.from().stream(), change.to().stream()).anyMatch(this::isHeld);
+    return keysOf(change).anyMatch(this::isHeld);
+  }
+
+  /** The ids whose hold could make a loss of a change. */
+  static Stream<KeyId> idsOf(Change change) {
+    return keysOf(change).flatMap(key -> Stream.of(key.own(), key.id()));
+  }
+
+  private static Stream<OwnedKey> keysOf(Change change) {
+    return Stream.concat(change.from().stream(), change.to().stream());
+  }
+
+  /** A hold on someone who is erased in part covers only the keys that they keep. */
+  private boolean isCovered(Change change) {
+    return keysOf(change)
+        .anyMatch(key -> isHeld(key) && !(isErased(key.own()) && isErased(key.id())));
   }
 
   private boolean isHeld(OwnedKey key) {

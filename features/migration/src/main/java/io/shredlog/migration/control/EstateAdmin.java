@@ -98,23 +98,25 @@ final class EstateAdmin {
     return node.metadata()
         .latest()
         .thenCompose(rows -> measure(rows, patterns, request, sizes))
-        .thenCompose(_ -> node.metadata().update(scheduleAll))
+        .thenCompose(
+            check -> node.metadata().update(scheduleAll.andThen(check::requireNoHoldSince)))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenCompose(_ -> node.streams().restoreGuard().notePolicies())
         .thenCompose(_ -> status(new EstateRoutes.Shown(request.match(), true)));
   }
 
-  private CompletableFuture<?> measure(
+  private CompletableFuture<LossCheck> measure(
       Rows rows, NamePatterns patterns, EstateRoutes.Run request, Map<String, StreamSize> sizes) {
     var check = new LossCheck(node, rows);
     return Futures.all(
-        patterns.streams(rows).stream()
-            .map(
-                stream ->
-                    requireNoLoss(check, rows, stream, request)
-                        .thenCompose(_ -> StreamSize.of(node, stream.name()))
-                        .thenAccept(size -> sizes.put(stream.name(), size)))
-            .toList());
+            patterns.streams(rows).stream()
+                .map(
+                    stream ->
+                        requireNoLoss(check, rows, stream, request)
+                            .thenCompose(_ -> StreamSize.of(node, stream.name()))
+                            .thenAccept(size -> sizes.put(stream.name(), size)))
+                .toList())
+        .thenApply(_ -> check);
   }
 
   private static CompletableFuture<?> requireNoLoss(

@@ -94,6 +94,16 @@ final class LossCheck {
         : Futures.done();
   }
 
+  /** For the order's commit: a hold that came after the check began may not have been seen. */
+  synchronized void requireNoHoldSince(Rows now) {
+    if (stakes != null && !HoldStamp.of(rows).equals(HoldStamp.of(now))) {
+      throw Refusal.because(
+          Refusal.Kind.UNAVAILABLE,
+          "A legal hold was placed during the search for values that this policy would destroy.",
+          RefusalReason.UNFINISHED);
+    }
+  }
+
   private CompletableFuture<?> requireOfChange(StreamInfo stream, Policy next) {
     if (!rows.all(PurposeNames.TABLE).containsAll(next.purposeNames())) {
       // The step itself refuses that.

@@ -85,13 +85,15 @@ public final class MigrationAdmin {
               String began = ordered == null ? null : ordered.beganWith();
               Policy policy =
                   Policy.given(request.policy(), stream.policy(), began).requireSettled();
-              return new LossCheck(node, rows)
+              var check = new LossCheck(node, rows);
+              return check
                   .requireOfMigration(stream, policy, again)
                   .thenCompose(
                       _ ->
                           take(
                               by,
                               stream.name(),
+                              check,
                               steps ->
                                   steps.readers(
                                       policy,
@@ -280,9 +282,11 @@ public final class MigrationAdmin {
                       ? Policy.parse(request.policy())
                       : Policy.amending(request.policy(), stream.policy());
               policy.requireSettled();
-              return new LossCheck(node, rows)
+              var check = new LossCheck(node, rows);
+              return check
                   .requireOfAmendment(stream, policy)
-                  .thenCompose(_ -> take(by, stream.name(), steps -> step.accept(steps, policy)));
+                  .thenCompose(
+                      _ -> take(by, stream.name(), check, steps -> step.accept(steps, policy)));
             })
         .thenCompose(_ -> latest(request.stream(), this::awaitAttached))
         .thenCompose(_ -> notePolicies())
@@ -323,6 +327,12 @@ public final class MigrationAdmin {
   /** Makes a change, and gives the status after it. */
   private CompletableFuture<MigrationStatus> take(String by, String name, Consumer<Steps> step) {
     return change(by, name, step, _ -> true, _ -> {})
+        .thenCompose(rows -> status(rows, StreamInfo.require(rows, name)));
+  }
+
+  private CompletableFuture<MigrationStatus> take(
+      String by, String name, LossCheck passed, Consumer<Steps> step) {
+    return change(by, name, step, _ -> true, passed::requireNoHoldSince)
         .thenCompose(rows -> status(rows, StreamInfo.require(rows, name)));
   }
 
