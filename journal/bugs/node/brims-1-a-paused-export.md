@@ -6,7 +6,7 @@
 
 **Cause.** An answer holds its room in `ADMIN_ANSWERS` until it is written, and a write had no time limit.
 
-**Fix.** `StallWatch` closes the connection once the caller has taken nothing for 10 s, and another request is waiting for that room. The command asks again when it is resumed. A slow reader that holds nobody up is left alone.
+**Fix.** `StallWatch` closes the connection once the caller has taken nothing for [two minutes](stevedores-1-a-slow-reader-was-cut-off.md), and another request is waiting for that room. The command asks again when it is resumed. A slow reader that holds nobody up is left alone.
 A request that stops arriving was already ended after 60 s.
 
 **Test.** `BodiesTest.aCallerThatTakesNoneOfItsAnswerLosesItsRoomToOneThatWaits`, which timed out with the closing turned off.

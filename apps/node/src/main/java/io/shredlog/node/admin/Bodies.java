@@ -48,8 +48,11 @@ final class Bodies {
   private static final int CHUNK_BYTES = EventsFrom.USUAL_ROOM_BYTES;
   private static final int LARGEST_EVENT_BYTES = EventsFrom.MOST_ROOM_BYTES;
 
-  /** How long a caller may take none of its answer, and keep room that another wants. */
-  private static final Duration LONGEST_STALL = Duration.ofSeconds(10);
+  /**
+   * How long a write may block, and keep room that another wants. Linux resumes one only when about
+   * 1.3 MB has drained, so a shorter limit would cut off callers that read slowly.
+   */
+  private static final Duration LONGEST_STALL = Duration.ofMinutes(2);
 
   /** A request, whose room is held until it is closed. */
   final class Held<Q> implements AutoCloseable {
