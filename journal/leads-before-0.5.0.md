@@ -77,7 +77,7 @@ The testers of 0.4.0, which were models, ended their reports with suspicions fro
 | A stream that was deleted under 0.2.0 has its offsets used again | bug (trails-11), open | real processes |
 | `keys-lost` lingers after a recovery | no bug: it lapses 8 s after it was last raised | real processes: 7.9 s |
 | "node 101 leads" | bug (trails-7), fixed | `RootChangeTest` |
-| buckets-5 after a recovery of consumer groups | bug (trails-8), open | real processes |
+| buckets-5 after a recovery of consumer groups | bug (trails-8), fixed | real processes |
 | buckets-5 after a restart | no bug found: `GroupStarts` notes the group when it next asks | by reading |
 | buckets-11 after a recovery or a restart | no verdict | no case was run. By its page, each node asks the issuer before its first login. |
 | `disk-rolled-back` on learners | doesn't show while the group has a leader | `RedundancyTest`, with an old disk that takes on replicas |
@@ -137,7 +137,7 @@ The testers of 0.4.0, which were models, ended their reports with suspicions fro
 | `TermNotes.sweep` reads every note at once | changed: it reads pages | simulator |
 | `SegmentLog.dropInPieces` deletes nothing after one failed unlink | fixed: heaps-1 | simulator |
 | Two repeated lists of erasures stop appends | open: heaps-3 | real processes; it shows on two cores, and not on four |
-| Requests that wait for keys can fill the sealing room, and hold up other streams | bug (trails-9), open | `SealingRoomTest` |
+| Requests that wait for keys can fill the sealing room, and hold up other streams | bug (trails-9), fixed | `SealingRoomTest` |
 | **From the testers of these fixes** | | |
 | ladders-1's script showed the right lag in both of two runs, but in one `consumer-stalled` had not come 16 s into a limit of 10 s | seen once | |
 | Moves ignore a node's capacity for partitions, and its room for offsets | changed with lenders-3 | only key shards were run |
@@ -193,21 +193,43 @@ The journal and the manual of 0.4.0 excused these.
 | access-11 | no known cause | 5,308 logins across eight power cuts, on its page; not run again |
 | known-3's keepers that were down after a recovery | no known cause | seen once; not run again |
 
-## From the latest testers
+## From later testers
 
-None of these has been tried.
+| lead | verdict | how it was tried |
+|---|---|---|
+| `recover-all` takes a node that hasn't opened its replica for a lost one | bug (reckoners-2), fixed | `StartingNodeTest`; real processes |
+| A recovery's lone survivor that restarts acknowledges nothing | bug (wrecks-2), fixed | `PartitionRecoveryTest` |
+| Removing an `unheard-node` ends the wait | bug (reckoners-1), fixed. A later start of its image is wrecks-3, open. | `OldImageTest`; real processes |
+| The only keeper that met an image is emptied | bug (stevedores-2) | real processes |
+| A stream is made again with no declaration, or a stricter policy, before a takeover | bugs (bequests-2, bequests-3), fixed, and bequests-6, open | `SealedConsumersTest`, `RemadeStreamsTest` |
+| A key shard is recovered during an import | bug (bequests-1), fixed | `ImportedKeysLostTest` |
+| One damaged key file makes a chain of backups unrestorable | bug (bequests-5), fixed. Keys behind a gap are bequests-7, open. | `DamagedKeyFileTest` |
+| A takeover from a heir that died before its last edit forgets imports | bug (bequests-4), fixed | `SuccessionTest` |
+| 0.4.0 may not read an import's `deleted`, `limits` and `doubts` | no bug: it ignores them | Decoded with the jars of 0.3.0 and 0.4.0, with no cluster |
+| Versions that a hold keeps count toward a table's `retention.bytes` | bug (purges-1), fixed | `CompactedHoldsTest` |
+| kafkajs's retries use up its quota | bug (strays-1), fixed | `ChargedBatchesTest`; real processes |
+| A paused export blocks its user's backups | bug (brims-1), fixed | `BodiesTest` |
+| A huge append that waits for keys holds up large reads | part of trails-9, fixed | `SlowKeysTest` |
+| Ten unused groups keep a real one from being noted | bug (wrecks-1), fixed | `CommittedLagTest` |
+
+## Not tried
+
+These come from reading, unless they say otherwise.
 
 | lead | where to look |
 |---|---|
-| `recover-all` takes a node that hasn't opened its replica for a lost one, and goes on from a replica that lags | `PartitionRecovery.view` |
-| A recovery's lone survivor that restarts acknowledges nothing for a minute. Seen once. | `disk-unvouched` |
-| Removing an `unheard-node` ends the wait with no write-off on receipts | `UnheardNodes` |
-| A stream is migrated, deleted and made again with no declaration, or with a stricter policy. A takeover may give its `sealed` consumer plaintext, or use the looser policy. | `LastDeclarations.ofLast` |
-| A key shard is recovered during an import, and lost values are promoted while the source has them | `SourceChecker` |
-| One damaged key file makes a chain of backups unrestorable; sound chunks behind a gap are given up | `RestoreCommand`, `KeyLoader` |
-| A takeover from a heir that died before its last edit forgets imports' jobs and promotions | `SavedImports.inherit` |
-| 0.4.0 may not read `deleted` in `import-moves`, or an import's `limits` and `doubts`, which aren't held back until the switch | `MovedGroups`, `Import` |
-| Versions that a hold keeps count toward a table's `retention.bytes` | `Retention.due` |
-| kafkajs's retries use up its quota, since it draws new timestamps. Seen once. | `ChargedBatches` |
-| A paused export blocks its user's backups; a huge append that waits for keys holds up large reads | `Bodies`, `LargeEvents.sealAlone` |
-| Ten unused groups keep a real one from being noted | `AskedGroups` |
+| An import seals without a search for losses, so it may destroy a held person's values | `LossCheck` |
+| With the keepers away, a migration misses a hold from a release that stamped none | `LossCheck` |
+| An erasure during a search's second pass counts as after the migration | `LossSearch` |
+| An unfinished search answered 504, and not 503. Seen twice. | `LossCheck.search` |
+| A backup from a leader on 0.4.0 keeps folds-4's exposed rows, whichever command takes it | `AnonymousRows` |
+| A node that was added and never started counts as a silent witness | `UnheardNodes` |
+| A member's late commit passes if its shard moves away and back, or a proxy holds it for over 15 s | `LateCommits` |
+| A non-member's commits are reordered by a slow disk | `CommitOrder` |
+| A restoration or a takeover allows for only 32 skips | `LostOffsets.markAfresh` |
+| A second takeover, or deleting and importing again, loses a lost promotion's limits | `LostPromotions` |
+| A node on 0.4.0 in a mixed heir ignores an import's `limits` | `Import` |
+| A takeover forgets who keeps a position in an unpromoted import | `MovedGroups.inherit` |
+| An import's positions can lie past a backup's end | `Outline.withOnly` |
+| A lost imported stream that `stream create` makes again gets back no declarations or classification | `SavedImports` |
+| `quarantine show` of a huge event counts against no budget | `Bodies` |

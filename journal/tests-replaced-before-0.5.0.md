@@ -8,6 +8,7 @@ Added cases, moved helpers and changed signatures are left out.
 | test | what changed | why | verdict |
 |---|---|---|---|
 | The history's rule for old images | An image is excused until a witness answers its node, not until the node listens. | The old rule hid annals-1. | Stricter there. But it no longer searched the replaced folder for `plaintext-written` and `plaintext-left`, nor recorded everyone's state. Both are back. A short run (seed 7, with `--faults old_leader --rounds 1 --history 20000`) then broke no rule. |
+| `SuccessionTest`, a later `latest` group | One that is known only by its commits replays from the start. | It demanded salvors-1. | As strict: it demands one exact offset. |
 | `WholeTransactionsTest` | Its writer sends a batch again after `TRY_AGAIN`. | After an abort, a batch on a new connection is challenged. | Looser, as any batch could be refused once. Now only a writer that has aborted sends again. It was run, and passes. |
 | `TransactionLimitsTest`, `WholeTransactionsTest` | Callers connect after the coordinator's election. | Older connections are challenged. | As strict. |
 | `TransactionModelTest` | One planted bug uses kafkajs's exemption. | Java's is gone. | As strict, with the same seeds. It was run, and passes. |
@@ -33,11 +34,11 @@ Added cases, moved helpers and changed signatures are left out.
 | `AclGrantsTest`, `CompactionTest`, `@KnownBug` | Two marks are gone, and a marked test must now fail. | final-5 and final-6 are fixed. | Stricter. |
 | `FieldOrderTest` | Leaves the seal's last four bytes out of its comparison, once it has shown them to be the checksum of the rest. | couriers-5 | As strict. |
 | `OldImageTest.aZoneThatIsOnlyCutOffDoesNot` | Its successor demands a wait, and `erased` after a write-off. | cellars-4's fix gives up what it demanded. The test was not wrong. | Stricter on safety, and looser on progress. |
-| The `recovery` scenario | A `sealed` consumer that had moved need not catch up after a takeover, while the migration is held. | It demanded executors-1. | As strict otherwise. It allows the wait, and doesn't demand it. |
+| The `recovery` scenario | A `sealed` consumer that had moved need not catch up after a takeover, while the migration is held. | It demanded executors-1. | As strict otherwise. It now also demands the sealed form through every disaster. |
 | `KafkaServerTest` | Reads the answers that free the room before it sends its last append. | It raced with their release, and once failed CI. | As strict. |
-| `OvertakenCommitTest` | Waits until the later commit is acknowledged, and reads it with a new consumer. | The member's own `committed()` often gave null, probably by reusing the request of an unfinished poll. | The same assertion, by its author only. |
+| `OvertakenCommitTest` | Waits until the later commit is acknowledged, and reads it with a new consumer. | The member's own `committed()` often gave null, probably by reusing the request of an unfinished poll. | As strict. It still fails with the guard off. |
 | `WholeTransactionsTest` | Deletes events below the guard that refuses trims during a backup. | cellars-6 | As strict. |
-| `TopicUpkeepTest` | Refuses `retention.ms=-2`, and demands that 0 works. | It demanded trails-10. | The second reader asked for such a replacement, and has not seen it. |
+| `TopicUpkeepTest` | Refuses `retention.ms=-2`, and demands that 0 works. | It demanded trails-10. | As strict. |
 | The scripts of bilges-1, bilges-3 and sextons-3 | Quick tests replace them. | They are fixed. | Less strict: no real heap, and no real Streams. |
 | `deskcheck.py`, H5 | A migration excuses no failed backup. | admitted-13 | Stricter. |
 | The simulation's `Inspector` | Excuses nobody who was asked for once the disk was found old. | annals-1 | Stricter. |
