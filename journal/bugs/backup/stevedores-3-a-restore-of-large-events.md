@@ -1,0 +1,11 @@
+# stevedores-3: a restore of large events runs small nodes out of memory
+
+**Found by** the tester of large answers (a model).
+
+**How it shows.** A backup of 16 events of 45 MB was restored onto nodes of 1,024 MB. Two of three stopped in one run, and one in the other. The same bytes in events of 500 KB are restored, and so are large events on nodes of 4,096 MB.
+
+**Cause,** by reading. `Bodies.read` admits any chunk as if it had at most 32 MiB, and holds the body, its decoded copy and the message to the leader. `PartitionCalls.load` decrypts and splits it before it takes any room, and a leader may get one from each relay at once.
+
+**Why it is open.** No fix was tried. The backup is unharmed.
+
+**Test.** `testing/bugs/backup/stevedores-3.py`, which is expected to fail.
