@@ -4,10 +4,13 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -43,6 +46,20 @@ public record DoubtedStarts(String key, SortedMap<String, Integer> groups) {
   /** Whether the group may have had a position in that partition. */
   public static boolean has(Rows rows, StreamInfo stream, String group, int partition) {
     return partition < of(rows, BegunGroups.keyOf(stream, group)).getOrDefault(group, 0);
+  }
+
+  /** All of a stream's. */
+  public static Set<String> on(Rows rows, String streamId) {
+    return rows.withPrefix(TABLE, streamId + "/").stream()
+        .flatMap(row -> row.groups.keySet().stream())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Puts groups in doubt in all of a stream's partitions. */
+  public static void add(MetadataEdit tx, StreamInfo stream, Collection<String> groups) {
+    groups.stream()
+        .collect(Collectors.groupingBy(group -> BegunGroups.keyOf(stream, group)))
+        .forEach((_, some) -> new Share(stream, some).addTo(tx));
   }
 
   /** Call it before one shard of the consumer groups is recovered. */

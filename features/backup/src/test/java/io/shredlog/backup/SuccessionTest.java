@@ -15,6 +15,7 @@ import io.shredlog.cluster.BegunGroups;
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.DoubtedStarts;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Readership;
@@ -424,6 +425,24 @@ class SuccessionTest {
 
     assertThat(BegunGroups.of(owner.rows(), stream(owner, Site.STREAM).id()))
         .containsExactly("quiet");
+  }
+
+  @Test
+  void aGroupWhosePositionARecoveryLostReplaysThroughTwoTakeovers() {
+    StreamInfo stream = stream(owner, Site.STREAM);
+    owner.edit(tx -> BegunGroups.add(tx, stream, List.of("waiting")));
+    owner.world.await(DoubtedStarts.noteStream(owner.node(), stream.id()));
+    Site first = drill();
+    owner.loseLogNodes();
+    first.restoreAndTakeOver(store).sleep(ofSeconds(10));
+    first.loseLogNodes();
+
+    Site second = owner.attached().restoreAndTakeOver(store);
+
+    for (Site site : List.of(first, second)) {
+      assertThat(site.offsets)
+          .contains(new OffsetRoutes.Committed("waiting", Site.STREAM, 0, 0, ""));
+    }
   }
 
   @Test

@@ -85,13 +85,13 @@ final class GroupStarts {
     if (start == null) {
       return Futures.done();
     }
-    return (start == Start.LATEST ? makeRoomFor(group, stream) : Futures.done())
+    // The ends come first. While they wait for a recovery, a group with no position isn't deleted.
+    return Futures.all(
+            lacking.values().stream().map(one -> first(group, stream, one, start)).toList())
         .thenCompose(
-            _ ->
-                Futures.all(
-                    lacking.values().stream()
-                        .map(one -> first(group, stream, one, start))
-                        .toList()))
+            firsts ->
+                (start == Start.LATEST ? makeRoomFor(group, stream) : Futures.done())
+                    .thenApply(_ -> firsts))
         .thenCompose(
             firsts -> {
               // The ends may have waited for a recovery.

@@ -2,6 +2,7 @@ package io.shredlog.backup.server;
 
 import io.shredlog.cluster.BegunGroups;
 import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.DoubtedStarts;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
@@ -41,7 +42,8 @@ record LaterGroups(NodeContext node, String principal) {
   /**
    * A group in one partition.
    *
-   * @param begun whether it is known to have begun at the end. Any other may have been anywhere.
+   * @param begun whether it began at the end and lost no position. Any other may have been
+   *     anywhere.
    * @param follows whether an import's source may have a position for it, which then stands
    */
   record Seat(String group, StreamInfo stream, int partition, boolean begun, boolean follows) {
@@ -55,8 +57,11 @@ record LaterGroups(NodeContext node, String principal) {
   static List<Seat> seatsIn(Rows old, Rows restored) {
     var seats = new ArrayList<Seat>();
     for (StreamInfo stream : restored.all(StreamInfo.TABLE)) {
-      Set<String> begun = Set.copyOf(BegunGroups.of(old, lastId(old, stream)));
+      Set<String> doubted = DoubtedStarts.on(old, lastId(old, stream));
+      var begun = new TreeSet<>(BegunGroups.of(old, lastId(old, stream)));
+      begun.removeAll(doubted);
       var groups = new TreeSet<>(begun);
+      groups.addAll(doubted);
       readersOf(old, stream).forEach(reader -> groups.addAll(reader.groups()));
       boolean follows =
           PlaintextCopy.isOutstanding(restored, PlaintextCopy.idOfSource(stream.id()));
@@ -73,6 +78,7 @@ record LaterGroups(NodeContext node, String principal) {
   static void inherit(MetadataEdit tx, Rows old) {
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
       BegunGroups.add(tx, stream, BegunGroups.of(old, lastId(old, stream)));
+      DoubtedStarts.add(tx, stream, DoubtedStarts.on(old, lastId(old, stream)));
       Map<String, Set<String>> groups = new TreeMap<>();
       for (Readership reader : readersOf(old, stream)) {
         groups.computeIfAbsent(reader.consumer(), _ -> new TreeSet<>()).addAll(reader.groups());
