@@ -19,4 +19,8 @@ public record Rollback(NodeId node, DiskId disk, long run) {
   /** Asks a witness for the latest few that it has met of each node. Served from release 0.5.0. */
   public static final Method<Nothing, Rollback[]> ASK =
       Method.of("raft.rollbacks", Method.Lane.CONTROL, Nothing.class, Rollback[].class);
+
+  /** Like {@link #ASK}, but a witness that runs on any other disk than the given one refuses. */
+  public static final Method<DiskId, Rollback[]> ASK_DISK =
+      Method.of("raft.rollbacks-on-disk", Method.Lane.CONTROL, DiskId.class, Rollback[].class);
 }

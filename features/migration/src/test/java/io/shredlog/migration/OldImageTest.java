@@ -158,6 +158,26 @@ class OldImageTest {
     assertErasedOnceWrittenOff();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norIsStartingTheSilentKeeperOnAnEmptyDisk(boolean nodeReturns) {
+    boot(retireAndCutOffWithAKeeper());
+    int keeper = Quayside.KEEPERS.getFirst();
+    quayside.machine(keeper).kill();
+    quayside.machine(keeper).replaceDisk(new SimDisk());
+    quayside.world.network().heal();
+    cutOff(List.of(machine.id()));
+    quayside.cluster.start(keeper);
+    quayside.world.runFor(A_WHILE);
+
+    assertThat(stateOfErasure()).isEqualTo(ErasureState.KEY_DESTROYED);
+    if (nodeReturns) {
+      assertCleanOnceErased();
+    } else {
+      assertErasedOnceWrittenOff();
+    }
+  }
+
   @Test
   void aRemovedNodeIsClearedByTheReturnOfTheWitness() {
     retireAndDrain();
@@ -232,7 +252,10 @@ class OldImageTest {
   }
 
   private void cutOffWithAKeeper() {
-    List<NodeId> zone = List.of(machine.id(), new NodeId(Quayside.KEEPERS.getFirst()));
+    cutOff(List.of(machine.id(), new NodeId(Quayside.KEEPERS.getFirst())));
+  }
+
+  private void cutOff(List<NodeId> zone) {
     List<NodeId> rest =
         quayside.cluster.ids().stream().map(NodeId::new).filter(id -> !zone.contains(id)).toList();
     quayside.world.network().partition(zone, rest);

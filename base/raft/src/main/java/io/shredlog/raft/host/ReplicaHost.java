@@ -78,6 +78,14 @@ public final class ReplicaHost implements GroupHost {
     counter = new DiskCounter(env, witnesses, outsiders, this::commitPeers);
     marks = new CommitMarks(env, this::noteCommitted);
     env.rpc().serve(Witness.REPORT, witness::hear);
+    env.rpc()
+        .serve(
+            Rollback.ASK_DISK,
+            (_, disk) ->
+                disk.equals(diskId())
+                    ? witness.met()
+                    : CompletableFuture.failedFuture(
+                        Refusal.notFound("This node no longer runs on disk " + disk + ".")));
     env.rpc().serve(PeerCalls.SNAPSHOT, (_, request) -> hosted(request.group()).serve(request));
     env.rpc().serve(PeerCalls.ENTRIES, (_, request) -> hosted(request.group()).serve(request));
     transport.listen(this::deliver);

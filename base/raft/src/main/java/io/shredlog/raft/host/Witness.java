@@ -202,8 +202,13 @@ final class Witness {
     awakeNanos = env.clock().nanos();
     roundNanos = awakeNanos;
     env.rpc().serve(CALL, (_, _) -> CompletableFuture.completedFuture(Nothing.NOTHING));
-    env.rpc().serve(Rollback.ASK, (_, _) -> loop.submit(() -> met.toArray(Rollback[]::new)));
+    env.rpc().serve(Rollback.ASK, (_, _) -> met());
     loop.every(PERIOD, this::round);
+  }
+
+  /** The old disks that it remembers. */
+  CompletableFuture<Rollback[]> met() {
+    return loop.submit(() -> met.toArray(Rollback[]::new));
   }
 
   /**

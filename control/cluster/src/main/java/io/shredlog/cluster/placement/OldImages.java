@@ -69,7 +69,7 @@ public final class OldImages {
     List<NodeId> keepers = node.leaders().keepers().hosts();
     var met = new CopyOnWriteArraySet<Rollback>();
     return askWitnesses(node.env(), keepers, NodeInfo.withRole(rows, Role.CONTROLLER), met)
-        .thenCompose(late -> new UnheardNodes(node.env(), met).among(doubted, late))
+        .thenCompose(late -> new UnheardNodes(node.env(), met).among(doubted, late, rows))
         .thenCompose(unheard -> record(node, rows, List.copyOf(met), unheard, beforeErasing));
   }
 

@@ -6,6 +6,7 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
+import io.shredlog.env.DiskId;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
@@ -13,18 +14,22 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.raft.Rollback;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the log nodes that may run on an old image of which only a silent witness knows. To the
  * controller, such a zone looks just like one that is down, so erasures wait for both.
  *
  * <p>Invariant: only an answer ends a doubt. Removing the node or the witness says nothing about
- * the image, so the doubt is recorded with both, and outlives them.
+ * the image, so the doubt is recorded with both, and outlives them. A witness answers only from the
+ * disk that it fell silent on, since an empty one has forgotten what it met.
  */
 public final class UnheardNodes {
   /** The kind of the copy that stands for such a node. An operator may write it off. */
@@ -39,21 +44,34 @@ public final class UnheardNodes {
   /** By the node's id. */
   private static final Table<Doubt> TABLE = new Table<>("unheard-nodes", Doubt.class);
 
+  /** A keeper or a controller, with the disk that it fell silent on, if one was recorded. */
+  record Witness(NodeId node, @Nullable DiskId disk) {
+    private static Witness in(Rows rows, NodeId node) {
+      NodeInfo info = NodeInfo.find(rows, node);
+      return new Witness(node, info == null ? null : info.disk());
+    }
+  }
+
   /**
    * A silent node, and the other witnesses that have not answered since it was silent with them.
    */
-  record Doubt(NodeId node, String name, List<NodeId> witnesses) {
+  record Doubt(NodeId node, String name, List<Witness> witnesses) {
     private static Doubt about(NodeInfo node) {
       return new Doubt(node.id(), node.name(), List.of());
     }
 
-    private Doubt with(List<NodeId> more) {
-      Stream<NodeId> all = Stream.concat(witnesses.stream(), more.stream());
+    private Doubt with(List<Witness> more) {
+      Stream<Witness> all = Stream.concat(witnesses.stream(), more.stream());
       return new Doubt(
-          node, name, all.filter(one -> !one.equals(node)).distinct().sorted().toList());
+          node,
+          name,
+          all.filter(one -> !one.node.equals(node))
+              .distinct()
+              .sorted(Comparator.comparing(Witness::node))
+              .toList());
     }
 
-    private Doubt withOnly(List<NodeId> silent) {
+    private Doubt withOnly(List<Witness> silent) {
       return new Doubt(node, name, witnesses.stream().filter(silent::contains).toList());
     }
 
@@ -119,17 +137,20 @@ public final class UnheardNodes {
    * The doubts that stand: those whose node doesn't answer, nor one of their witnesses or of the
    * late ones.
    */
-  CompletableFuture<List<Doubt>> among(List<Doubt> suspects, List<NodeId> lateWitnesses) {
+  CompletableFuture<List<Doubt>> among(
+      List<Doubt> suspects, List<NodeId> lateWitnesses, Rows rows) {
+    List<Witness> late = lateWitnesses.stream().map(one -> Witness.in(rows, one)).toList();
     List<Doubt> doubts =
-        suspects.stream().map(one -> one.with(lateWitnesses)).filter(Doubt::stands).toList();
+        suspects.stream().map(one -> one.with(late)).filter(Doubt::stands).toList();
     if (doubts.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
-    CompletableFuture<List<NodeId>> witnesses =
+    CompletableFuture<List<Witness>> witnesses =
         silentOf(
-            doubts.stream().flatMap(one -> one.witnesses.stream()).distinct().toList(),
-            Rollback.ASK);
-    return silentOf(doubts.stream().map(Doubt::node).toList(), OWN)
+            doubts.stream().flatMap(one -> one.witnesses.stream()).distinct().toList(), this::ask);
+    return silentOf(
+            doubts.stream().map(Doubt::node).toList(),
+            node -> env.rpc().call(node, OWN, Nothing.NOTHING, LIMIT))
         .thenCompose(
             silent ->
                 silent.isEmpty()
@@ -143,16 +164,23 @@ public final class UnheardNodes {
                                 .toList()));
   }
 
-  private CompletableFuture<List<NodeId>> silentOf(
-      List<NodeId> nodes, Method<Nothing, Rollback[]> question) {
+  private CompletableFuture<Rollback[]> ask(Witness witness) {
+    DiskId disk = witness.disk();
+    return disk == null
+        ? env.rpc().call(witness.node(), Rollback.ASK, Nothing.NOTHING, LIMIT)
+        : env.rpc().call(witness.node(), Rollback.ASK_DISK, disk, LIMIT);
+  }
+
+  private <T> CompletableFuture<List<T>> silentOf(
+      List<T> asked, Function<T, CompletableFuture<Rollback[]>> question) {
     return Futures.all(
-            nodes.stream()
+            asked.stream()
                 .map(
-                    node ->
-                        env.rpc()
-                            .call(node, question, Nothing.NOTHING, LIMIT)
+                    one ->
+                        question
+                            .apply(one)
                             .thenAccept(answer -> met.addAll(List.of(answer)))
-                            .handle((_, error) -> Optional.of(node).filter(_ -> error != null)))
+                            .handle((_, error) -> Optional.of(one).filter(_ -> error != null)))
                 .toList())
         .thenApply(all -> all.stream().flatMap(Optional::stream).toList());
   }
