@@ -200,7 +200,7 @@ The journal and the manual of 0.4.0 excused these.
 | `recover-all` takes a node that hasn't opened its replica for a lost one | bug (reckoners-2), fixed | `StartingNodeTest`; real processes |
 | A recovery's lone survivor that restarts acknowledges nothing | bug (wrecks-2), fixed | `PartitionRecoveryTest` |
 | Removing an `unheard-node` ends the wait | bug (reckoners-1), fixed. A later start of its image is wrecks-3, open. | `OldImageTest`; real processes |
-| The only keeper that met an image is emptied | bug (stevedores-2) | real processes |
+| The only keeper that met an image is emptied | bug (stevedores-2), fixed | real processes |
 | A stream is made again with no declaration, or a stricter policy, before a takeover | bugs (bequests-2, bequests-3), fixed, and bequests-6, open | `SealedConsumersTest`, `RemadeStreamsTest` |
 | A key shard is recovered during an import | bug (bequests-1), fixed | `ImportedKeysLostTest` |
 | One damaged key file makes a chain of backups unrestorable | bug (bequests-5), fixed. Keys behind a gap are bequests-7, open. | `DamagedKeyFileTest` |

@@ -28,6 +28,13 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [amend-8: a restored cluster's filter missed the events of an amended type](backup/amend-8-restored-types.md)
 - [amend-9: a takeover forgot assignments](backup/amend-9-takeover-forgets-assignments.md)
 - [annals-3: the manual didn't say that any second migration outdates backups](backup/annals-3-same-policy-outdates-backups.md)
+- [beadles-5: on an open cluster, a takeover can turn a `sealed` consumer into an open one](backup/beadles-5-declared-both-ways.md)
+- [bequests-2: a takeover served plaintext to a sealed consumer of a stream that was made again](backup/bequests-2-namesake-undeclared-a-sealed-consumer.md)
+- [bequests-3: a takeover sealed a later stream's events by a deleted one's looser policy](backup/bequests-3-takeover-used-a-looser-policy.md)
+- [bequests-4: a takeover forgot imports if an earlier one had died before its last edit](backup/bequests-4-second-heir-forgot-imports.md)
+- [bequests-5: one damaged file of keys made every backup of a chain unrestorable](backup/bequests-5-one-key-file-spoilt-a-chain.md)
+- [bequests-6: a takeover ignores a stricter namesake of a stream that was migrated after the backup](backup/bequests-6-migrated-stream-and-a-stricter-namesake.md)
+- [bequests-7: sound keys behind a damaged file are given up](backup/bequests-7-sound-keys-behind-a-gap.md)
 - [buckets-2: a takeover put declarations back](backup/buckets-2-declarations-put-back.md)
 - [buckets-3: a damaged newest backup stopped a takeover from a sound one](backup/buckets-3-damaged-newest-backup.md)
 - [buckets-5: a `--start latest` group that began after the backup skipped new events](backup/buckets-5-later-group-skips.md)
@@ -124,9 +131,15 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [safes-7: a rule that was tried on a drill overrode the real one](backup/safes-7-trial-rule.md)
 - [safes-8: a takeover forgot `--no-personal-data`](backup/safes-8-classification-forgotten.md)
 - [safes-11: running a takeover again undid `auth remove`](backup/safes-11-repeat-undoes-a-removal.md)
+- [salvors-1: a takeover put a moved group at the backup's end](backup/salvors-1-moved-group-put-at-the-end.md)
+- [salvors-2: a takeover gave a deleted group its old position at the source](backup/salvors-2-deleted-group-got-the-sources-position.md)
+- [salvors-3: an import that was promoted during a backup could not be promoted after a takeover](backup/salvors-3-promotion-during-a-backup.md)
+- [salvors-4: a stream that was imported again after a takeover had no declarations](backup/salvors-4-lost-streams-declarations.md)
+- [salvors-5: a `plaintext` stream came back from a takeover with no personal data](backup/salvors-5-lost-streams-classification.md)
 - [shelves-2: after a takeover, nothing but a write-off ended the wait for guessed keys or kept records](backup/shelves-2-copies-renamed-by-a-takeover.md)
 - [shelves-5: a backup with guessed keys passed for sound](backup/shelves-5-backup-with-guessed-keys.md)
 - [sparks-1: a drill that had taken a namesake's policy could not take over](backup/sparks-1-drill-with-a-namesakes-policy-could-not-take-over.md)
+- [stevedores-3: a restore of large events runs small nodes out of memory](backup/stevedores-3-a-restore-of-large-events.md)
 - [stewards-1: a takeover brought purged plaintext back as `no-personal-data`](backup/stewards-1-purged-plaintext-comes-back.md)
 - [stewards-2: a takeover forgets a later `--start latest` group](backup/stewards-2-later-group-forgotten.md)
 - [stewards-4: a takeover put back a deleted stream's declarations](backup/stewards-4-deleted-streams-declarations.md)
@@ -242,6 +255,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [operations-2: a `sealed` consumer's archive kept an erased person readable](cluster/operations-2-former-recipients.md)
 - [operations-10: an added node couldn't rejoin from an empty folder](cluster/operations-10-nobody-to-ask.md)
 - [quorum-2: with controllers on machines of their own, a restore of the log nodes reused offsets](cluster/quorum-2-controllers-not-restored.md)
+- [reckoners-2: a recovery took a starting node for a lost one](cluster/reckoners-2-a-starting-node-passed-for-lost.md)
 - [registry-1: keepers that outlived their cluster could not be vouched for](cluster/registry-1-borrowed-keepers.md)
 - [registry-7: after a restore, a waiting erasure was declared erased](cluster/registry-7-erased-beside-a-backup.md)
 - [registry-12: a hold during `stream delete`'s search did not stop it](cluster/registry-12-hold-during-deletion.md)
@@ -297,6 +311,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [proofs-10: a further hold didn't end a running pass's override](compaction/proofs-10-a-further-hold-didnt-end-a-running-passs-override.md)
 - [proofs-13: no pass followed a hold's release](compaction/proofs-13-no-pass-followed-a-holds-release.md)
 - [proofs-14: a pass dropped the deletion of a held person's row](compaction/proofs-14-a-pass-dropped-the-deletion-of-a-held-persons-row.md)
+- [purges-1: held versions pushed other people's rows out of a table](compaction/purges-1-held-versions-pushed-rows-out.md)
 - [tellers-1: a later round dropped a held row's deletion](compaction/tellers-1-a-later-round-dropped-a-held-rows-deletion.md)
 
 ## console
@@ -324,6 +339,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 - [admitted-4: a keep was dated by a time that its node had just doubted](erasure/admitted-4-keep-dated-by-a-doubted-time.md)
 - [apps-6: a purging consumer missed the first erasures, and confirmed them](erasure/apps-6-first-notices.md)
+- [assayers-5: an export leaves out an old event that has a moved id](erasure/assayers-5-an-export-skips-a-moved-id.md)
 - [cellars-3: a classification struck off disks that still had purged plaintext](erasure/cellars-3-purged-and-classified.md)
 - [cellars-4: an image in a cut-off zone held up no erasure](erasure/cellars-4-image-in-a-cut-off-zone.md)
 - [cellars-5: 0.4.0's command erased the other form of a held id](erasure/cellars-5-earlier-command-and-a-held-form.md)
@@ -352,6 +368,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [ledger-2: releasing `ada` destroyed the key of `Ada`, whom 0.2.0 held under the same reference](erasure/ledger-2-old-holds-of-two-spellings.md)
 - [ledger-4: someone whom 0.2.0 erased under a JSON string key went back to `none`](erasure/ledger-4-erased-in-quotes.md)
 - [operations-9: keepers' alarms were not shown until they were adopted](erasure/operations-9-keepers-alarms.md)
+- [reckoners-1: removing a silent node ended the wait for it, with no write-off](erasure/reckoners-1-removal-ended-a-doubt.md)
 - [registry-8: a held person got a final receipt and a notice (also console-1)](erasure/registry-8-held-in-another-spelling.md)
 - [registry-13: `hold add` succeeded for someone whose key was gone](erasure/registry-13-hold-too-late.md)
 - [registry-20: receipts for a half-held request, and none for a second one](erasure/registry-20-receipts-by-reference.md)
@@ -365,6 +382,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [safes-6: an erasure destroyed kept values in every backup](erasure/safes-6-kept-values-lost-in-backups.md)
 - [safes-9: an erasure on restored images destroyed kept values](erasure/safes-9-kept-values-lost-on-restored-images.md)
 - [screens-6, screens-7: what an erasure waits for was wrong, or buried](erasure/screens-6-what-an-erasure-waits-for.md)
+- [stevedores-2: a witness on an empty folder ended the wait for an unheard node](erasure/stevedores-2-an-emptied-witness-ended-a-doubt.md)
 - [trials-1: including another form of someone held destroyed it at once](erasure/trials-1-other-form-of-someone-held.md)
 - [trials-2: an old image's deleted stream held up no erasure](erasure/trials-2-old-image-of-a-deleted-stream.md)
 - [trials-3: withdrawing a purpose that was being folded into the person destroyed her own values](erasure/trials-3-purpose-folded-into-the-person.md)
@@ -375,6 +393,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [trials-12: nothing was kept of someone whose invoice was under a written-off quarantine key](erasure/trials-12-written-off-quarantine-counted-as-sealed.md)
 - [trials-13: a consumer that rebuilt its copy with kept values was later confirmed](erasure/trials-13-rebuilt-consumer-confirmed.md)
 - [wards-7: one keeper's clock silenced `erasure-delayed`](erasure/wards-7-future-date-silenced-alarms.md)
+- [wrecks-3: an image that starts after its node's removal holds up no erasure](erasure/wrecks-3-image-of-a-removed-node.md)
 
 ## import
 
@@ -383,6 +402,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [apps-3: a leader that had been paused stopped the import as trimmed](import/apps-3-paused-leader.md)
 - [apps-7: a group that was deleted here got its old position back from the source](import/apps-7-deleted-group.md)
 - [apps-8: an import deleted events that a group at the source had yet to read](import/apps-8-retention-ahead-of-source.md)
+- [beadles-4: imports aren't compared afresh if a node on 0.4.0 recovers the keys](import/beadles-4-keys-recovered-by-an-earlier-release.md)
+- [bequests-1: an import was promoted with lost values that its source still had](import/bequests-1-lost-values-were-promoted.md)
 - [berths-3: a repeated import was refused for a stream that its own job had just made](import/berths-3-topic-taken-meanwhile.md)
 - [checks-1: a cluster that imported its own stream waited for itself](import/checks-1-own-source.md)
 - [connectors-1: the position of a Kafka Streams group was never copied](import/connectors-1-streams-groups.md)
@@ -456,6 +477,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [relays-1: Java's default `client.id` wasn't named after its group if it had an instance id](import/relays-1-default-id-with-an-instance.md)
 - [remade-5: a group that had moved lost its position when its old group was deleted](import/remade-5-moved-group-withdrawn.md)
 - [remnants-6: a topic that was within `retention.bytes` lost rows once it had been imported with a policy](import/remnants-6-sealed-import-over-its-size.md)
+- [salvors-6: importing large, compressible events runs small nodes out of memory](import/salvors-6-large-compressible-events.md)
 - [tables-1, tables-3: `--keep-all` didn't know of compaction](import/tables-1-keep-all-missed-tombstones.md)
 - [tables-5: the watch for missed tombstones trusted the settings of the import's first day](import/tables-5-the-watch-trusted-old-settings.md)
 - [trails-4: a table with `delete.retention.ms=-1` could not be imported](import/trails-4-tombstones-for-ever.md)
@@ -469,6 +491,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [admitted-11: a busy librdkafka client waited for a dead controller](kafka-protocol/admitted-11-a-busy-librdkafka-client-waited-for-a-dead-controller.md)
 - [apps-9: joining a classic group that was forming ended the consumer](kafka-protocol/apps-9-forming-group.md)
 - [atoms-5: kafkajs committed a transaction without one of its events](kafka-protocol/atoms-5-kafkajs-skips-a-partition.md)
+- [beadles-1: after all nodes are restored, a `--start latest` group skips events of a stream that was made since the images](kafka-protocol/beadles-1-stream-since-the-images.md)
+- [beadles-2: a group that asked before `recover-all` made the cluster forget another, which then skipped events](kafka-protocol/beadles-2-forgotten-before-recovery.md)
+- [beadles-3: a takeover gave the backup's end to a group that waited after a recovery](kafka-protocol/beadles-3-takeover-of-a-waiting-group.md)
 - [bilges-2: unused groups kept every consumer from joining](kafka-protocol/bilges-2-unused-groups-block-joins.md)
 - [buckets-11: a withdrawn signing key logged in after a takeover](kafka-protocol/buckets-11-stale-keys-after-a-takeover.md)
 - [clients-1: librdkafka stalled when its coordinator moved](kafka-protocol/clients-1-offsets-from-moved-coordinator.md)
@@ -521,7 +546,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [movers-3: a self-signed namesake renewed an expired authority](kafka-protocol/movers-3-namesake-renewed-an-authority.md)
 - [movers-4: revoking an intermediate locked out its successor's clients](kafka-protocol/movers-4-successor-locked-out.md)
 - [movers-5: a right token was refused when a key id was used again](kafka-protocol/movers-5-key-id-used-again.md)
-- [pilots-1: a late commit replaces later ones after a short cut (open in part)](kafka-protocol/pilots-1-a-late-commit-after-a-short-cut.md)
+- [pilots-1: a late commit replaced later ones after a short cut (open in part)](kafka-protocol/pilots-1-a-late-commit-after-a-short-cut.md)
 - [pipes-7: an idempotent librdkafka producer was refused by a remade stream](kafka-protocol/pipes-7-hole-outlived-its-stream.md)
 - [porters-5: an intermediate that left its file stayed trusted on open connections](kafka-protocol/porters-5-dropped-intermediate.md)
 - [porters-6: a token that was tried before its key was published stayed refused](kafka-protocol/porters-6-token-before-its-key.md)
@@ -533,13 +558,14 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [squalls-3: kafkajs runs out of retries in an outage of the keepers](kafka-protocol/squalls-3-kafkajs-runs-out-of-retries.md)
 - [storm-31: a transactional producer was refused without end after its leader came back](kafka-protocol/storm-31-refused-until-it-aborted.md)
 - [strains-3: small appends on many connections stopped their leader](kafka-protocol/strains-3-small-appends.md)
+- [strays-1: kafkajs's retries used up its quota](kafka-protocol/strays-1-kafkajss-retries-used-up-its-quota.md)
 - [stress-5: committed offsets grew until the cluster hung](kafka-protocol/stress-5-endless-offsets.md)
 - [stress-10: idle connections used up a node's files](kafka-protocol/stress-10-open-files.md)
 - [tallies-3: the audit trail said that aborted offsets were set](kafka-protocol/tallies-3-aborted-offsets-audited-as-set.md)
 - [tallies-4: a coordinator's error could escape its answer](kafka-protocol/tallies-4-error-thrown-past-the-gate.md)
 - [taps-5: static members that went back to the classic protocol left a partition with no reader](kafka-protocol/taps-5-static-member-goes-back.md)
 - [tides-1: a static member that changed protocol while its classic group first formed stopped the group](kafka-protocol/tides-1-protocol-change-stops-a-forming-group.md)
-- [trails-8: a `--start latest` group skips events after a recovery has lost its only position](kafka-protocol/trails-8-lost-first-position.md)
+- [trails-8: a `--start latest` group skipped events after a recovery had lost its only position](kafka-protocol/trails-8-lost-first-position.md)
 - [trails-10: a retention of 0 was refused](kafka-protocol/trails-10-retention-of-zero.md)
 - [wilds-1: one unreadable key kept a withdrawn key valid](kafka-protocol/wilds-1-unreadable-key.md)
 - [wilds-2: a dropped authority's connected clients kept their access](kafka-protocol/wilds-2-dropped-authority.md)
@@ -595,6 +621,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## key-shards
 
+- [brims-2: an erasure could be made after its sender had given up](key-shards/brims-2-an-erasure-in-anothers-scope.md)
 - [clocks-1: `key-shard recover` can drop keys that the survivor has](key-shards/clocks-1-recovery-drops-right-keys.md)
 - [core-6: without the keepers, a restarted node served `sealed` consumers nothing of migrated history](key-shards/core-6-hash-key-after-restart.md)
 - [errands-4: with two keepers' disks full, new people's appends stalled, and after a restart so did every open read](key-shards/errands-4-full-keepers.md)
@@ -617,6 +644,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [amend-5: an assignment that 0.2.0's second migration ignored was not mended](migration/amend-5-ignored-assignment-not-mended.md)
 - [amend-7: an added entity made valueless records' keys personal, and live ones stayed clear](migration/amend-7-valueless-key-left-clear.md)
 - [amend-11: every erasure in a first migration undid a quarantine key's write-off](migration/amend-11-scrub-undid-write-off.md)
+- [assayers-1: a hold placed during the search for losses was missed](migration/assayers-1-a-hold-during-the-search.md)
+- [assayers-2: a hold on kept purposes refused a first migration](migration/assayers-2-a-hold-on-kept-purposes-refused-too-much.md)
 - [checks-4: `consumer-missed-type` is raised beside transactions](migration/checks-4-missed-type-alarm-beside-transactions.md)
 - [cinders-1: receipts left out the consumers of a stream that was deleted before the switch](migration/cinders-1-stream-deleted-before-the-switch.md)
 - [core-2: a leader with no room for the new stream stranded its consumers](migration/core-2-leader-without-ranges.md)
@@ -669,9 +698,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [migration-15: `migrate retire` on a paused migration never returned](migration/migration-15-retire-while-paused.md)
 - [migration-16: a stage's end could be applied to a new stream of the same name](migration/migration-16-stage-of-a-namesake.md)
 - [moves-1: a migration destroyed kept values by moving them to another kept purpose](migration/moves-1-kept-values-moved-to-an-unused-purpose.md)
-- [notaries-1: an amendment goes round the search for losses (open)](migration/notaries-1-an-amendment-skips-the-search.md)
-- [notaries-2: naming an erased person destroys a held person's damaged event (open)](migration/notaries-2-an-erased-person-in-a-held-event.md)
-- [notaries-3: a first migration has no search for losses (open)](migration/notaries-3-a-first-migration-is-not-searched.md)
+- [notaries-1: an amendment went round the search for losses](migration/notaries-1-an-amendment-skips-the-search.md)
+- [notaries-2: naming an erased person destroyed a held person's damaged event](migration/notaries-2-an-erased-person-in-a-held-event.md)
+- [notaries-3: a first migration had no search for losses](migration/notaries-3-a-first-migration-is-not-searched.md)
 - [quorum-3: a partition that missed one of two amendments destroyed a living person's values](migration/quorum-3-missed-amendment.md)
 - [quorum-5: a restored partition deleted its plaintext though the keys of its sealed copy were lost](migration/quorum-5-retired-without-keys.md)
 - [rescue-2: the search after an upgrade passed an event that may hide someone](migration/rescue-2-finding-missed-by-search.md)
@@ -715,13 +744,15 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [access-1: a removed administrator's request was carried out a minute later](node/access-1-late-request.md)
 - [access-5: two stalled uploads stopped a node's admin API](node/access-5-stalled-uploads.md)
 - [bilges-3: several exports at once stopped small nodes](node/bilges-3-exports-at-once.md)
+- [brims-1: a paused export held up its user's backups](node/brims-1-a-paused-export.md)
 - [disks-11: a disk quota stopped the node](node/disks-11-quota.md)
 - [disks-13: a leader whose disk blocked reads kept its partitions](node/disks-13-blocked-reads.md)
 - [estate-6: a user with no grant saw every stream's name and size](node/estate-6-streams-named-in-metrics.md)
 - [ledger-1: a request that its sender had given up on was carried out later](node/ledger-1-release-read-late.md)
-- [pumps-1: exporting an event near the limit stops small nodes (open)](node/pumps-1-export-of-a-huge-event.md)
+- [pumps-1: exporting an event near the limit stopped small nodes](node/pumps-1-export-of-a-huge-event.md)
 - [registry-15: a person whose id has half a surrogate pair could not be erased](node/registry-15-half-a-surrogate.md)
-- [stokers-1: a backup of large events stops small nodes (open)](node/stokers-1-a-backup-of-large-events.md)
+- [stevedores-1: a backup of large events failed over a slow link](node/stevedores-1-a-slow-reader-was-cut-off.md)
+- [stokers-1: a backup of large events stopped small nodes](node/stokers-1-a-backup-of-large-events.md)
 - [wards-4: a cut-off node showed its status to a removed administrator](node/wards-4-cut-off-node-answered-a-removed-user.md)
 - [wards-8: `/metrics/cluster` showed a stream without `monitor`](node/wards-8-metrics-without-monitor.md)
 
@@ -742,6 +773,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [disks-4: cut-off nodes deleted events by a retention that had been lifted](partitions/disks-4-lifted-retention.md)
 - [disks-6: the end of a quiet log could not be mended after a change of leader](partitions/disks-6-end-of-quiet-log.md)
 - [disks-7: a quiet partition's last file never expired after a change of leader](partitions/disks-7-last-file-kept.md)
+- [drovers-3: kafkajs lost count of its sequences between two leaders](partitions/drovers-3-kafkajs-lost-count-between-two-leaders.md)
 - [estate-2, screens-1: lag went by what was sent, and not by what was handled](partitions/estate-2-lag-ignored-commits.md)
 - [executors-2: the lag was wrong for a consumer that was not tied to its group](partitions/executors-2-consumer-apart-from-its-group.md)
 - [feeds-3: a wanted event that a hold kept made a filtered consumer skip it](partitions/feeds-3-kept-event-counted-as-deleted.md)
@@ -787,6 +819,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [proofs-15: a refused alteration advised deleting the stream](partitions/proofs-15-a-refused-alteration-advised-deleting-the-stream.md)
 - [quorum-1: a stream made since the images gave its offsets out again (also quorum-2)](partitions/quorum-1-forgotten-partitions.md)
 - [quorum-6: a recovered partition sealed appends by a policy that had been replaced](partitions/quorum-6-sealed-by-replaced-policy.md)
+- [reckoners-3: a stream that was made again reused offsets that a recovery had reached](partitions/reckoners-3-skips-beyond-the-slack.md)
 - [record-1: an aborted event raised consumer-missed-type](partitions/record-1-an-aborted-event-raised-consumer-missed-type.md)
 - [relics-3: a fenced cluster called records invalid, and itself a drill](partitions/relics-3-fenced-cluster-called-itself-a-drill.md)
 - [remade-1: a Sarama group that was set to the start of a remade stream skipped its first events](partitions/remade-1-start-moved-under-a-commit.md)
@@ -814,9 +847,10 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [tables-2: a cached page brought a deleted row back](partitions/tables-2-cached-page-outlived-a-pass.md)
 - [tables-4: a record with an erased key was hidden with other people's values](partitions/tables-4-hidden-rows.md)
 - [tellers-3: small appends that each covered many partitions ran their leader out of heap](partitions/tellers-3-many-tiny-batches.md)
-- [trails-9: appends that wait for keys can hold up all others](partitions/trails-9-waiting-in-the-sealing-room.md)
+- [trails-9: appends that waited for keys held up all others](partitions/trails-9-waiting-in-the-sealing-room.md)
 - [trails-11: a stream that was deleted under 0.2.0 has its offsets used again](partitions/trails-11-deleted-under-0.2.0.md)
 - [wire-5: a filtered kafkajs consumer skipped events at a change of leader](partitions/wire-5-filtered-commit-under-another-leader.md)
+- [wrecks-1: ten unused groups kept a consumer's real one from being noted](partitions/wrecks-1-unused-groups-filled-the-row.md)
 - [zones-2: on hundreds of small nodes, producers retry](partitions/zones-2-retries-in-a-large-cluster.md)
 
 ## policy-tools
@@ -859,6 +893,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [storm-28: a recovered partition had no leader after further faults](raft/storm-28-recovered-partition-without-a-leader.md)
 - [strains-2: a node whose syncs stalled ran out of memory](raft/strains-2-stalled-syncs.md)
 - [vigil-4: one disk that was restored from an image of a cleanly stopped node lost acknowledged events](raft/vigil-4-image-of-a-clean-stop.md)
+- [wrecks-2: a recovery's lone survivor led no more after a restart](raft/wrecks-2-lone-survivor-stayed-unproven.md)
 
 ## reader
 
@@ -896,9 +931,13 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [apps-1: a nested Protobuf message after a map was read as its neighbour](sealing/apps-1-nested-message-index.md)
 - [apps-4: one erasure stopped a job that copies a stream](sealing/apps-4-copy-of-an-erased-event.md)
 - [apps-5: a renamed person's values went to the other person as drift](sealing/apps-5-renamed-person.md)
+- [assayers-3: an id that moved into a header's JSON outlived its erasure](sealing/assayers-3-an-id-under-a-headers-name.md)
+- [assayers-4: one event of 220 kB took a sealing thread for 22 s](sealing/assayers-4-a-long-name-over-a-long-list.md)
 - [couriers-2: a job that forwarded `shredlog-row` was refused](sealing/couriers-2-forwarded-row-mark-was-refused.md)
 - [defaults-1: a policy with no `version` stored an undeclared field in the clear](sealing/defaults-1-no-version.md)
 - [drift-1: a second person's renamed top-level id passed for the first person's field](sealing/drift-1-renamed-top-level-id.md)
+- [drovers-1: an erasure stops a sink that reads its headers as Connect's JSON](sealing/drovers-1-a-sinks-header-converter.md)
+- [drovers-2: three policies under which an erasure stops a Connect sink](sealing/drovers-2-three-shapes-that-stop-a-sink.md)
 - [ends-11: under `ignore-case`, an undeclared field went under a purpose's key](sealing/ends-11-drift-under-a-purposes-key.md)
 - [erasure-8: erasing a hexadecimal id dropped a living person's later values](sealing/erasure-8-hexadecimal-tombstone.md)
 - [estate-3: one erasure killed a Connect sink](sealing/estate-3-erasure-killed-a-connect-sink.md)
@@ -921,7 +960,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [migration-1: after an amendment an erased person stayed readable, and a living one was lost](sealing/migration-1-amendment-changed-owner.md)
 - [migration-5: masking twice took a living person's values](sealing/migration-5-masking-twice.md)
 - [migration-10: one guest's bid blocked a migration, and every erasure](sealing/migration-10-values-with-no-id.md)
-- [notaries-4: an id that moves within embedded JSON outlives its erasure (open)](sealing/notaries-4-an-id-moved-inside-a-string.md)
+- [notaries-4: an id that moved within embedded JSON outlived its erasure (open in part)](sealing/notaries-4-an-id-moved-inside-a-string.md)
 - [pipes-2: a Protobuf field that the schema lacks changed places, and blocked its migration](sealing/pipes-2-unknown-field-changed-places.md)
 - [pipes-5: after the upgrade, an erased name was served where 0.2.0 had read the wrong message](sealing/pipes-5-misread-message-not-masked.md)
 - [pipes-8: erasing the last choice of a Protobuf oneof brought an overridden one back](sealing/pipes-8-overridden-choice-came-back.md)
