@@ -223,6 +223,8 @@ These come from reading, unless they say otherwise.
 | An erasure during a search's second pass counts as after the migration | `LossSearch` |
 | An unfinished search answered 504, and not 503. Seen twice. | `LossCheck.search` |
 | A backup from a leader on 0.4.0 keeps folds-4's exposed rows, whichever command takes it | `AnonymousRows` |
+| A witness that is put back from an image of its own disk ends the doubt about an unheard node | `UnheardNodes` |
+| Deleting a waiting group that its shard has lost doesn't end its wait | `GroupAdminApi` |
 | A node that was added and never started counts as a silent witness | `UnheardNodes` |
 | A member's late commit passes if its shard moves away and back, or a proxy holds it for over 15 s | `LateCommits` |
 | A non-member's commits are reordered by a slow disk | `CommitOrder` |

@@ -35,3 +35,17 @@ The same again, after a run of each to warm up.
 | The storm of erasures, s | 3.68; 3.41; 3.48 | 4.25; 4.43; 5.04 |
 
 **The later build missed the 1 s gate on lag in two runs of three,** and 0.4.0 in one and in its warm-up. The last miss came with almost no wait for the host's CPUs. Every other gate passed. Nothing was traced.
+
+## With the last fixes
+
+The same again, after a run of each to warm up.
+
+| | 0.4.0 (`63a9f430`) | `49097bfe` |
+|---|---|---|
+| Events a second for each core | 7,683; 9,253; 7,973 | 7,020; 7,092; 6,208 |
+| Append p99, ms | 684; 692; 721 | 414; 709; 778 |
+| Consumers' lag p99, ms | 1,139; 1,090; 1,090 | 737; 1,020; 1,204 |
+| The storm of erasures, s | 3.42; 3.30; 3.60 | 4.71; 3.74; 4.40 |
+
+The median rate is 12% lower, and the storm takes 29% longer. Neither pair of ranges overlaps, and nothing was traced.
+**The later build missed the 1 s gate on lag in two runs of three, and 0.4.0 in all three,** as both did in their warm-ups. So this machine doesn't show that the fixes cause those misses.

@@ -46,7 +46,6 @@ def judge(rows):
     released = earliest((p, at) for at, people in by["release"] for p in people)
     held = earliest((p, at) for at, _, people, status, r in by["hold"] if status == 200 and r["held"] == len(people) and not r["erasing"] and not r.get("in_part") for p in people)
     tax_held = {people[0] for _, _, people, status, r in by["hold"] if status == 200 and r.get("in_part")}  # Too late for all but what is kept.
-    has_tax = earliest((spec(n)[3], sure(n)) for n in sent if spec(n)[2] == "order")
     first_ask = lambda p, purpose=None: asked.get((p, purpose), NEVER)
 
     @functools.cache
@@ -100,6 +99,10 @@ def judge(rows):
                 replaced[n] = later.get(key, NEVER)
                 later[key] = min(replaced[n], asked_commit[sent[n][1]] if sent[n][1] else sent[n][0])
 
+    # A row that a pass took before its table had a policy was never sealed, so it gave nobody a key.
+    migrating = lambda n: step.get((spec(n)[0], "readers"), NEVER)
+    outlived = {n for _, _, _, s, _, began, _, _, events in reads if s == "accounts" for _, n, _, _ in events if n in replaced and migrating(n) < began}
+    has_tax = earliest((spec(n)[3], sure(n)) for n in sent if spec(n)[2] == "order" and (n in outlived or replaced.get(n, NEVER) >= migrating(n)))
     first_kept = earliest((spec(n)[3], o) for (s, n), o in place.items() if s == "accounts" and spec(n)[4] and sent[n][1] in good and held.get(spec(n)[3], NEVER) < replaced[n])
     expiring = {s: at for at, s in by["expiring"]}
 
