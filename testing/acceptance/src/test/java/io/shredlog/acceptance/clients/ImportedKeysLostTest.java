@@ -17,6 +17,9 @@ class ImportedKeysLostTest extends ImportingByPattern {
   @Test
   void valuesThatOnlyTheSourceHasAreNeitherPromotedNorAdvisedAway() throws Exception {
     importSealed("whole");
+    // The latest keys may be only in a node's journal, until a start replays it into the shards.
+    Server.killTogether(cluster.nodes());
+    cluster.restart();
     Server.killTogether(cluster.nodes());
     for (Server node : cluster.nodes()) {
       Files.createDirectories(imageOf(node));
