@@ -40,6 +40,7 @@ Added cases, moved helpers and changed signatures are left out.
 | `WholeTransactionsTest` | Deletes events below the guard that refuses trims during a backup. | cellars-6 | As strict. |
 | `wholecheck.py`, R2 | An order that was replaced before its table had a policy, and that no later read shows, gives nobody a key for `tax`. | It demanded a keep for someone who never had that key. | As strict for everyone else: 1,632 of 1,635 people stay covered in that record, and its five plants are caught. |
 | `LostPositionsTest` | Replaces the script of trails-8, and demands a wait. | The script demanded the first offset. | Less strict: it empties all three replicas, and has no stale survivor. The reader ran that fault too, and the group waits. |
+| `ImportedKeysLostTest` | Restarts the nodes once more before it copies the key shards. | After a kill, their last entries may be only in the journal. It once failed so. | As strict. |
 | `TopicUpkeepTest` | Refuses `retention.ms=-2`, and demands that 0 works. | It demanded trails-10. | As strict. |
 | The scripts of bilges-1, bilges-3 and sextons-3 | Quick tests replace them. | They are fixed. | Less strict: no real heap, and no real Streams. |
 | `deskcheck.py`, H5 | A migration excuses no failed backup. | admitted-13 | Stricter. |

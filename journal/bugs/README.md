@@ -392,6 +392,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [trials-8: kept values went on another spelling's earlier date](erasure/trials-8-another-spellings-date.md)
 - [trials-12: nothing was kept of someone whose invoice was under a written-off quarantine key](erasure/trials-12-written-off-quarantine-counted-as-sealed.md)
 - [trials-13: a consumer that rebuilt its copy with kept values was later confirmed](erasure/trials-13-rebuilt-consumer-confirmed.md)
+- [verifiers-2: people became `erased` just as a node started on an old image](erasure/verifiers-2-erased-as-an-image-started.md)
 - [wards-7: one keeper's clock silenced `erasure-delayed`](erasure/wards-7-future-date-silenced-alarms.md)
 - [wrecks-3: an image that starts after its node's removal holds up no erasure](erasure/wrecks-3-image-of-a-removed-node.md)
 
