@@ -51,3 +51,8 @@ The rest of that time was [gathering](gathering-when-wanted.md). Tallies saved n
 
 Each of these was planted alone: a quorum of half, a ledger that ignores the tallies, a closed book that takes records, no sync, an old disk that counts, a new book that drops the old one's extents, no gate, an heir that inherits the book, a tally that takes a shorter extent, and a restarted keeper that writes on.
 `TalliesTest` and `TallyFileTest` catch all ten. The closed book and the restarted keeper passed at first. Extents are cumulative, so a test that goes on recording hides the one that was lost. Each now has a test that stops at that record.
+
+## A check that had been lost
+
+`RecordPaceTest` went with `RecordPace`. Writing it again for `TallyClient` showed that one of its three checks no longer held: with one round at a time, keepers that took 300 ms held a record back for as long, where the limit had been 16 ms.
+The next round now begins after 16 ms at the latest, which matters most among distant keepers. A round that is overtaken may be refused by a keeper that has the later extent, and then goes to the ledger, as after any refusal.

@@ -16,8 +16,8 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records a node's extents in the keepers' tallies. All of its shards share one round of calls at a
- * time. Used on the Raft loop.
+ * Records a node's extents in the keepers' tallies. All of its shards share each round of calls.
+ * The next begins when that has ended, or has become slow. Used on the Raft loop.
  */
 public final class TallyClient {
   /**
@@ -27,6 +27,9 @@ public final class TallyClient {
   private static final int ASK_ALL_AFTER_ROUNDS = 3;
 
   private static final long SOONEST_ASK_ALL_NANOS = Duration.ofMillis(10).toNanos();
+
+  /** Distant or slow keepers hold no record back for longer. */
+  private static final Duration LONGEST_GAP = Duration.ofMillis(16);
 
   private static final Duration TIMEOUT = Duration.ofMillis(400);
 
@@ -41,7 +44,9 @@ public final class TallyClient {
   private long usualRoundNanos;
   private long restUntilNanos;
   private @Nullable Round next;
-  private boolean underWay;
+
+  /** The latest round, for as long as the next has to wait for it. */
+  private @Nullable Round awaited;
 
   public TallyClient(Env env, String cluster) {
     this.env = env;
@@ -77,9 +82,9 @@ public final class TallyClient {
 
   private void beginNext() {
     Round round = next;
-    if (round != null && !underWay) {
+    if (round != null && awaited == null) {
       next = null;
-      underWay = true;
+      awaited = round;
       RequestScope.apart(round::begin);
     }
   }
@@ -91,12 +96,14 @@ public final class TallyClient {
     private final List<NodeId> synced = new ArrayList<>();
     private TallyBook in = TallyBook.NONE;
     private Timer late = () -> {};
+    private Timer slow = () -> {};
     private long beganNanos;
     private int failures;
 
     void begin() {
       in = book;
       beganNanos = env.clock().nanos();
+      slow = loop.after(LONGEST_GAP, this::makeWay);
       if (!isUsable(in)) {
         end(false);
       } else if (quickest.size() == in.quorum() && in.keepers().containsAll(quickest)) {
@@ -144,11 +151,18 @@ public final class TallyClient {
 
     private void end(boolean succeeded) {
       late.cancel();
-      underWay = false;
-      if (next != null) {
-        loop.executeGathered(TallyClient.this::beginNext);
-      }
+      slow.cancel();
+      makeWay();
       recorded.complete(succeeded);
+    }
+
+    private void makeWay() {
+      if (equals(awaited)) {
+        awaited = null;
+        if (next != null) {
+          loop.executeGathered(TallyClient.this::beginNext);
+        }
+      }
     }
   }
 }
