@@ -47,5 +47,4 @@ An erasure learns whether anyone has been readmitted in a question that it alrea
 
 - `readmit --purpose`, to take back one withdrawn purpose, is not built.
 - A plaintext stream that is made later can only drop her new values, or keep them in the clear. It could note the ledger's end, and be stamped as it is migrated.
-- Events that arrive between `readers` and `writers` are not searched for such losses.
 - Readmission has its own seeds, `lives`, and is not among the faults of `system`, `table` and `recovery`. No test reads a stamped record with release 0.5.0's library, or has a later life in Avro or Protobuf.

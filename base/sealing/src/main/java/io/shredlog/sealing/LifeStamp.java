@@ -88,6 +88,11 @@ public record LifeStamp(SortedMap<KeyId, Integer> livesBefore) {
     return id;
   }
 
+  /** Whether another says all that this does. */
+  public boolean isWithin(@Nullable LifeStamp other) {
+    return other != null && other.livesBefore.entrySet().containsAll(livesBefore.entrySet());
+  }
+
   String text() {
     return livesBefore.entrySet().stream()
         .map(person -> person.getKey().hex() + ":" + person.getValue())

@@ -304,7 +304,8 @@ public final class SealPlan {
     }
   }
 
-  @Nullable LifeStamp stampOf(int event) {
+  /** Which of an event's people are in a later life, if any are. */
+  public @Nullable LifeStamp stampOf(int event) {
     return stamps.isEmpty() ? null : stamps.get(event);
   }
 

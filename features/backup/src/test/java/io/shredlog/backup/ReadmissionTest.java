@@ -12,8 +12,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.erasureapi.ReadmitHandler;
@@ -24,6 +24,7 @@ import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.PartitionCommands;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
@@ -31,7 +32,10 @@ import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Someone who was erased comes back, and meets the other features. */
 class ReadmissionTest {
@@ -160,14 +164,60 @@ class ReadmissionTest {
   }
 
   @Test
-  @KnownBug("comers-3")
   void whatSheWritesBetweenReadersAndWritersIsKept() {
     Site site = back(17, GIFTS_CLEAR);
     site.migrate(GIFTS_OWNED, Step.READERS, Step.READERS);
+    assertThat(tryAppend(site, GIFT)).isEqualTo(Outcome.TRY_AGAIN);
+    visit(site, "ada", "STILL", 0);
+    site.sleep(PartitionCommands.EXPECTED_FOR);
+    assertThat(tryAppend(site, GIFT)).isEqualTo(Outcome.INVALID_RECORD);
+    assertThat(tryAppend(site, GIFT.replace("ada", "cy"))).isEqualTo(Outcome.OK);
+
+    site.migrate(GIFTS_OWNED, Step.WRITERS, Step.WRITERS);
     append(site, GIFT, 0);
+    site.migrate(GIFTS_OWNED, Step.BACKFILL, Step.RETIRE);
 
-    site.migrate(GIFTS_OWNED, Step.WRITERS, Step.RETIRE);
+    assertThat(site.names().subList(0, 4)).containsExactly("null", "BEN", "BACK", "STILL");
+    assertThat(site.read().subList(4, 6)).allMatch(gift -> gift.valueText().contains("Hat"));
+  }
 
+  @Test
+  void aStreamInPlaintextTakesNoneOfHersBetweenThemEither() {
+    Site site = Site.owner(19, null);
+    site.call(
+        StreamRoutes.CLASSIFY,
+        new StreamRoutes.Classification(Site.STREAM, StreamInfo.Contents.NO_PERSONAL_DATA));
+    erase(site, "ada", "T-1", ERASED);
+    readmit(site, "ada");
+    site.migrate(POLICY, Step.READERS, Step.READERS);
+
+    assertThat(tryAppend(site, "{\"type\":\"visit\",\"id\":\"ada\",\"name\":\"SOON\"}"))
+        .isEqualTo(Outcome.TRY_AGAIN);
+    visit(site, "ben", "BEN", 0);
+    site.migrate(POLICY, Step.WRITERS, Step.WRITERS);
+    visit(site, "ada", "BACK", 0);
+    site.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+
+    assertThat(site.names()).containsExactly("BEN", "BACK");
+  }
+
+  /** The event comes at each moment from before the search until after the first step. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 6, 8, 11, 15, 20, 30, 50})
+  void whatSheWritesDuringTheSearchStopsThePolicyOrWaitsForIt(int afterMillis) {
+    Site site = back(20 + afterMillis, GIFTS_CLEAR);
+    var readers = new MigrationRoutes.Readers(Site.STREAM, GIFTS_OWNED, ConsumerInfo.Reads.OPEN);
+    CompletableFuture<?> ordered = site.node().admin().call("tester", MigrationRoutes.READERS, readers);
+    site.sleep(Duration.ofMillis(afterMillis));
+
+    Outcome outcome = tryAppend(site, GIFT);
+
+    if (site.world.await(ordered.handle((_, error) -> error == null))) {
+      site.migrate(GIFTS_OWNED, Step.WRITERS, Step.RETIRE);
+    }
+    if (outcome != Outcome.OK) {
+      append(site, GIFT, 0);
+    }
     assertThat(site.read().getLast().valueText()).contains("Hat");
   }
 
@@ -266,7 +316,6 @@ class ReadmissionTest {
   }
 
   @Test
-  @KnownBug("comers-4")
   void erasingWhatTwoOfHerLivesKeepCountsHerOnce() {
     Site site = Site.owner(18, POLICY);
     site.call(PurposeHandler.SET, new PurposeHandler.Row("tax", "30d", null));
@@ -376,9 +425,16 @@ class ReadmissionTest {
   }
 
   private static void append(Site site, String json, long aheadMillis) {
-    byte[] value = Event.of(0, null, json).value();
-    var event = new Event(0, now(site) + aheadMillis, null, value, List.of());
+    Event event = eventAt(now(site) + aheadMillis, json);
     site.eventually("the append is taken", () -> site.tryAppend(event) == Outcome.OK);
+  }
+
+  private static Outcome tryAppend(Site site, String json) {
+    return site.tryAppend(eventAt(now(site), json));
+  }
+
+  private static Event eventAt(long millis, String json) {
+    return new Event(0, millis, null, Event.of(0, null, json).value(), List.of());
   }
 
   private static long now(Site site) {

@@ -62,6 +62,9 @@ final class Submission {
   /** Whether other batches of its request were offered while it had to be prepared again. */
   boolean leftBehind;
 
+  /** See {@link Offer.Ready#heeded}. */
+  @Nullable String heeded;
+
   /** During a migration, the number in the batch of each entity type's last event. */
   Map<String, Integer> lastByType = Map.of();
 

@@ -155,6 +155,11 @@ final class Admission {
       // The search that follows the switch may have passed the log's end.
       return new SealAgain();
     }
+    String expected = partition.comingPolicy().expected();
+    if (expected != null && entering instanceof Write && !expected.equals(ready.heeded())) {
+      // So may the search that precedes that policy.
+      return new SealAgain();
+    }
     // This check, made in log order, is what keeps plaintext out of the log from a boundary on.
     return Objects.equals(ready.sealedBy(), sequencer.sealingPolicy()) ? entering : new SealAgain();
   }

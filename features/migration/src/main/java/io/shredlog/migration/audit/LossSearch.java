@@ -2,6 +2,7 @@ package io.shredlog.migration.audit;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Method;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
@@ -11,6 +12,7 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.Partition;
+import io.shredlog.partitions.PartitionCommands;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.View;
@@ -64,6 +66,13 @@ public final class LossSearch {
   public static final Method<Query, Boolean> ASK =
       Method.of("migration.losses", Method.Lane.BULK, Query.class, Boolean.class);
 
+  /**
+   * Has a partition's leader {@linkplain PartitionCommands#expectPolicy expect} the policy. The
+   * search then stands only once it has gone on through what has been appended since it began.
+   */
+  public static final Method<Query, Nothing> EXPECT =
+      Method.of("migration.expect-policy", Method.Lane.BULK, Query.class, Nothing.class);
+
   private static final Duration REMEMBERED_FOR = Duration.ofSeconds(30);
 
   private static final int MOST_EXPOSED = 10_000;
@@ -78,6 +87,11 @@ public final class LossSearch {
    */
   private record Progress(
       Pass pass, long next, LegalHolds.Held held, Set<KeyId> exposed, long atNanos) {
+    Progress endingAt(long end) {
+      return new Progress(
+          new Pass(end, pass.ledgerEnd, pass.isSecond), next, held, exposed, atNanos);
+    }
+
     boolean standsUnder(LegalHolds.Held now) {
       return exposed.size() >= MOST_EXPOSED
           ? now.isWithin(held.people())
@@ -103,6 +117,7 @@ public final class LossSearch {
   }
 
   public void serve() {
+    node.env().rpc().serve(EXPECT, (_, query) -> expect(query));
     node.env()
         .rpc()
         .serve(
@@ -118,6 +133,19 @@ public final class LossSearch {
                       (held, ledger) -> new Stint(query, held, ledger.end()),
                       bulk)
                   .thenCompose(stint -> stint.run(deadline));
+            });
+  }
+
+  private CompletableFuture<Nothing> expect(Query query) {
+    Partition partition = histories.require(query.group).partition();
+    return partition
+        .commands()
+        .expectPolicy(query.policy)
+        .thenApply(
+            _ -> {
+              long end = partition.state().appendedEnd();
+              underWay.computeIfPresent(query, (_, soFar) -> soFar.endingAt(end));
+              return Nothing.NOTHING;
             });
   }
 

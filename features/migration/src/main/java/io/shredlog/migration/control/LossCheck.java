@@ -23,12 +23,14 @@ import io.shredlog.migration.audit.LossSearch;
 import io.shredlog.migration.audit.LossSearch.Scope;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.PolicyMoves;
+import io.shredlog.partitions.PartitionCommands;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.policy.Amendment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +58,7 @@ final class LossCheck {
   private final NodeContext node;
   private final Rows rows;
   private final boolean dropsReadmitted;
+  private final AtomicReference<@Nullable Long> expectedSince = new AtomicReference<>();
   private @Nullable CompletableFuture<Stakes> stakes;
 
   LossCheck(NodeContext node, Rows rows, @Nullable Boolean dropsReadmitted) {
@@ -78,7 +81,7 @@ final class LossCheck {
         ? served
             .thenCompose(_ -> stakes())
             .thenCompose(
-                at -> at.anyHeld ? search(stream, next, at.kept, Scope.STORED) : Futures.done())
+                at -> at.anyHeld ? search(stream, queries(stream, next, at.kept, Scope.STORED)) : Futures.done())
         : served;
   }
 
@@ -96,8 +99,16 @@ final class LossCheck {
         : Futures.done();
   }
 
-  /** For the order's commit: a hold that came after the check began may not have been seen. */
-  synchronized void requireNoHoldSince(Rows now) {
+  /** For the order's commit: a hold or an event that came after the check may have been missed. */
+  synchronized void requireCurrent(Rows now) {
+    Long since = expectedSince.get();
+    if (since != null
+        && node.env().clock().nanos() - since > PartitionCommands.EXPECTED_FOR.toNanos() / 2) {
+      throw Refusal.because(
+          Refusal.Kind.UNAVAILABLE,
+          "The search for values that this policy would destroy has yet to catch up.",
+          RefusalReason.UNFINISHED);
+    }
     if (stakes != null && !HoldStamp.of(rows).equals(HoldStamp.of(now))) {
       throw Refusal.because(
           Refusal.Kind.UNAVAILABLE,
@@ -124,13 +135,32 @@ final class LossCheck {
                     ? CompletableFuture.failedFuture(error)
                     : CompletableFuture.completedFuture(new Stakes(false, false, false, List.of())))
         .thenCompose(
-            at ->
-                at.anyHeld
-                        || (at.anyErased && hasPurposes)
-                        || (at.anyReadmitted && !dropsReadmitted)
-                    ? requireKeptSurvive(stream, next, at.kept)
-                        .thenCompose(_ -> search(stream, next, at.kept, scope))
-                    : Futures.done());
+            at -> {
+              List<LossSearch.Query> queries = queries(stream, next, at.kept, scope);
+              boolean searches =
+                  at.anyHeld
+                      || (at.anyErased && hasPurposes)
+                      || (at.anyReadmitted && !dropsReadmitted);
+              CompletableFuture<Void> soFar =
+                  searches
+                      ? requireKeptSurvive(stream, next, at.kept)
+                          .thenCompose(_ -> search(stream, queries))
+                      : Futures.done();
+              return at.anyReadmitted
+                  ? soFar
+                      .thenCompose(_ -> expect(queries))
+                      .thenCompose(_ -> searches ? search(stream, queries) : Futures.done())
+                  : soFar;
+            });
+  }
+
+  /** Events keep coming, so the last of the search is made while none can be lost. */
+  private CompletableFuture<?> expect(List<LossSearch.Query> queries) {
+    expectedSince.compareAndSet(null, node.env().clock().nanos());
+    return Futures.all(
+        queries.stream()
+            .map(one -> node.leaders().call(one.group(), LossSearch.EXPECT, one, PER_TRY, LIMIT))
+            .toList());
   }
 
   /**
@@ -170,23 +200,17 @@ final class LossCheck {
                 (held, lives) -> new Stakes(true, !held.people().isEmpty(), lives, kept));
   }
 
-  private CompletableFuture<Void> search(
+  private List<LossSearch.Query> queries(
       StreamInfo stream, Policy next, List<String> kept, Scope scope) {
+    Boolean drops = dropsReadmitted ? true : null;
+    return IntStream.range(0, stream.partitions())
+        .mapToObj(n -> new LossSearch.Query(stream.group(n), next.text(), kept, scope, drops))
+        .toList();
+  }
 
+  private CompletableFuture<Void> search(StreamInfo stream, List<LossSearch.Query> queries) {
     long deadline = node.env().clock().nanos() + SEARCH_TIME.toNanos();
-    return Futures.all(
-            IntStream.range(0, stream.partitions())
-                .mapToObj(
-                    n ->
-                        search(
-                            new LossSearch.Query(
-                                stream.group(n),
-                                next.text(),
-                                kept,
-                                scope,
-                                dropsReadmitted ? true : null),
-                            deadline))
-                .toList())
+    return Futures.all(queries.stream().map(query -> search(query, deadline)).toList())
         .thenAccept(
             done -> {
               if (done.contains(false)) {

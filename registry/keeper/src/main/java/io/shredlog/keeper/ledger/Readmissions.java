@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Applies the command that gives erased people another {@link Life}, and answers what other
@@ -71,6 +72,15 @@ record Readmissions(Erasures erasures) {
   /** Whether a later life has begun. */
   boolean hasNext(KeyId id) {
     return positionOf(id) > 0 && positionOf(Life.ANY) > 0 && positionOf(Life.marker(id)) > 0;
+  }
+
+  /** Those of someone's ids that no later life among them follows. */
+  Stream<KeyId> latestAmong(List<KeyId> ids) {
+    return ids.stream().filter(id -> livesAfter(id).noneMatch(ids::contains));
+  }
+
+  private Stream<KeyId> livesAfter(KeyId id) {
+    return Stream.iterate(id, this::hasNext, Life::next).map(Life::next);
   }
 
   /** Whether a request was made before one of its person's lives began, and so misses it. */

@@ -5,6 +5,7 @@ import io.shredlog.keeper.ledger.Holds.Asker;
 import io.shredlog.keeper.ledger.Keeps.Keep;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Purpose;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -66,9 +67,13 @@ final class RunWriter {
   /** The person has nothing for the purposes that are {@code unused}, so those aren't kept. */
   void stagePurposes(List<KeyId> person, Predicate<Purpose> unused) {
     if (only != null) {
+      var staged = new ArrayList<KeyId>(person.size());
       for (KeyId id : person) {
-        stageOnly(only, id);
+        if (stageOnly(only, id)) {
+          staged.add(id);
+        }
       }
+      new Readmissions(erasures).latestAmong(staged).forEach(erasures::countStaged);
       return;
     }
     for (Purpose purpose : purposes.all()) {
@@ -91,18 +96,19 @@ final class RunWriter {
     }
   }
 
-  private void stageOnly(Purpose purpose, KeyId own) {
+  /** Gives whether the purpose had yet to go for that id. */
+  private boolean stageOnly(Purpose purpose, KeyId own) {
     KeyId id = purpose.idOf(own);
     long before = entries.stagedEnd();
     long position = entries.stage(id.hi(), id.lo());
     last = Math.max(last, position);
     if (position > before) {
-      erasures.countStaged(own);
       Keep keep = erasures.keepOf(own, purpose);
       if (keep != null) {
         takenFromKeeps.merge(keep.through(), 1, Integer::sum);
       }
     }
+    return position > before;
   }
 
   void stageOwn(List<KeyId> person) {

@@ -1,0 +1,79 @@
+package io.shredlog.partitions.append;
+
+import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import io.shredlog.partitions.replica.ComingPolicy;
+import io.shredlog.partitions.replica.LocalPartition;
+import io.shredlog.records.BatchHeader;
+import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.KeyBatch;
+import io.shredlog.sealing.Life;
+import io.shredlog.sealing.LifeStamp;
+import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.StreamRules;
+import java.nio.ByteBuffer;
+import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps out an event in which only a {@link ComingPolicy} finds someone who has been readmitted.
+ * Stored now, it would not say which life they are in, and that policy would take them for erased.
+ */
+final class UnstampedLives {
+  private static final String SOON =
+      "The stream's policy is changing, and the batch may name someone who has been readmitted. Try again.";
+  private static final String BEFORE_WRITERS =
+      "The record names someone who has been readmitted, and their values can't be kept until the stream's migration has reached `shredlog migrate writers`. Send it again after that.";
+
+  private UnstampedLives() {}
+
+  /**
+   * Postpones or rejects a producer's batch if need be, and gives whether it did.
+   *
+   * @param sealing its plan, if it is to be sealed
+   */
+  static boolean declines(
+      Submission batch, LocalPartition partition, @Nullable SealPlan sealing) {
+    ComingPolicy coming = partition.comingPolicy();
+    String expected = coming.expected();
+    batch.heeded = expected;
+    boolean unattached = coming.isUnattached();
+    AttachedPolicy attached = coming.attached();
+    if ((expected == null && !unattached && attached == null)
+        || !Life.anyIn(partition.keys().erasureEntries())) {
+      return false;
+    }
+    AttachedPolicy next =
+        expected == null
+            ? attached
+            : new AttachedPolicy(partition.state().generation() + 1, 1, expected);
+    OptionalInt first =
+        next == null ? OptionalInt.empty() : firstIn(batch.bytes, partition.rules(next), sealing);
+    if (first.isPresent() && expected == null) {
+      batch.reject(first.getAsInt(), BEFORE_WRITERS);
+    } else if (first.isPresent() || (unattached && expected == null)) {
+      batch.postpone(SOON);
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  /** It reads a window at a time, since no room was set aside for this plan. */
+  private static OptionalInt firstIn(ByteBuffer batch, StreamRules rules, @Nullable SealPlan sealing) {
+    var window = new EventBatch();
+    SealPlan plan = SealPlan.forWindows();
+    int first = 0;
+    while (first < BatchHeader.count(batch)) {
+      window.clear().readWindow(batch, first, Long.MAX_VALUE, Preparer.MAX_DECODED_BYTES);
+      plan.scanLive(rules, window, new KeyBatch());
+      for (int event = 0; event < window.count(); event++) {
+        LifeStamp due = plan.stampOf(event);
+        if (due != null && !due.isWithin(sealing == null ? null : sealing.stampOf(first + event))) {
+          return OptionalInt.of(first + event);
+        }
+      }
+      first += window.count();
+    }
+    return OptionalInt.empty();
+  }
+}
