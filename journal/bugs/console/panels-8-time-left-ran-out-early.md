@@ -6,10 +6,8 @@
 
 **Cause.** It went by the limit, but each node has only its share, and the last ranges run on fewer nodes.
 
-**Fix.** Where ranges take long, the page says "at least", and "unknown" once that time has run out. The estimate itself is no better.
+**Fix.** At first the page only said "at least". Now nodes draw on one limit, which the leader of the stream's first partition keeps (`RateBank`), so those with work get all of it. Shares by each partition's size were weighed: they need no call, but every partition would save up for a whole range, and then all would seal at once.
 
-**Test.** `ConsoleAnswersTest.theTimeLeftCountsDownWhileARangeTakesMinutes`.
+**Tests.** `LimitedBackfillTest`, and `ConsoleAnswersTest.theTimeLeftCountsDownWhileARangeTakesMinutes`.
 
-**Cost.** None.
-
-**Expected to fail.** `LimitedBackfillTest.itTakesAboutTheTimeThatItsLimitImplies`. Giving idle nodes' shares to the busy ones would mend it, and was not tried.
+**Cost.** Up to 20 small calls a second from each waiting node, and 1,000 in all. A limited backfill waits while that partition has no leader.

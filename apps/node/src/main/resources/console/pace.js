@@ -46,11 +46,10 @@ export function pace(status, gaps) {
     ? (status.events_total - expected.events) / rate
     : (status.events_total - verified) / rate - Math.min(now - last.at, Math.max(LONGEST_STEP_S, stepSeconds));
   if (!rate || now - last.at > window) return { rate: "unknown", left: "unknown" };
-  // Each node has only its share of the limit, so the last long ranges take more than the limit implies.
   const coarse = limited && stepSeconds > LONGEST_STEP_S;
   return {
     rate: limited ? `at most ${count(rate)}` : count(rate),
-    left: left < (coarse ? 1 : -RATE_WINDOW_S) || (coarse && gaps) ? "unknown" : (coarse ? "at least " : gaps ? "at most " : "") + duration(Math.max(left, 1)),
+    left: left < (coarse ? 1 : -RATE_WINDOW_S) || (coarse && gaps) ? "unknown" : (gaps ? "at most " : "") + duration(Math.max(left, 1)),
     note: stepSeconds > LONGEST_STEP_S ? "The counts rise a whole range at a time, so at this limit they stand still for long." : "",
   };
 }

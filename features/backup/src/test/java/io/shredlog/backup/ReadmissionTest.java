@@ -207,7 +207,8 @@ class ReadmissionTest {
   void whatSheWritesDuringTheSearchStopsThePolicyOrWaitsForIt(int afterMillis) {
     Site site = back(20 + afterMillis, GIFTS_CLEAR);
     var readers = new MigrationRoutes.Readers(Site.STREAM, GIFTS_OWNED, ConsumerInfo.Reads.OPEN);
-    CompletableFuture<?> ordered = site.node().admin().call("tester", MigrationRoutes.READERS, readers);
+    CompletableFuture<?> ordered =
+        site.node().admin().call("tester", MigrationRoutes.READERS, readers);
     site.sleep(Duration.ofMillis(afterMillis));
 
     Outcome outcome = tryAppend(site, GIFT);

@@ -2,7 +2,6 @@ package io.shredlog.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.migration.api.Step;
 import io.shredlog.records.Event;
 import java.time.Duration;
@@ -15,7 +14,6 @@ class LimitedBackfillTest {
   private static final int RATE = 3;
 
   @Test
-  @KnownBug("panels-8")
   void itTakesAboutTheTimeThatItsLimitImplies() {
     var quayside = new Quayside(1, 1);
     quayside.append(
@@ -26,6 +24,6 @@ class LimitedBackfillTest {
     quayside.beginBackfill(RATE).await(Step.BACKFILL);
 
     assertThat(Duration.ofNanos(quayside.world.nanos() - began))
-        .isCloseTo(Duration.ofSeconds(EVENTS / RATE), Duration.ofSeconds(10));
+        .isBetween(Duration.ofSeconds(EVENTS / RATE), Duration.ofSeconds(EVENTS / RATE + 10));
   }
 }

@@ -31,8 +31,7 @@ final class UnstampedLives {
    *
    * @param sealing its plan, if it is to be sealed
    */
-  static boolean declines(
-      Submission batch, LocalPartition partition, @Nullable SealPlan sealing) {
+  static boolean declines(Submission batch, LocalPartition partition, @Nullable SealPlan sealing) {
     ComingPolicy coming = partition.comingPolicy();
     String expected = coming.expected();
     batch.heeded = expected;
@@ -59,7 +58,8 @@ final class UnstampedLives {
   }
 
   /** It reads a window at a time, since no room was set aside for this plan. */
-  private static OptionalInt firstIn(ByteBuffer batch, StreamRules rules, @Nullable SealPlan sealing) {
+  private static OptionalInt firstIn(
+      ByteBuffer batch, StreamRules rules, @Nullable SealPlan sealing) {
     var window = new EventBatch();
     SealPlan plan = SealPlan.forWindows();
     int first = 0;

@@ -16,7 +16,11 @@ public record Offer(Origin origin, Content content) {
    * @param driftsAsBefore whether it has drift, and was sealed before the switch to 0.6.0
    * @param heeded what was {@linkplain ComingPolicy#expected expected} when it was prepared
    */
-  public record Ready(EventsEntry entry, @Nullable AttachedPolicy sealedBy, boolean driftsAsBefore, @Nullable String heeded)
+  public record Ready(
+      EventsEntry entry,
+      @Nullable AttachedPolicy sealedBy,
+      boolean driftsAsBefore,
+      @Nullable String heeded)
       implements Content {
     public Ready(EventsEntry entry, @Nullable AttachedPolicy sealedBy) {
       this(entry, sealedBy, false, null);

@@ -96,8 +96,7 @@ final class EstateAdmin {
     return node.metadata()
         .latest()
         .thenCompose(rows -> measure(rows, patterns, request, sizes))
-        .thenCompose(
-            check -> node.metadata().update(scheduleAll.andThen(check::requireCurrent)))
+        .thenCompose(check -> node.metadata().update(scheduleAll.andThen(check::requireCurrent)))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenCompose(_ -> node.streams().restoreGuard().notePolicies())
         .thenCompose(_ -> status(new EstateRoutes.Shown(request.match(), true)));

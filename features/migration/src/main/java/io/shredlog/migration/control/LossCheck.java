@@ -81,7 +81,10 @@ final class LossCheck {
         ? served
             .thenCompose(_ -> stakes())
             .thenCompose(
-                at -> at.anyHeld ? search(stream, queries(stream, next, at.kept, Scope.STORED)) : Futures.done())
+                at ->
+                    at.anyHeld
+                        ? search(stream, queries(stream, next, at.kept, Scope.STORED))
+                        : Futures.done())
         : served;
   }
 

@@ -2,20 +2,25 @@ package io.shredlog.migration.work;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
+import io.shredlog.env.Release;
 import io.shredlog.migration.model.Hosts;
 import io.shredlog.migration.model.Migration;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
 
-/** This node's share of the operator's limit on one stream's backfill. Runs on the loop. */
+/**
+ * Holds this node's sealing of one stream to what it gets of the operator's limit from the {@link
+ * RateBank}. Runs on the loop.
+ */
 final class RateLimit {
-  private static final Duration TICK = Duration.ofMillis(20);
-  private static final double TICKS_PER_SECOND = Duration.ofSeconds(1).dividedBy(TICK);
+  private static final long LEAST_TICK_MILLIS = 50;
+  private static final double ROUNDING = 1e-6;
 
   private record Waiter(long events, CompletableFuture<Void> admitted) {}
 
@@ -54,25 +59,48 @@ final class RateLimit {
     var admitted = new CompletableFuture<Void>();
     waiters.add(new Waiter(events, admitted));
     if (waiters.size() == 1) {
-      loop.after(TICK, this::tick);
+      loop.after(period(), this::tick);
     }
     return admitted;
   }
 
+  /** However many nodes there are, the bank is asked at most a thousand times a second. */
+  private Duration period() {
+    return Duration.ofMillis(Math.max(LEAST_TICK_MILLIS, hosts));
+  }
+
   private void tick() {
+    draw().exceptionally(_ -> 0.0).thenAcceptAsync(this::spend, loop);
+  }
+
+  private CompletableFuture<Double> draw() {
+    var image = node.metadata().image();
+    StreamInfo stream = StreamInfo.withId(image, streamId);
     double share = share();
-    credit += share / TICKS_PER_SECOND;
-    while (!waiters.isEmpty() && (share == 0 || credit >= waiters.element().events)) {
+    double wanted = waiters.stream().mapToLong(Waiter::events).sum() - credit;
+    if (stream == null || share == 0 || wanted <= 0) {
+      return CompletableFuture.completedFuture(0.0);
+    } else if (!Releases.allows(image, Release.V0_6)) {
+      return CompletableFuture.completedFuture(share * period().toMillis() / 1000);
+    }
+    var request = new RateBank.Draw(stream.group(0), wanted, period().toMillis());
+    return node.leaders().call(request.group(), RateBank.DRAW, request);
+  }
+
+  private void spend(double drawn) {
+    boolean lifted = share() == 0;
+    credit += drawn;
+    while (!waiters.isEmpty() && (lifted || credit >= waiters.element().events - ROUNDING)) {
       Waiter waiter = waiters.remove();
-      credit = share == 0 ? 0 : credit - waiter.events;
+      credit = lifted ? 0 : credit - waiter.events;
       loop.execute(() -> waiter.admitted.complete(null));
     }
     if (!waiters.isEmpty()) {
-      loop.after(TICK, this::tick);
+      loop.after(period(), this::tick);
     }
   }
 
-  /** Events a second for this node, or 0 for no limit. */
+  /** An equal share of the limit in events a second, or 0 for no limit. */
   private double share() {
     var image = node.metadata().image();
     Migration migration = Migration.find(image, streamId);

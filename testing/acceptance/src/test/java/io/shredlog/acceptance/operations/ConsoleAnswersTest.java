@@ -206,7 +206,7 @@ class ConsoleAnswersTest {
     Time.within(Duration.ofSeconds(90), () -> !browser.text("migration").contains("50 min"));
     browser.screenshot("console-slow");
     assertThat(browser.text("migration"))
-        .contains("at most 2events a secondat least 40 mintime left", "a whole range at a time");
+        .contains("at most 2events a second40 mintime left", "a whole range at a time");
 
     advanceThePagesClock(Duration.ofHours(2));
     browser.awaitText("migration", "unknowntime left");
