@@ -13,7 +13,7 @@ groups:
         labels: {severity: ticket, promise: P1}
         annotations: {summary: "A node is down, or a replica is behind. See `shredlog cluster status`."}
       - alert: ShredlogKeysAtRisk
-        expr: max by (kind) (shredlog_alarms{kind=~"keeper-down|keeper-behind|unsafe-keepers|lost-shares|master-key-locked|keys-lost|unreadable"}) > 0
+        expr: max by (kind) (shredlog_alarms{kind=~"keeper-down|keeper-behind|kms-failing|unsafe-keepers|lost-shares|master-key-locked|keys-lost|unreadable"}) > 0
         for: 1m
         labels: {severity: page, promise: P2}
         annotations: {summary: "Alarm {{ $labels.kind }}. See `shredlog keeper status`."}

@@ -141,4 +141,17 @@ public final class LayoutRules {
         .forEach(node -> zones.merge(node.zone(), 1, Integer::sum));
     return zones;
   }
+
+  /** Refuses wrappers that a node could not use. */
+  public static void checkShareWrap(NodeInfo node, List<NodeConfig.ShareWrap> wrappers) {
+    if (!wrappers.isEmpty() && !node.has(Role.KEEPER)) {
+      throw Refusal.invalid(node.name() + " is no keeper, so it takes no `share_wrap`.");
+    }
+    if (wrappers.stream().anyMatch(one -> one.name().isBlank() || one.command().isEmpty())
+        || wrappers.stream().map(NodeConfig.ShareWrap::name).distinct().count() < wrappers.size()) {
+      throw Refusal.invalid(
+          "Give each wrapper in %s's `share_wrap` a name of its own, and a command."
+              .formatted(node.name()));
+    }
+  }
 }

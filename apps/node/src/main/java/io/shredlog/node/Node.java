@@ -17,6 +17,7 @@ import io.shredlog.imports.SavedImports;
 import io.shredlog.imports.SourceInspector;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.Ledger;
+import io.shredlog.keeper.custody.ShareWrappers;
 import io.shredlog.keylending.LendingHandler;
 import io.shredlog.keyshards.KeyService;
 import io.shredlog.keyshards.Keys;
@@ -59,9 +60,14 @@ public record Node(
    * @param segmentBytes the size of a log file, which a short simulation makes small
    */
   public static Node start(NodeContext context, long segmentBytes) {
+    return start(context, segmentBytes, ShareWrappers.none(context.env()));
+  }
+
+  /** The same, with what a keeper's wrappers gave before it joined. */
+  public static Node start(NodeContext context, long segmentBytes, ShareWrappers.Unlocked shares) {
     NodeInfo self = context.self();
     if (self.has(Role.KEEPER)) {
-      KeeperService.start(context);
+      KeeperService.start(context, shares);
     }
     if (self.has(Role.LOG)) {
       return startLog(context, segmentBytes);

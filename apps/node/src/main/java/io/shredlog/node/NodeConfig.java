@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param memoryMb the memory that the process aims to stay within; the launcher reads it too
  * @param cores how many cores it sizes its threads for; 0 means all that it has
  * @param readyPort where it answers {@code /health} and {@code /ready} in plain HTTP, if anywhere
+ * @param shareWrap on a keeper, the wrappers of which any one opens its shares
  * @param peerSecret what the nodes of one cluster know each other by
  * @param peers for a node that was added later, some members of that time
  * @param administrator what the first user's password and token are checked against
@@ -29,6 +30,7 @@ public record NodeConfig(
     int memoryMb,
     int cores,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer readyPort,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<ShareWrap> shareWrap,
     String peerSecret,
     Secrets.Verifiers administrator,
     @Nullable Tls tls,
@@ -40,7 +42,14 @@ public record NodeConfig(
   /** The authority's certificate, and the node's certificate with its key. */
   public record Tls(String authority, String identity) {}
 
+  /** A program that wraps and unwraps a key, with its arguments. */
+  public record ShareWrap(
+      String name,
+      List<String> command,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unwrapOnly) {}
+
   public NodeConfig {
+    shareWrap = Objects.requireNonNullElse(shareWrap, List.of());
     peers = Objects.requireNonNullElse(peers, List.of());
   }
 
@@ -68,6 +77,7 @@ public record NodeConfig(
     LayoutRules.check(config.cluster());
     LayoutRules.checkNode(config.cluster(), config.node());
     LayoutRules.checkReadyPort(config.node(), Objects.requireNonNullElse(config.readyPort(), 0));
+    LayoutRules.checkShareWrap(config.node(), config.shareWrap());
     return config;
   }
 }

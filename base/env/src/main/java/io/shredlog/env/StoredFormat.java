@@ -45,6 +45,11 @@ public record StoredFormat<T>(String magic, int version, Codec<T> codec) {
     return out.putInt(checksum(out.array())).array();
   }
 
+  /** The version that framed bytes claim, unchecked; or 0 if they are too few. */
+  public static int versionOf(byte[] bytes) {
+    return bytes.length < HEADER_BYTES ? 0 : ByteBuffer.wrap(bytes).getInt(4);
+  }
+
   /** The value in framed bytes. Errors call them by the name given. */
   public T decode(String name, byte[] bytes) {
     var in = ByteBuffer.wrap(bytes);

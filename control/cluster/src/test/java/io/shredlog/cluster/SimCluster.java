@@ -3,6 +3,7 @@ package io.shredlog.cluster;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.streams.PolicyReader;
 import io.shredlog.env.Env;
+import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.NodeMemory;
 import io.shredlog.envsim.SimMachine;
@@ -12,6 +13,7 @@ import io.shredlog.segmentlog.SegmentLog;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
@@ -34,6 +36,7 @@ public final class SimCluster<S> {
   private final Function<NodeContext, S> services;
   private final Map<NodeId, NodeInfo> nodes = new TreeMap<>();
   private final Map<NodeId, Running<S>> running = new TreeMap<>();
+  private Function<Env, CompletableFuture<?>> beforeJoining = _ -> Futures.done();
 
   /** Starts every node, and runs the world until all have joined. */
   public SimCluster(SimWorld world, ClusterSettings settings, Function<NodeContext, S> services) {
@@ -53,6 +56,11 @@ public final class SimCluster<S> {
   public static ClusterSettings withoutConsumerGroups(int logNodes) {
     ClusterSettings local = ClusterSettings.local("sim", logNodes, 4, 9092, false);
     return new ClusterSettings(local.clusterId(), local.keyShards(), 0, false, local.founders());
+  }
+
+  /** From now on, a node that boots joins only once this has completed for it. */
+  public void beforeJoining(Function<Env, CompletableFuture<?>> step) {
+    beforeJoining = step;
   }
 
   /** Boots a node that isn't a founder. */
@@ -78,7 +86,7 @@ public final class SimCluster<S> {
     loop.execute(
         () ->
             loop.when(
-                new ClusterMember(env, setup).join(),
+                beforeJoining.apply(env).thenCompose(_ -> new ClusterMember(env, setup).join()),
                 context -> running.put(node, new Running<>(context, services.apply(context))),
                 error -> {
                   throw env.halt().now("the node can't join", error);

@@ -1,5 +1,6 @@
 package io.shredlog.backup;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -187,7 +188,9 @@ class NewerFormatsTest {
           && start < checksumAt
           && checksumAt <= last
           && checksum(bytes, start, checksumAt) == bytes.getInt(checksumAt)) {
-        bytes.putInt(start + 4, bytes.getInt(start + 4) + 1);
+        // Shares are written in version 1 or, when they are wrapped, in version 2.
+        int step = new String(file, start, 4, US_ASCII).equals("SLSH") ? 2 : 1;
+        bytes.putInt(start + 4, bytes.getInt(start + 4) + step);
         return bytes.putInt(checksumAt, checksum(bytes, start, checksumAt)).array();
       }
     }

@@ -7,16 +7,20 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.custody.Adoption;
 import io.shredlog.keeper.custody.LedgerRecovery;
+import io.shredlog.keeper.custody.Rewrapper;
+import io.shredlog.keeper.custody.Rewrapper.Rewrapped;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.Custody;
 import io.shredlog.keeper.ledger.LedgerQueries;
@@ -57,6 +61,14 @@ public final class KeeperHandler {
           Nothing.class,
           LedgerRecovery.Recovered.class);
 
+  public static final Route<Nothing, Rewrapped[]> REWRAP =
+      Route.action(
+          "keeper/rewrap",
+          "Have every keeper wrap its shares under a new key, and say which could not.",
+          Grant.ADMIN,
+          Nothing.class,
+          Rewrapped[].class);
+
   /** Two nodes with the keeper role, by name. */
   public record Replace(String keeper, String with) {}
 
@@ -74,6 +86,7 @@ public final class KeeperHandler {
     node.admin().serve(STATUS, (_, _) -> status());
     node.admin().serve(RECOVER, (_, _) -> recover());
     node.admin().serve(Adoption.ADOPT, (_, _) -> Adoption.run(node, ledger));
+    node.admin().serve(REWRAP, (_, _) -> rewrap());
     node.admin().serve(WRITE_OFF, this::writeOff);
     node.admin()
         .serve(
@@ -84,6 +97,11 @@ public final class KeeperHandler {
   private CompletableFuture<LedgerRecovery.Recovered> recover() {
     return KeepersOwner.requireThisOrGone(node)
         .thenCompose(_ -> LedgerRecovery.run(node.env(), node.leaders().keepers()));
+  }
+
+  private CompletableFuture<Rewrapped[]> rewrap() {
+    Releases.require(node.metadata().image(), Release.V0_6, "Wrapping the shares again");
+    return Rewrapper.askAll(node).thenApply(all -> all.toArray(Rewrapped[]::new));
   }
 
   private CompletableFuture<Status> status() {

@@ -85,7 +85,9 @@ class OlderKeepersTest {
     @SuppressWarnings("unchecked")
     private static <R> R older(R reply) {
       return reply instanceof Settled all
-          ? (R) new Settled(all.disk(), all.generation(), all.holdsRoot(), all.keyringBytes(), null)
+          ? (R)
+              new Settled(
+                  all.disk(), all.generation(), all.holdsRoot(), all.keyringBytes(), null, null)
           : reply;
     }
   }

@@ -10,6 +10,7 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
@@ -25,6 +26,8 @@ import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keeper.Thief;
+import io.shredlog.keeper.custody.KeyWrapper;
+import io.shredlog.keeper.custody.ShareWrappers;
 import io.shredlog.keeper.ledger.LedgerQueries.Status;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
@@ -42,6 +45,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -103,6 +107,7 @@ final class SimRegistry {
   /** Between a name and a purpose: that person's key for it. */
   static final String FOR = " for ";
 
+  private final Map<NodeId, ShareWrappers.Unlocked> unlocked = new HashMap<>();
   private final Map<KeyId, Key> table = new HashMap<>();
   private final long[] applied = new long[SHARDS];
   private final long[] nextSlot = new long[SHARDS];
@@ -138,6 +143,15 @@ final class SimRegistry {
 
   static List<String> names(int from, int to) {
     return IntStream.range(from, to).mapToObj(n -> "p" + n).toList();
+  }
+
+  /** Keepers that start from now on have these wrappers. */
+  void wrapWith(Function<Env, List<KeyWrapper>> wrappers) {
+    cluster.beforeJoining(
+        env ->
+            ShareWrappers.unlock(
+                    env, keepers().contains(env.self().value()) ? wrappers.apply(env) : List.of())
+                .thenAccept(shares -> unlocked.put(env.self(), shares)));
   }
 
   Holder holder(int node) {
@@ -308,7 +322,9 @@ final class SimRegistry {
   private Holder start(NodeContext node) {
     var holder = new Holder();
     if (node.self().has(Role.KEEPER)) {
-      KeeperService.start(keeperView.apply(node));
+      KeeperService.start(
+          keeperView.apply(node),
+          unlocked.getOrDefault(node.env().self(), ShareWrappers.none(node.env())));
       return holder;
     }
     int shard = node.env().self().value() - 1;

@@ -13,7 +13,10 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.keeper.custody.LedgerRecovery;
+import io.shredlog.keeper.custody.Rewrapper;
+import io.shredlog.keeper.custody.ShareFile;
 import io.shredlog.keeper.custody.ShareHolder;
+import io.shredlog.keeper.custody.ShareWrappers;
 import io.shredlog.keeper.keyring.Address;
 import io.shredlog.keeper.leader.KeeperSetup;
 import io.shredlog.keeper.leader.LedgerMachine;
@@ -34,14 +37,20 @@ public final class KeeperService {
 
   private KeeperService() {}
 
-  /** Blocks on the disk. */
+  /** Starts one that has no wrapper. */
   public static void start(NodeContext node) {
+    start(node, ShareWrappers.none(node.env()));
+  }
+
+  /** Blocks on the disk. */
+  public static void start(NodeContext node, ShareWrappers.Unlocked shares) {
     if (node.settings().keyShards() > Address.SECRETS) {
       throw Refusal.invalid("A cluster has " + Address.SECRETS + " key shards at most.");
     }
     SpareRoom room = SpareRoom.hold(node.env());
     Heirs heirs = node.leaders().keepers().heirs();
-    var custodian = new ShareHolder(node.env(), node.diskId(), () -> allKeepers(node));
+    var file = new ShareFile(node.env().disk(), shares.key());
+    var custodian = new ShareHolder(node.env(), node.diskId(), file, () -> allKeepers(node));
     var machine =
         new LedgerMachine(
             new KeeperSetup(
@@ -59,6 +68,7 @@ public final class KeeperService {
                 custodian,
                 alarm -> node.alarms().raise(alarm, ALARM_LASTS)));
     custodian.start();
+    Rewrapper.start(node, shares.wrappers(), file);
     machine.serve();
     heirs.findOwnerWith(machine::owner);
     LedgerRecovery.serve(node.env(), machine::replica, custodian.vault());

@@ -17,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.UnaryOperator;
 
 /**
  * Someone who has files from keepers' disks and heeds neither the ledger nor any erasure entry. It
@@ -25,6 +26,14 @@ import java.util.TreeMap;
 public final class Thief {
   private final Map<PageId, byte[]> pages = new HashMap<>();
   private final Map<Root, Map<Integer, Share>> shares = new LinkedHashMap<>();
+
+  private UnaryOperator<byte[]> unwrap = _ -> new byte[32];
+
+  /** From now on it can also ask the keepers' KMS, which gives some bytes for any question. */
+  public Thief whoCanUnwrap(UnaryOperator<byte[]> kms) {
+    unwrap = kms;
+    return this;
+  }
 
   /** Takes every file of a disk, by path. */
   public Thief take(Map<String, byte[]> files) {
@@ -100,8 +109,12 @@ public final class Thief {
   private void takeShares(byte[] file) {
     ShareFile.Contents contents;
     try {
-      contents = ShareFile.FORMAT.decode("a stolen file", file);
-    } catch (StoredFormat.DamagedException halfWritten) {
+      byte[] clear =
+          ShareFile.locked(file)
+              .map(locked -> locked.open(unwrap.apply(locked.keys().getFirst().bytes())))
+              .orElse(file);
+      contents = ShareFile.FORMAT.decode("a stolen file", clear);
+    } catch (StoredFormat.DamagedException | IllegalArgumentException halfWrittenOrLocked) {
       return;
     }
     for (ShareFile.Held held : contents.held()) {

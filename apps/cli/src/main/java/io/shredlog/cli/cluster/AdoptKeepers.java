@@ -52,7 +52,8 @@ public final class AdoptKeepers extends BaseCommand {
               data,
               config.memoryMb(),
               config.cores(),
-              Objects.requireNonNullElse(config.readyPort(), 0)),
+              Objects.requireNonNullElse(config.readyPort(), 0),
+              config.shareWrap()),
           members);
     }
     print(

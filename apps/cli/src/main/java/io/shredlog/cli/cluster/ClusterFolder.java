@@ -15,6 +15,7 @@ import io.shredlog.envos.SystemEntropy;
 import io.shredlog.node.Documents;
 import io.shredlog.node.LayoutRules;
 import io.shredlog.node.NodeConfig;
+import io.shredlog.node.NodeConfig.ShareWrap;
 import io.shredlog.node.Server;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -47,7 +48,17 @@ public record ClusterFolder(Path path) {
       @Nullable Authority authority) {}
 
   /** A node, and how it uses its machine. With 0 memory it gets what its roles usually need. */
-  record Machine(NodeInfo node, String data, int memoryMb, int cores, int readyPort) {}
+  record Machine(
+      NodeInfo node,
+      String data,
+      int memoryMb,
+      int cores,
+      int readyPort,
+      List<ShareWrap> shareWrap) {
+    Machine(NodeInfo node, String data, int memoryMb, int cores, int readyPort) {
+      this(node, data, memoryMb, cores, readyPort, List.of());
+    }
+  }
 
   public ClusterFolder {
     path = path.toAbsolutePath().normalize();
@@ -259,6 +270,7 @@ public record ClusterFolder(Path path) {
             machine.memoryMb() > 0 ? machine.memoryMb() : usualMb,
             machine.cores(),
             machine.readyPort() == 0 ? null : machine.readyPort(),
+            machine.shareWrap(),
             founding.peerSecret(),
             founding.administrator(),
             founding.authority() == null

@@ -7,6 +7,7 @@ import io.shredlog.cluster.Role;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.node.LayoutRules;
+import io.shredlog.node.NodeConfig.ShareWrap;
 import io.shredlog.sealing.policy.Yaml;
 import java.nio.file.Path;
 import java.util.Comparator;
@@ -43,7 +44,8 @@ record Inventory(long people, @Nullable String data, @Nullable String homeZone, 
       @Nullable String data,
       @Nullable String advertise,
       int readyPort,
-      boolean leads) {
+      boolean leads,
+      List<ShareWrap> shareWrap) {
     Machine machine(NodeId id, String usualData) {
       int first = port == 0 ? DEFAULT_PORT : port;
       boolean log = roles.contains(Role.LOG);
@@ -62,8 +64,14 @@ record Inventory(long people, @Nullable String data, @Nullable String homeZone, 
               advertise,
               leads);
       LayoutRules.checkReadyPort(node, readyPort);
+      LayoutRules.checkShareWrap(node, shareWrap);
       return new Machine(
-          node, data != null ? data : usualData + "/" + name, memoryMb, cores, readyPort);
+          node,
+          data != null ? data : usualData + "/" + name,
+          memoryMb,
+          cores,
+          readyPort,
+          shareWrap);
     }
   }
 
@@ -97,7 +105,8 @@ record Inventory(long people, @Nullable String data, @Nullable String homeZone, 
             "data",
             "advertise",
             "ready_port",
-            "leads");
+            "leads",
+            "share_wrap");
     return new Entry(
         node.required("name").text(),
         node.required("host").text(),
@@ -114,7 +123,18 @@ record Inventory(long people, @Nullable String data, @Nullable String homeZone, 
         node.count("ready_port"),
         node.optional("leads")
             .map(value -> value.oneOf("true", "false").equals("true"))
-            .orElse(true));
+            .orElse(true),
+        node.optional("share_wrap").map(Yaml::items).orElse(List.of()).stream()
+            .map(Inventory::wrapper)
+            .toList());
+  }
+
+  private static ShareWrap wrapper(Yaml item) {
+    Settings wrapper = Settings.of(item, "name", "command");
+    return new ShareWrap(
+        wrapper.required("name").text(),
+        wrapper.required("command").items().stream().map(Yaml::text).toList(),
+        false);
   }
 
   /** Stores get the last ids, since the first nodes relay the metadata and stand in for others. */

@@ -141,7 +141,8 @@ final class NodeCommands {
                   data,
                   advertise,
                   readyPort,
-                  !store)
+                  !store,
+                  List.of())
               .machine(id, usualData);
       LayoutRules.checkNode(founding.settings(), machine.node());
       LayoutRules.checkDistinct(

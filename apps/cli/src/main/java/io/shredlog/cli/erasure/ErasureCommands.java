@@ -36,6 +36,7 @@ public final class ErasureCommands {
         "Look after the nodes that hold the erasure ledger and the master key.",
         List.of(
             KeeperCommands.Show.class,
+            KeeperCommands.Rewrap.class,
             KeeperCommands.Replace.class,
             KeeperCommands.Recover.class,
             AdoptKeepers.class,

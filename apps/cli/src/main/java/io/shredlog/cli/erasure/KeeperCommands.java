@@ -5,9 +5,15 @@ import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Text;
 import io.shredlog.cli.Waiting;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.Words;
 import io.shredlog.erasureapi.KeeperHandler;
+import io.shredlog.keeper.custody.Rewrapper.Rewrapped;
+import io.shredlog.keeper.custody.Wrapping;
+import io.shredlog.keeper.ledger.LedgerQueries.KeeperRow;
 import io.shredlog.keeper.ledger.LedgerQueries.Status;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -23,6 +29,39 @@ final class KeeperCommands {
     protected void run() {
       Status status = client().call(KeeperHandler.STATUS, Nothing.NOTHING);
       print(status, () -> describe(status));
+    }
+  }
+
+  @Command(
+      name = "rewrap",
+      description = {
+        "Have every keeper wrap its shares under a new key now, as it does every hour.",
+        "Once this has succeeded, no keeper needs an earlier version of a wrapper's key."
+      })
+  static final class Rewrap extends ClusterCommand {
+    @Override
+    protected void run() {
+      List<Rewrapped> all = List.of(client().call(KeeperHandler.REWRAP, Nothing.NOTHING));
+      List<String> failures =
+          all.stream()
+              .filter(one -> one.failure() != null)
+              .map(one -> one.keeper() + ": " + one.failure())
+              .toList();
+      if (!failures.isEmpty()) {
+        throw Refusal.conflict(
+            "Not every keeper has wrapped its shares again, so keep the wrappers' old keys.\n"
+                + String.join("\n", failures));
+      }
+      if (all.stream().allMatch(one -> one.wrapping() == null)) {
+        throw Refusal.conflict("No keeper has a wrapper. See `share_wrap` in docs/kms.md.");
+      }
+      print(
+          all,
+          () ->
+              Text.table(
+                  List.of("KEEPER", "WRAPPED BY"),
+                  all,
+                  one -> List.of(one.keeper(), describe(one.wrapping()))));
     }
   }
 
@@ -102,9 +141,15 @@ final class KeeperCommands {
     }
   }
 
+  private static String describe(@Nullable Wrapping wrapping) {
+    return wrapping == null
+        ? "nothing"
+        : String.join(", ", wrapping.wrappers()) + " at " + Words.time(wrapping.wrappedAtMillis());
+  }
+
   private static String describe(Status status) {
     return Text.table(
-            List.of("KEEPER", "ZONE", "UP", "HOLDS ROOT", "KEYRING"),
+            List.of("KEEPER", "ZONE", "UP", "HOLDS ROOT", "KEYRING", "WRAPPED BY"),
             status.keepers(),
             row ->
                 List.of(
@@ -112,7 +157,8 @@ final class KeeperCommands {
                     row.zone(),
                     row.up(),
                     row.holdsRoot(),
-                    Text.bytes(row.keyringBytes())))
+                    Text.bytes(row.keyringBytes()),
+                    row.up() ? describe(row.wrapping()) : "?"))
         + "%s leads. Root %,d, which %d shares open, is %s. %,d tombstones, %,d leases.\n"
             .formatted(
                 status.leader(),
@@ -121,6 +167,11 @@ final class KeeperCommands {
                 status.open() ? "open" : "LOCKED",
                 status.tombstones(),
                 status.leases())
+        + (status.keepers().stream()
+                .map(KeeperRow::wrapping)
+                .anyMatch(wrapping -> wrapping != null && wrapping.wrappers().size() == 1)
+            ? "Give each keeper a second wrapper: losing every wrapping key loses all personal data.\n"
+            : "")
         + (status.unconfirmedShares().isEmpty()
             ? ""
             : "An old root may survive on: "

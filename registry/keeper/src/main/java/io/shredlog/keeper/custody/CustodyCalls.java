@@ -38,13 +38,15 @@ public final class CustodyCalls {
    * The disk holds no share up to that generation, other than that of its committed root.
    *
    * @param release absent before 0.3.0
+   * @param wrapping absent if its shares are in the clear
    */
   public record Settled(
       DiskId disk,
       long generation,
       boolean holdsRoot,
       long keyringBytes,
-      @Nullable Release release) {}
+      @Nullable Release release,
+      @Nullable Wrapping wrapping) {}
 
   /** The pages are a head start; the keeper fetches any others that it lacks. */
   public record Deposit(DiskId disk, Root root, Share share, List<byte[]> pages) {}

@@ -6,6 +6,7 @@ import io.shredlog.env.DiskFile;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
 import io.shredlog.env.StoredFormat;
+import io.shredlog.keeper.custody.FileKey.Locked;
 import io.shredlog.keeper.keyring.Crypto;
 import io.shredlog.keeper.keyring.PageId;
 import io.shredlog.keeper.keyring.Share;
@@ -13,6 +14,7 @@ import io.shredlog.keeper.ledger.Root;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Invariant: once {@link #settle} has returned for a root, the file holds no other share of that
  * generation or an earlier one, and never will again.
+ *
+ * <p>With a {@link FileKey}, no share is written in the clear. Only a bad checksum is damage: a
+ * file that is intact and can't be opened is never taken for an empty one.
  */
 public final class ShareFile {
   public static final String FOLDER = "never-back-up";
@@ -43,16 +48,20 @@ public final class ShareFile {
   private Contents contents = new Contents(null, List.of());
   private String digest = "";
   private boolean damaged;
+  private @Nullable FileKey key;
+  private @Nullable Wrapping wrapping;
 
-  public ShareFile(Disk disk) {
+  /** With the key that {@link ShareWrappers#unlock} gave. */
+  public ShareFile(Disk disk, @Nullable FileKey key) {
     this.disk = disk;
+    this.key = key;
     if (disk.exists(PATH + ".tmp")) {
       overwriteAfter(PATH + ".tmp", () -> disk.delete(PATH + ".tmp"));
     }
     try {
       if (disk.exists(PATH)) {
-        contents = withBytes(bytes -> FORMAT.decode(PATH, bytes));
-        digest = withBytes(Sha256::hex);
+        contents = withBytes(disk, this::decode);
+        digest = withBytes(disk, Sha256::hex);
       }
     } catch (StoredFormat.DamagedException e) {
       LOG.error("{} is damaged. The other keepers will give this one a new share.", PATH);
@@ -63,8 +72,57 @@ public final class ShareFile {
     }
   }
 
+  /** The file, if it is wrapped and intact. */
+  static Optional<Locked> locked(Disk disk) {
+    try {
+      return disk.exists(PATH) ? withBytes(disk, ShareFile::locked) : Optional.empty();
+    } catch (StoredFormat.DamagedException _) {
+      return Optional.empty();
+    }
+  }
+
+  /** The same, of a file's bytes. Throws if they look wrapped and are damaged. */
+  public static Optional<Locked> locked(byte[] file) {
+    return StoredFormat.versionOf(file) > FORMAT.version()
+        ? Optional.of(FileKey.FORMAT.decode(PATH, file))
+        : Optional.empty();
+  }
+
+  private Contents decode(byte[] bytes) {
+    Locked file = locked(bytes).orElse(null);
+    if (file == null) {
+      return FORMAT.decode(PATH, bytes);
+    }
+    if (key == null) {
+      throw ShareWrappers.lacking(file);
+    }
+    wrapping = key.wrapping();
+    byte[] clear = key.open(file);
+    try {
+      return FORMAT.decode(PATH, clear);
+    } finally {
+      Crypto.wipe(clear);
+    }
+  }
+
   public synchronized Contents contents() {
     return contents;
+  }
+
+  /** How the file on the disk is wrapped, if it is. */
+  public synchronized @Nullable Wrapping wrapping() {
+    return wrapping;
+  }
+
+  /** Durably puts the file under another key, or under none. */
+  synchronized void changeKey(@Nullable FileKey next) {
+    FileKey old = key;
+    if (old != null || next != null) {
+      write(contents, next);
+    }
+    if (old != null) {
+      old.wipe();
+    }
   }
 
   /** Durably keeps a share, unless a later commit has already condemned it. */
@@ -119,13 +177,13 @@ public final class ShareFile {
   private boolean isIntact() {
     try {
       disk.evict(PATH);
-      return disk.exists(PATH) && digest.equals(withBytes(Sha256::hex));
+      return disk.exists(PATH) && digest.equals(withBytes(disk, Sha256::hex));
     } catch (StoredFormat.DamagedException _) {
       return false;
     }
   }
 
-  private <T> T withBytes(Function<byte[], T> use) {
+  private static <T> T withBytes(Disk disk, Function<byte[], T> use) {
     try (DiskFile file = disk.open(PATH)) {
       byte[] bytes = new byte[Math.toIntExact(file.size())];
       try {
@@ -160,16 +218,23 @@ public final class ShareFile {
   }
 
   private void write(Contents next) {
-    byte[] bytes = FORMAT.encode(next);
+    write(next, key);
+  }
+
+  private void write(Contents next, @Nullable FileKey nextKey) {
+    byte[] clear = FORMAT.encode(next);
+    byte[] bytes = nextKey == null ? clear : nextKey.lock(clear);
     overwriteAfter(
         PATH,
         () -> {
           disk.replace(PATH, bytes);
           contents = next;
+          key = nextKey;
+          wrapping = nextKey == null ? null : nextKey.wrapping();
           digest = Sha256.hex(bytes);
           damaged = false;
         });
-    Crypto.wipe(bytes);
+    Crypto.wipe(clear);
   }
 
   // Unlinking leaves a file's blocks on the device, so zeros are written through a handle kept

@@ -50,13 +50,13 @@ public final class ShareHolder {
   private volatile boolean holdsLatest;
 
   /** Blocks on the disk, then serves the keepers that the supplier names, and no other node. */
-  public ShareHolder(Env env, DiskId diskId, Supplier<List<NodeId>> keepers) {
+  public ShareHolder(Env env, DiskId diskId, ShareFile vault, Supplier<List<NodeId>> keepers) {
     this.env = env;
     this.diskId = diskId;
     this.keepers = keepers;
     this.disk = env.threads().disk();
     this.pages = new PageStore(env.disk());
-    this.vault = new ShareFile(env.disk());
+    this.vault = vault;
   }
 
   public void start() {
@@ -130,7 +130,12 @@ public final class ShareHolder {
     }
     holdsLatest = holdsRoot;
     return new Settled(
-        diskId, vault.settledGeneration(), holdsRoot, pages.bytes(), Release.CURRENT);
+        diskId,
+        vault.settledGeneration(),
+        holdsRoot,
+        pages.bytes(),
+        Release.CURRENT,
+        vault.wrapping());
   }
 
   private Share shareOf(Root root) {

@@ -57,7 +57,8 @@ record StatusReporter(
               answer != null,
               answer != null && answer.holdsRoot(),
               answer == null ? 0 : answer.keyringBytes(),
-              answer == null ? null : answer.release()));
+              answer == null ? null : answer.release(),
+              answer == null ? null : answer.wrapping()));
     }
     return new Status(
         nameOf(term.env().self()),
@@ -87,6 +88,15 @@ record StatusReporter(
                 + " running, and check its disk and network.";
         raise(Alarm.of("keeper-behind", keeper.name() + message).about(keeper.name()));
       }
+    }
+    if (status.keepers().stream().anyMatch(keeper -> keeper.wrapping() != null)) {
+      String message =
+          " keeps its shares in the clear, and other keepers wrap theirs. Give it a `share_wrap`,"
+              + " and restart it.";
+      status.keepers().stream()
+          .filter(keeper -> keeper.up() && keeper.wrapping() == null)
+          .map(KeeperRow::name)
+          .forEach(name -> raise(Alarm.of("shares-unwrapped", name + message).about(name)));
     }
     if (master.isLocked()) {
       raise(

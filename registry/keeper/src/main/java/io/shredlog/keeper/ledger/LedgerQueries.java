@@ -9,6 +9,7 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.custody.Wrapping;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
 import java.util.LinkedHashMap;
@@ -268,5 +269,6 @@ public final class LedgerQueries {
       boolean up,
       boolean holdsRoot,
       long keyringBytes,
-      @Nullable Release release) {}
+      @Nullable Release release,
+      @Nullable Wrapping wrapping) {}
 }

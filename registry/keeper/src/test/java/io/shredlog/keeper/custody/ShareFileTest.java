@@ -21,7 +21,7 @@ class ShareFileTest {
 
   private final SimMachine machine = new SimWorld(1).machine(1);
   private final Env env = machine.boot();
-  private final ShareFile vault = new ShareFile(env.disk());
+  private final ShareFile vault = new ShareFile(env.disk(), null);
 
   @Test
   void aCommitDestroysItsRivalsAndEldersButNeverALaterGeneration() {
@@ -61,7 +61,7 @@ class ShareFileTest {
 
   @Test
   void aNewerFormatIsRefusedAndLeftAlone() {
-    byte[] newer = new StoredFormat<>("SLSH", 2, Codec.BYTES).encode(new byte[9]);
+    byte[] newer = new StoredFormat<>("SLSH", 3, Codec.BYTES).encode(new byte[9]);
     machine.disk().overwrite(ShareFile.PATH, newer);
 
     assertThatThrownBy(this::afterPowerCut).isInstanceOf(StoredFormat.NewerFormatException.class);
@@ -70,7 +70,7 @@ class ShareFileTest {
 
   private ShareFile afterPowerCut() {
     machine.cutPower();
-    return new ShareFile(machine.boot().disk());
+    return new ShareFile(machine.boot().disk(), null);
   }
 
   private static Root root(long generation, int candidate) {

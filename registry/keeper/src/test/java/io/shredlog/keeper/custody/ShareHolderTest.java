@@ -39,7 +39,10 @@ class ShareHolderTest {
   private static ShareHolder start(Env env) {
     var holder =
         new ShareHolder(
-            env, new DiskId("disk-" + env.self()), () -> List.of(new NodeId(1), new NodeId(2)));
+            env,
+            new DiskId("disk-" + env.self()),
+            new ShareFile(env.disk(), null),
+            () -> List.of(new NodeId(1), new NodeId(2)));
     holder.start();
     return holder;
   }

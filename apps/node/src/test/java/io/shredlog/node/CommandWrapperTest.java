@@ -1,0 +1,55 @@
+package io.shredlog.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CommandWrapperTest {
+  private static final byte[] KEY = {'k', 'e', 'y'};
+
+  @TempDir Path folder;
+
+  @Test
+  void theProgramGetsTheVerbLastAndTheBytesOnItsInput() {
+    var wrapper = wrapper(CommandWrapper.USUAL_LIMIT, "sh", "-c", "printf $0:; cat");
+
+    assertThat(wrapper.wrap(KEY).join()).asString().isEqualTo("wrap:key");
+    assertThat(wrapper.unwrap(KEY).join()).asString().isEqualTo("unwrap:key");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "echo half; echo sealed >&2; exit 3 | exited with 3, saying \"sealed\"",
+        "true | printed nothing",
+        "head -c 1000000 /dev/zero | over 16 KiB"
+      })
+  void aFailureHasItsCause(String script, String cause) {
+    var wrapper = wrapper(CommandWrapper.USUAL_LIMIT, "sh", "-c", script);
+
+    assertThatThrownBy(() -> wrapper.wrap(KEY).join()).hasMessageContaining(cause);
+  }
+
+  @Test
+  void aProgramThatIsMissingOrHangsFails() {
+    Duration limit = Duration.ofSeconds(1);
+
+    assertThatThrownBy(() -> wrapper(limit, "./missing").wrap(KEY).join())
+        .hasMessageContaining("./missing");
+    assertThatThrownBy(() -> wrapper(limit, "sh", "-c", "sleep 600; true").wrap(KEY).join())
+        .hasMessageContaining("did not wrap within 1 s");
+  }
+
+  private CommandWrapper wrapper(Duration limit, String... command) {
+    return new CommandWrapper(
+        new NodeConfig.ShareWrap("w", List.of(command), false), folder, limit);
+  }
+}
