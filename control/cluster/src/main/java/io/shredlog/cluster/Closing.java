@@ -20,4 +20,8 @@ public record Closing(String streamId, String token) {
       tx.delete(TABLE, streamId);
     }
   }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, streamId, this);
+  }
 }

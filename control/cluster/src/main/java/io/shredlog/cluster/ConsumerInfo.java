@@ -205,4 +205,12 @@ public record ConsumerInfo(
     return new ConsumerInfo(
         name, streamId, true, newReads, types, maxStallMillis, generation, habits, filterId);
   }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, key(), this);
+  }
+
+  public static void remove(MetadataEdit tx, String key) {
+    tx.delete(TABLE, key);
+  }
 }

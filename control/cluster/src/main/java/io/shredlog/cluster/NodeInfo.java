@@ -154,4 +154,12 @@ public record NodeInfo(
     return new NodeInfo(
         id, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, drain, advertise, leads);
   }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, id.toString(), this);
+  }
+
+  public static void remove(MetadataEdit tx, NodeId id) {
+    tx.delete(TABLE, id.toString());
+  }
 }

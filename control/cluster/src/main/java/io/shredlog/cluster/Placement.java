@@ -82,4 +82,12 @@ public record Placement(
         ? 0
         : foundingEras.get(founders.indexOf(node));
   }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, group().name(), this);
+  }
+
+  public static void remove(MetadataEdit tx, GroupId group) {
+    tx.delete(TABLE, group.name());
+  }
 }

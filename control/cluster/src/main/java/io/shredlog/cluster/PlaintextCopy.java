@@ -194,4 +194,12 @@ public record PlaintextCopy(
     return new PlaintextCopy(
         id, LOST_DISK, lost, stream, streamId, node, disk, cleanThrough, writtenOff);
   }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, id, this);
+  }
+
+  public static void remove(MetadataEdit tx, String id) {
+    tx.delete(TABLE, id);
+  }
 }

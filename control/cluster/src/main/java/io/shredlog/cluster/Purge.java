@@ -40,4 +40,12 @@ public record Purge(List<Extent> partitions) {
   public boolean deletedAny() {
     return !partitions.stream().allMatch(Extent.NONE::equals);
   }
+
+  public void saveIn(MetadataEdit tx, String streamId) {
+    tx.put(TABLE, streamId, this);
+  }
+
+  public static void remove(MetadataEdit tx, String streamId) {
+    tx.delete(TABLE, streamId);
+  }
 }

@@ -50,4 +50,12 @@ public record Readership(
   Readership startingOver() {
     return new Readership(streamId, consumer, groups, true);
   }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, key(), this);
+  }
+
+  public static void remove(MetadataEdit tx, String key) {
+    tx.delete(TABLE, key);
+  }
 }

@@ -48,7 +48,7 @@ public final class Readerships {
     public void addTo(MetadataEdit tx) {
       Readership row = tx.get(Readership.TABLE, key());
       row = row == null ? new Readership(streamId, consumer, List.of(), false) : row;
-      tx.put(Readership.TABLE, key(), addedTo(row));
+      addedTo(row).saveIn(tx);
     }
 
     private Readership addedTo(Readership row) {
@@ -161,7 +161,7 @@ public final class Readerships {
     for (String key : keys) {
       Readership row = tx.get(Readership.TABLE, key);
       if (row != null) {
-        tx.put(Readership.TABLE, key, row.without(group));
+        row.without(group).saveIn(tx);
       }
     }
   }

@@ -150,8 +150,8 @@ public final class Recipients {
       tx.put(FORMER, consumer.name(), new Former(consumer.name()));
     }
     rememberIfSealed(tx, stream, consumer);
-    tx.delete(ConsumerInfo.TABLE, consumer.key());
-    tx.delete(Readership.TABLE, consumer.key());
+    ConsumerInfo.remove(tx, consumer.key());
+    Readership.remove(tx, consumer.key());
     AskedGroups.forget(tx, consumer.key());
     tx.delete(PURGED, consumer.key());
   }
@@ -280,7 +280,7 @@ public final class Recipients {
               "Stream '%s' can still serve '%s' wrongly sealed records. Finish `shredlog migrate retire %1$s` first."
                   .formatted(stream.name(), name));
         }
-        tx.delete(PlaintextCopy.TABLE, copy.id());
+        PlaintextCopy.remove(tx, copy.id());
       }
     }
   }

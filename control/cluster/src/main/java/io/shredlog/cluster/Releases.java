@@ -126,7 +126,7 @@ public final class Releases {
     }
     if (awaitsStoppedUpgrade(tx)) {
       for (PlaintextCopy copy : unsearched(tx)) {
-        tx.put(PlaintextCopy.TABLE, copy.id(), copy);
+        copy.saveIn(tx);
       }
     }
     if (isLeftBehind(tx)) {

@@ -206,4 +206,12 @@ public record StreamInfo(
         topicSettings,
         additions);
   }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, name, this);
+  }
+
+  public static void remove(MetadataEdit tx, String name) {
+    tx.delete(TABLE, name);
+  }
 }

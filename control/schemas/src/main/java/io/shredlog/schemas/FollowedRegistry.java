@@ -1,5 +1,6 @@
 package io.shredlog.schemas;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.Table;
@@ -18,5 +19,13 @@ public record FollowedRegistry(String url, @Nullable SealedSettings login) {
 
   public static @Nullable FollowedRegistry of(Rows rows) {
     return rows.get(TABLE, KEY);
+  }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, KEY, this);
+  }
+
+  public static void remove(MetadataEdit tx) {
+    tx.delete(TABLE, KEY);
   }
 }

@@ -70,7 +70,7 @@ public final class GuessedKeys {
     if (copy == null || !isSettled(tx, copy)) {
       return;
     }
-    tx.delete(PlaintextCopy.TABLE, copy.id());
+    PlaintextCopy.remove(tx, copy.id());
     if (StreamInfo.withId(tx, streamId) == null) {
       // Nobody has said that the keys were framed.
       Recipients.awaitPurges(tx, streamId, Objects.requireNonNull(copy.stream()));

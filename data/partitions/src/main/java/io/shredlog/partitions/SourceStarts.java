@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
@@ -25,5 +26,13 @@ public record SourceStarts(List<Long> offsets) {
     return starts == null || gone || partition >= starts.offsets.size()
         ? NONE
         : starts.offsets.get(partition);
+  }
+
+  public void saveIn(MetadataEdit tx, String streamId) {
+    tx.put(TABLE, streamId, this);
+  }
+
+  public static void remove(MetadataEdit tx, String streamId) {
+    tx.delete(TABLE, streamId);
   }
 }

@@ -165,4 +165,8 @@ public record CheckProgress(
         : new CheckProgress(
             streamId, partition, offset, events, skipped + offset - through, last, holes);
   }
+
+  static void remove(MetadataEdit tx, String key) {
+    tx.delete(TABLE, key);
+  }
 }

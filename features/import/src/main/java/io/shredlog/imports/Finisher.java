@@ -46,7 +46,7 @@ final class Finisher {
             tx -> {
               for (String id : gone) {
                 if (PlaintextCopy.isOutstanding(tx, id)) {
-                  tx.delete(PlaintextCopy.TABLE, id);
+                  PlaintextCopy.remove(tx, id);
                 }
               }
             })

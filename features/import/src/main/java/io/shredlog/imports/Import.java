@@ -1,5 +1,6 @@
 package io.shredlog.imports;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
@@ -341,5 +342,13 @@ public record Import(
         told,
         type,
         limits);
+  }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, stream, this);
+  }
+
+  public static void remove(MetadataEdit tx, String stream) {
+    tx.delete(TABLE, stream);
   }
 }

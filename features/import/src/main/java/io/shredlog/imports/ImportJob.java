@@ -238,4 +238,8 @@ public record ImportJob(
     tx.withPrefix(TOPICS, clusterId + "/")
         .forEach(topic -> tx.delete(TOPICS, clusterId + "/" + topic.name));
   }
+
+  void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, clusterId, this);
+  }
 }

@@ -142,14 +142,14 @@ public final class ImportService implements KafkaService.Imports {
 
   private void forget(MetadataEdit tx, Import row) {
     if (row.equals(tx.get(Import.TABLE, row.stream())) && finished(tx, row)) {
-      tx.delete(Import.TABLE, row.stream());
-      tx.delete(SourceStarts.TABLE, String.valueOf(row.streamId()));
+      Import.remove(tx, row.stream());
+      SourceStarts.remove(tx, String.valueOf(row.streamId()));
       MovedGroups.forget(tx, String.valueOf(row.streamId()));
       KeyLosses.forget(tx, row);
 
       tx.unchecked()
           .withPrefix(CheckProgress.TABLE, row.streamId() + "/")
-          .forEach(checked -> tx.delete(CheckProgress.TABLE, checked.key()));
+          .forEach(checked -> CheckProgress.remove(tx, checked.key()));
     }
   }
 

@@ -218,7 +218,7 @@ final class ImportWork {
           .update(
               tx -> {
                 if (row.equals(tx.get(Import.TABLE, row.stream()))) {
-                  tx.put(Import.TABLE, row.stream(), row.stoppedBy(stopped));
+                  row.stoppedBy(stopped).saveIn(tx);
                 }
               });
     } else if (lasting) {

@@ -219,7 +219,7 @@ final class JobStarter {
                   || !(job.equals(present) || Objects.equals(before, present))) {
                 throw changed();
               }
-              tx.put(ImportJob.TABLE, job.clusterId(), job);
+              job.saveIn(tx);
               policies().forEach((name, policy) -> job.put(tx, job.topic(tx, name).with(policy)));
               jobs.others().forEach(other -> takeOver(tx, other, job));
               due.forEach(topic -> job.put(tx, topic));
@@ -287,7 +287,7 @@ final class JobStarter {
     }
     // Either job may be the first to see a later topic, so both must know what is to become of it.
     long rate = Objects.requireNonNullElse(start.maxRate(), present.maxRate());
-    tx.put(ImportJob.TABLE, other.clusterId(), present.boundBy(given).limitedTo(rate));
+    present.boundBy(given).limitedTo(rate).saveIn(tx);
     policies().forEach((name, policy) -> other.put(tx, other.topic(tx, name).with(policy)));
     job.learnPolicies(tx, other);
     Set<String> begun = due.stream().map(Topic::name).collect(Collectors.toSet());
@@ -313,7 +313,7 @@ final class JobStarter {
     TopicDescription topic = topics.get(row.stream());
     boolean sighted = topic != null || Sighting.of(tx, row).isPresent();
     if (topic == null || row.finalOffsets() != null || row.stoppedForGood()) {
-      tx.put(Import.TABLE, row.stream(), row.at(address, row.startOffsets()));
+      row.at(address, row.startOffsets()).saveIn(tx);
     } else {
       Starter.follow(tx, row, address, topic.topicId().toString(), sourceId);
     }

@@ -58,7 +58,7 @@ final class LoadBarrier implements AutoCloseable {
                 if (!row.equals(Import.of(tx, row.stream()))) {
                   throw changed();
                 }
-                tx.put(Closing.TABLE, markOf(row).streamId(), markOf(row));
+                markOf(row).saveIn(tx);
               }
               tx.hurry();
             })
@@ -100,7 +100,7 @@ final class LoadBarrier implements AutoCloseable {
       if (!promoted.equals(now) && !(row.equals(now) && markOf(row).stands(tx))) {
         throw changed();
       }
-      tx.put(Import.TABLE, row.stream(), promoted);
+      promoted.saveIn(tx);
       markOf(row).lift(tx);
     }
   }

@@ -33,14 +33,14 @@ final class LostPromotions {
       Import last = Import.of(old, row.stream());
       List<Long> ends = last != null && last.isStillIn(tx) ? endsOf(old, last) : null;
       if (ends != null && row.finalOffsets() == null) {
-        tx.put(Import.TABLE, row.stream(), row.limitedTo(ends));
+        row.limitedTo(ends).saveIn(tx);
       }
       // Where it was promoted went with its row.
       if (row.finalOffsets() == null && !row.stoppedForGood() && last == null) {
         boolean deleted = StreamInfo.withId(old, String.valueOf(row.streamId())) == null;
         if (!deleted || !UsedOffsets.areFreeFor(old, row.stream(), row.topicId())) {
           var stop = new ImportStopped(deleted ? DELETED : FINISHED);
-          tx.put(Import.TABLE, row.stream(), row.stoppedBy(stop));
+          row.stoppedBy(stop).saveIn(tx);
         }
       }
     }

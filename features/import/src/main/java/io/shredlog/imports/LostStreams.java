@@ -45,7 +45,7 @@ final class LostStreams {
                 last.maxStallMillis(),
                 0);
         Recipients.redeclare(tx, stream, consumer);
-        tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.asNew());
+        consumer.asNew().saveIn(tx);
       }
       tx.delete(CONSUMERS, last.key());
     }

@@ -42,14 +42,11 @@ record NewPartitionsWatch(NodeContext node, Source source, LedPartitions led)
                   Import present = Import.of(tx, row.stream());
                   if (row.equals(present)) {
                     StreamInfo stream = StreamInfo.require(tx, row.stream());
-                    tx.put(Import.TABLE, row.stream(), grown);
+                    grown.saveIn(tx);
                     UsedOffsets.noteImport(tx, stream);
                     SourceStarts starts = tx.get(SourceStarts.TABLE, stream.id());
-                    tx.put(
-                        SourceStarts.TABLE,
-                        stream.id(),
-                        new SourceStarts(
-                            joined(starts == null ? row.startOffsets() : starts.offsets(), added)));
+                    new SourceStarts(
+                            joined(starts == null ? row.startOffsets() : starts.offsets(), added)).saveIn(tx, stream.id());
                   } else if (!grown.equals(present)) {
                     throw Refusal.unavailable("The import has just changed.");
                   }

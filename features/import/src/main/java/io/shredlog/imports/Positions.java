@@ -197,7 +197,7 @@ final class Positions implements GroupGate.Voucher {
             tx -> {
               for (String stream : streams) {
                 Import row = Import.require(tx, stream);
-                tx.put(Import.TABLE, stream, row.accepting(all, groups));
+                row.accepting(all, groups).saveIn(tx);
                 MovedGroups.keeping(node.metadata(), row).noteIn(tx, groups);
               }
             })

@@ -205,7 +205,7 @@ final class Promoter implements AutoCloseable {
           for (Import row : rows) {
             String streamId = Objects.requireNonNull(row.streamId());
             LostOffsets.mark(tx, streamId);
-            tx.delete(SourceStarts.TABLE, streamId);
+            SourceStarts.remove(tx, streamId);
           }
         });
     return new Statuses(node).withoutSource(rows.stream().map(this::promoted).toList());

@@ -92,7 +92,7 @@ public final class SavedImports implements CarriedRows {
   static void beginAt(MetadataEdit tx, String name, List<Long> sourceStarts) {
     Import row = Import.require(tx, name);
     if (isEmptied(row)) {
-      tx.put(Import.TABLE, name, row.at(row.source(), sourceStarts));
+      row.at(row.source(), sourceStarts).saveIn(tx);
     }
   }
 
@@ -101,11 +101,8 @@ public final class SavedImports implements CarriedRows {
     Import row = Import.of(old, last.name());
     if (row != null) {
       // It replaces any row of a deleted stream of that name.
-      tx.put(
-          Import.TABLE,
-          row.stream(),
-          stopped(row, last, EMPTIED).limitedTo(LostPromotions.endsOf(old, row)));
-      tx.put(SourceStarts.TABLE, last.id(), new SourceStarts(row.startOffsets()));
+      stopped(row, last, EMPTIED).limitedTo(LostPromotions.endsOf(old, row)).saveIn(tx);
+      new SourceStarts(row.startOffsets()).saveIn(tx, last.id());
     }
   }
 
@@ -143,7 +140,7 @@ public final class SavedImports implements CarriedRows {
   @Override
   public void inherit(MetadataEdit tx, Rows old) {
     for (Import row : inheritable(tx, old)) {
-      tx.put(Import.TABLE, row.stream(), row);
+      row.saveIn(tx);
       UsedOffsets.noteImport(tx, StreamInfo.require(tx, row.stream()));
       KeyLosses.inherit(tx, old, row);
     }
@@ -152,7 +149,7 @@ public final class SavedImports implements CarriedRows {
         .forEach(id -> MovedGroups.inherit(tx, id, old, id));
     old.all(Sighting.TABLE).stream()
         .filter(seen -> tx.get(Sighting.TABLE, seen.copyId()) == null)
-        .forEach(seen -> tx.put(Sighting.TABLE, seen.copyId(), seen));
+        .forEach(seen -> seen.saveIn(tx));
     UsedOffsets.inherit(tx, old);
     LostPromotions.inherit(tx, old);
     old.all(ImportJob.TABLE).forEach(job -> job.inherit(tx, old));
@@ -162,7 +159,7 @@ public final class SavedImports implements CarriedRows {
         .filter(stream -> Import.of(tx, stream.name()) == null && isFinished(tx, old, stream.id()))
         .forEach(
             stream -> {
-              tx.delete(SourceStarts.TABLE, stream.id());
+              SourceStarts.remove(tx, stream.id());
               MovedGroups.forget(tx, stream.id());
             });
   }
@@ -238,9 +235,9 @@ public final class SavedImports implements CarriedRows {
       if (tx.get(Import.TABLE, row.stream()) != null) {
         return;
       }
-      tx.put(Import.TABLE, row.stream(), row);
+      row.saveIn(tx);
     }
-    tx.put(SourceStarts.TABLE, saved.streamId, saved.starts);
+    saved.starts.saveIn(tx, saved.streamId);
     putDoubts(tx, saved.doubts);
     MovedGroups.restore(tx, saved.streamId, saved.moves);
   }

@@ -119,4 +119,8 @@ public record Sighting(
         .filter(seen -> !PlaintextCopy.isOutstanding(tx.unchecked(), seen.copyId))
         .forEach(seen -> tx.delete(TABLE, seen.copyId));
   }
+
+  void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, copyId, this);
+  }
 }

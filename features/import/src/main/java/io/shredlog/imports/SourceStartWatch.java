@@ -36,7 +36,7 @@ record SourceStartWatch(Source source, LedPartitions led, Metadata metadata) imp
                   news.forEach(
                       (row, starts) -> {
                         if (row.equals(tx.get(Import.TABLE, row.stream()))) {
-                          tx.put(SourceStarts.TABLE, idOf(row), starts);
+                          starts.saveIn(tx, idOf(row));
                         }
                       })));
     }

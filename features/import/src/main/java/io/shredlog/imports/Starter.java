@@ -150,20 +150,17 @@ final class Starter {
     }
     StreamInfo stream = StreamInfo.require(tx, row.stream());
     Import following = LostPromotions.bind(tx, row.following(stream.id(), address, topicId));
-    tx.put(Import.TABLE, stream.name(), following);
+    following.saveIn(tx);
     Sighting.note(tx, following, sourceId);
     UsedOffsets.noteImport(tx, stream);
     if (tx.get(SourceStarts.TABLE, stream.id()) == null) {
-      tx.put(SourceStarts.TABLE, stream.id(), new SourceStarts(row.startOffsets()));
+      new SourceStarts(row.startOffsets()).saveIn(tx, stream.id());
     }
     String id = following.copyId();
     if (tx.get(PlaintextCopy.TABLE, id) == null) {
       String description = "the source of stream '" + stream.name() + "': " + address;
       // It names no stream id, since it outlives the stream and no scrub of ours can clean it.
-      tx.put(
-          PlaintextCopy.TABLE,
-          id,
-          PlaintextCopy.of(id, PlaintextCopy.IMPORT_SOURCE, description, stream.name()));
+      PlaintextCopy.of(id, PlaintextCopy.IMPORT_SOURCE, description, stream.name()).saveIn(tx);
     }
   }
 

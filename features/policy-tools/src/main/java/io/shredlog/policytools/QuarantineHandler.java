@@ -170,7 +170,7 @@ final class QuarantineHandler {
                         tx ->
                             doomed.stream()
                                 .filter(copy -> erasedAt(copy) <= through)
-                                .forEach(copy -> tx.delete(PlaintextCopy.TABLE, copy.id()))));
+                                .forEach(copy -> PlaintextCopy.remove(tx, copy.id()))));
   }
 
   private long erasedAt(PlaintextCopy copy) {

@@ -73,9 +73,9 @@ public final class FollowAdmin {
               if (!Objects.equals(now, before) && !Objects.equals(now, after)) {
                 throw Refusal.conflict("Someone has just changed the registry. Try again.");
               } else if (after == null) {
-                tx.delete(FollowedRegistry.TABLE, FollowedRegistry.KEY);
+                FollowedRegistry.remove(tx);
               } else {
-                tx.put(FollowedRegistry.TABLE, FollowedRegistry.KEY, after);
+                after.saveIn(tx);
               }
             })
         .thenCompose(_ -> metadata.awaitSpread())

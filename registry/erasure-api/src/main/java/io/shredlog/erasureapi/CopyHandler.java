@@ -135,7 +135,7 @@ public final class CopyHandler {
                           PlaintextCopy copy = require(tx, progress, request.id());
                           if (copy.writtenOff() == null) {
                             copy = copy.writeOff(words);
-                            tx.put(PlaintextCopy.TABLE, copy.id(), copy);
+                            copy.saveIn(tx);
                           }
                           return copy;
                         })

@@ -181,7 +181,7 @@ public final class KeeperHandler {
             objection -> {
               throw Refusal.invalid(objection);
             });
-    tx.put(Placement.TABLE, KeeperService.LEDGER.name(), placement.movedTo(next));
+    placement.movedTo(next).saveIn(tx);
   }
 
   private static NodeInfo keeper(Rows rows, String name) {

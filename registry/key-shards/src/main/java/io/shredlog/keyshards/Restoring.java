@@ -1,5 +1,6 @@
 package io.shredlog.keyshards;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import java.util.List;
@@ -46,5 +47,13 @@ public record Restoring(
 
   public static @Nullable Restoring find(Rows rows) {
     return rows.get(TABLE, KEY);
+  }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, KEY, this);
+  }
+
+  public static void remove(MetadataEdit tx) {
+    tx.delete(TABLE, KEY);
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.access;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Table;
 import java.util.Objects;
@@ -27,5 +28,13 @@ public record Quota(String user, long produceBytesPerSecond, long fetchBytesPerS
         principal,
         (own.produceBytesPerSecond > 0 ? own : usual).produceBytesPerSecond,
         (own.fetchBytesPerSecond > 0 ? own : usual).fetchBytesPerSecond);
+  }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, user, this);
+  }
+
+  public static void remove(MetadataEdit tx, String user) {
+    tx.delete(TABLE, user);
   }
 }

@@ -65,13 +65,13 @@ public final class QuotaRoutes {
                 change.produceBytesPerSecond, before.produceBytesPerSecond()),
             Objects.requireNonNullElse(change.fetchBytesPerSecond, before.fetchBytesPerSecond()));
     if (after.produceBytesPerSecond() == 0 && after.fetchBytesPerSecond() == 0) {
-      tx.delete(Quota.TABLE, change.user);
+      Quota.remove(tx, change.user);
     } else if (secure
         && !change.user.equals(Quota.DEFAULT)
         && tx.get(User.TABLE, change.user) == null) {
       throw Refusal.notFound("There is no user '" + change.user + "'. See `shredlog user list`.");
     } else {
-      tx.put(Quota.TABLE, change.user, after);
+      after.saveIn(tx);
     }
     return after;
   }

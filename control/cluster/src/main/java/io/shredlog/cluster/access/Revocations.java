@@ -135,14 +135,11 @@ public final class Revocations {
           user.name(),
           user.rights().stream().filter(held -> !left.has(held.grant(), held.stream())).toList(),
           user.groups().stream().filter(held -> !left.mayUseGroup(held)).toList());
-      tx.put(
-          User.TABLE,
-          user.name(),
-          new User(
+      new User(
               user.name(),
               newest ? left.verifiers() : user.verifiers(),
               user.rights().stream().filter(held -> left.has(held.grant(), held.stream())).toList(),
-              user.groups().stream().filter(left::mayUseGroup).toList()));
+              user.groups().stream().filter(left::mayUseGroup).toList()).saveIn(tx);
     }
   }
 

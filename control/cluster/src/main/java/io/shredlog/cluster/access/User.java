@@ -1,5 +1,6 @@
 package io.shredlog.cluster.access;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Table;
 import java.util.Arrays;
@@ -76,5 +77,13 @@ public record User(
   /** Whether it may join a consumer group, look at it and move its offsets. */
   public boolean mayUseGroup(String group) {
     return group.equals(name) || groups.stream().anyMatch(pattern -> Right.matches(pattern, group));
+  }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, name, this);
+  }
+
+  public static void remove(MetadataEdit tx, String name) {
+    tx.delete(TABLE, name);
   }
 }

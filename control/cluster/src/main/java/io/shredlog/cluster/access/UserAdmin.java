@@ -164,7 +164,7 @@ public final class UserAdmin {
     return metadata.update(
         tx -> {
           if (tx.get(User.TABLE, name) == null) {
-            tx.delete(Quota.TABLE, name);
+            Quota.remove(tx, name);
           }
         });
   }
@@ -179,13 +179,13 @@ public final class UserAdmin {
   }
 
   static void delete(MetadataEdit tx, String name) {
-    tx.delete(User.TABLE, name);
+    User.remove(tx, name);
     // A later user of that name must not inherit these.
     Revocations.setTaken(tx, name, TakenRights.NONE);
     for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
       ConsumerInfo consumer = tx.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), name));
       if (consumer != null) {
-        tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.undeclared());
+        consumer.undeclared().saveIn(tx);
       }
     }
   }
@@ -372,7 +372,7 @@ public final class UserAdmin {
   }
 
   private static Shown store(MetadataEdit tx, User user) {
-    tx.put(User.TABLE, user.name(), user);
+    user.saveIn(tx);
     return Shown.of(user);
   }
 

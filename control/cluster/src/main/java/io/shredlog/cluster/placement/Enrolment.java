@@ -49,10 +49,7 @@ public final class Enrolment {
     Releases.record(tx, self, disk);
     // An older node would drop the mark from any row that it wrote.
     boolean store = (Releases.allows(tx, Release.V0_6) ? configured : node).isStore();
-    tx.put(
-        NodeInfo.TABLE,
-        self.toString(),
-        node.withDisk(disk).advertising(configured.advertise()).asStore(store));
+    node.withDisk(disk).advertising(configured.advertise()).asStore(store).saveIn(tx);
     if (!disk.equals(node.disk())) {
       Placements.loseCopies(tx, self, disk);
       OldImages.account(tx, self, disk, stored);
@@ -68,7 +65,7 @@ public final class Enrolment {
     }
     for (PlaintextCopy copy : tx.all(PlaintextCopy.TABLE)) {
       if (disk.equals(copy.disk())) {
-        tx.put(PlaintextCopy.TABLE, copy.id(), copy.cleanedThrough(0));
+        copy.cleanedThrough(0).saveIn(tx);
       }
     }
   }

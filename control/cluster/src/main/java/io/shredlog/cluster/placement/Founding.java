@@ -68,8 +68,8 @@ public final class Founding {
 
   private void step(MetadataEdit tx) {
     if (tx.all(NodeInfo.TABLE).isEmpty()) {
-      tx.put(User.TABLE, administrator.name(), administrator);
-      settings.founders().forEach(node -> tx.put(NodeInfo.TABLE, node.id().toString(), node));
+      administrator.saveIn(tx);
+      settings.founders().forEach(node -> node.saveIn(tx));
       new HomeZone(settings.homeZone()).putIn(tx);
     } else if (isDue(tx)) {
       placeFirstGroups(tx);

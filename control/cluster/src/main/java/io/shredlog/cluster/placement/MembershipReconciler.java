@@ -161,7 +161,7 @@ final class MembershipReconciler {
                 metadata.update(
                     tx -> {
                       if (placement.equals(Placement.find(tx, replica.id()))) {
-                        tx.put(Placement.TABLE, replica.id().name(), placement.settled());
+                        placement.settled().saveIn(tx);
                       }
                     }));
   }

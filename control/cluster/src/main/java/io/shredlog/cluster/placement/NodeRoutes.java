@@ -114,7 +114,7 @@ public final class NodeRoutes {
     if (same == null) {
       Places.requireFit(node, tx.all(NodeInfo.TABLE));
     }
-    tx.put(NodeInfo.TABLE, node.id().toString(), node);
+    node.saveIn(tx);
     return node;
   }
 
@@ -130,7 +130,7 @@ public final class NodeRoutes {
     if (!drain.cancel()) {
       requireRoomElsewhere(tx, node, running);
     }
-    tx.put(NodeInfo.TABLE, node.id().toString(), node.withDraining(!drain.cancel()));
+    node.withDraining(!drain.cancel()).saveIn(tx);
     return new Remaining(node.name(), hostedBy(tx, node).size(), 0, false);
   }
 
@@ -197,7 +197,7 @@ public final class NodeRoutes {
         OldImages.doubt(tx, node);
       }
       OldImages.writeOff(tx, node, principal);
-      tx.delete(NodeInfo.TABLE, node.id().toString());
+      NodeInfo.remove(tx, node.id());
       Releases.forget(tx, node.id());
       DiskEra.forget(tx, node.id());
       Placements.loseCopies(tx, node.id(), DiskId.NONE);

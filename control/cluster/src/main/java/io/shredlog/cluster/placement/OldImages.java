@@ -174,10 +174,7 @@ public final class OldImages {
     var copy =
         new PlaintextCopy(
             id, PlaintextCopy.DISK, what, null, null, rollback.node(), rollback.disk(), 0, null);
-    tx.put(
-        PlaintextCopy.TABLE,
-        id,
-        node != null && rollback.disk().equals(node.disk()) ? copy : copy.lost());
+    (node != null && rollback.disk().equals(node.disk()) ? copy : copy.lost()).saveIn(tx);
   }
 
   /** The copies that stand for the whole of that disk, until its node accounts for it. */
@@ -212,7 +209,7 @@ public final class OldImages {
         holding.listAsCopyOf(tx, stream);
       }
     }
-    listed(tx, disk).forEach(copy -> tx.delete(PlaintextCopy.TABLE, copy.id()));
+    listed(tx, disk).forEach(copy -> PlaintextCopy.remove(tx, copy.id()));
   }
 
   /** For a node that is being removed, and doesn't answer. */
@@ -231,11 +228,8 @@ public final class OldImages {
               ? ""
               : " or of a node that was removed before it";
       String what = "any old image of " + node.name() + others;
-      tx.put(
-          PlaintextCopy.TABLE,
-          REMOVED,
-          PlaintextCopy.of(REMOVED, REMOVED, what, null)
-              .writeOff("written off by " + principal + " (the node was removed)"));
+      PlaintextCopy.of(REMOVED, REMOVED, what, null)
+              .writeOff("written off by " + principal + " (the node was removed)").saveIn(tx);
     }
   }
 

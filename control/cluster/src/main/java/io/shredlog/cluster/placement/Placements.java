@@ -21,7 +21,7 @@ public final class Placements {
   /** Records where a group lives. Its stream, if any, is already in the transaction. */
   public static void put(MetadataEdit tx, Placement placement) {
     Placement before = Placement.find(tx, placement.group());
-    tx.put(Placement.TABLE, placement.group().name(), placement);
+    placement.saveIn(tx);
     String streamId = placement.streamId();
     StreamInfo stream = streamId == null ? null : StreamInfo.withId(tx, streamId);
     if (stream != null) {
@@ -30,7 +30,7 @@ public final class Placements {
       for (NodeId host : placement.hosts()) {
         PlaintextCopy copy = copyOn(tx, stream, host);
         if (copy != null && (before == null || !before.hosts().contains(host))) {
-          tx.put(PlaintextCopy.TABLE, copy.id(), copy.cleanedThrough(0));
+          copy.cleanedThrough(0).saveIn(tx);
         }
       }
     }
@@ -57,7 +57,7 @@ public final class Placements {
         if (mayPassOnPurged(tx, stream)) {
           given.getLast().listAsCopyOf(tx, stream);
         }
-        tx.put(StreamOnDisk.TABLE, given.getLast().id(), given.getLast());
+        given.getLast().saveIn(tx);
       }
     }
     if (stream.contents() != StreamInfo.Contents.PLAINTEXT && !stream.migrating()) {
@@ -86,7 +86,7 @@ public final class Placements {
     if (Purge.find(tx, stream.id()) == null) {
       return false;
     }
-    tx.delete(Purge.TABLE, stream.id());
+    Purge.remove(tx, stream.id());
     for (StreamOnDisk holding :
         tx.withPrefix(StreamOnDisk.TABLE, PlaintextCopy.prefixOf(stream.id()))) {
       if (isDisk(tx.get(PlaintextCopy.TABLE, holding.id()))) {
@@ -102,7 +102,7 @@ public final class Placements {
         new StreamOnDisk(stream.id(), node.id(), node.name(), disk).asCopyOf(stream);
     MovingValues.reopen(tx, stream);
     if (tx.get(PlaintextCopy.TABLE, copy.id()) == null) {
-      tx.put(PlaintextCopy.TABLE, copy.id(), copy);
+      copy.saveIn(tx);
     }
   }
 
@@ -116,7 +116,7 @@ public final class Placements {
       if (copy.kind().equals(PlaintextCopy.DISK)
           && node.equals(copy.node())
           && !except.equals(copy.disk())) {
-        tx.put(PlaintextCopy.TABLE, copy.id(), copy.lost());
+        copy.lost().saveIn(tx);
       }
     }
   }

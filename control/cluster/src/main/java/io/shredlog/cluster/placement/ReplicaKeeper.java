@@ -328,8 +328,8 @@ public final class ReplicaKeeper implements Hosting {
                             .filter(gone::contains)
                             .forEach(
                                 id -> {
-                                  tx.delete(StreamOnDisk.TABLE, id);
-                                  tx.delete(PlaintextCopy.TABLE, id);
+                                  StreamOnDisk.remove(tx, id);
+                                  PlaintextCopy.remove(tx, id);
                                 })));
   }
 

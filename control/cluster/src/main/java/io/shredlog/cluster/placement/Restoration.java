@@ -55,7 +55,7 @@ public final class Restoration {
     for (NodeId host : left) {
       NodeInfo removed = NodeInfo.find(restored, host);
       if (removed != null && NodeInfo.find(tx, host) == null) {
-        tx.put(NodeInfo.TABLE, host.toString(), removed);
+        removed.saveIn(tx);
       }
     }
     if (!left.isEmpty()) {
@@ -81,15 +81,12 @@ public final class Restoration {
           && node != null
           && !harmless
           && tx.get(PlaintextCopy.TABLE, copy.id()) == null) {
-        tx.put(
-            PlaintextCopy.TABLE,
-            copy.id(),
-            Objects.equals(node.disk(), copy.disk()) ? copy : copy.lost());
+        (Objects.equals(node.disk(), copy.disk()) ? copy : copy.lost()).saveIn(tx);
       }
     }
     for (PlaintextCopy copy : tx.all(PlaintextCopy.TABLE)) {
       if (copy.kind().equals(PlaintextCopy.DISK)) {
-        tx.put(PlaintextCopy.TABLE, copy.id(), copy.cleanedThrough(0));
+        copy.cleanedThrough(0).saveIn(tx);
       }
     }
   }

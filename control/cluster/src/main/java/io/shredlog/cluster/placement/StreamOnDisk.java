@@ -25,7 +25,7 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
    * no erasure reaches, each disk is listed until it has deleted them.
    */
   public static void forget(MetadataEdit tx, StreamInfo stream) {
-    tx.delete(Purge.TABLE, stream.id());
+    Purge.remove(tx, stream.id());
     boolean outOfReach = PlaintextCopy.hasEventsOf(tx, stream.id());
     String prefix = PlaintextCopy.prefixOf(stream.id());
     for (StreamOnDisk holding : tx.withPrefix(TABLE, prefix)) {
@@ -37,7 +37,7 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
     if (outOfReach) {
       // A scrub cleans only the plaintext history.
       for (PlaintextCopy disk : tx.withPrefix(PlaintextCopy.TABLE, prefix)) {
-        tx.put(PlaintextCopy.TABLE, disk.id(), disk.cleanedThrough(0));
+        disk.cleanedThrough(0).saveIn(tx);
       }
     }
   }
@@ -75,7 +75,7 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
     PlaintextCopy copy = isLost(tx) ? asCopyOf(stream).lost() : asCopyOf(stream);
     PlaintextCopy listed = tx.get(PlaintextCopy.TABLE, copy.id());
     if (listed == null || !listed.kind().equals(copy.kind())) {
-      tx.put(PlaintextCopy.TABLE, copy.id(), copy);
+      copy.saveIn(tx);
     }
   }
 
@@ -89,5 +89,13 @@ public record StreamOnDisk(String streamId, NodeId node, String nodeName, DiskId
     String description = "%s on disk %s of %s".formatted(what, disk, nodeName);
     return new PlaintextCopy(
         id(), PlaintextCopy.DISK, description, name, streamId, node, disk, 0, null);
+  }
+
+  void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, id(), this);
+  }
+
+  static void remove(MetadataEdit tx, String id) {
+    tx.delete(TABLE, id);
   }
 }

@@ -127,7 +127,7 @@ public final class UnheardNodes {
     void removeFrom(MetadataEdit tx) {
       tx.delete(TABLE, key());
       if (isListed(tx)) {
-        tx.delete(PlaintextCopy.TABLE, copyId());
+        PlaintextCopy.remove(tx, copyId());
       }
     }
   }

@@ -210,7 +210,7 @@ public final class ConsumerRouter implements Consumers {
       }
       counts.computeIfAbsent(stream.id(), _ -> ConsumerInfo.of(metadata.image(), stream).size());
       if (counts.merge(stream.id(), 1, Integer::sum) <= MOST_CONSUMERS) {
-        tx.put(ConsumerInfo.TABLE, row.key(), row);
+        row.saveIn(tx);
         full.remove(stream.id());
       } else {
         full.add(stream.id());

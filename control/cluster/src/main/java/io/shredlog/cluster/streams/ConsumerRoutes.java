@@ -237,7 +237,7 @@ public final class ConsumerRoutes {
         requireTypes(row, typesByPolicy.computeIfAbsent(stream.policy(), policies::entityTypes));
       }
       Recipients.redeclare(tx, stream, row);
-      tx.put(ConsumerInfo.TABLE, row.key(), row);
+      row.saveIn(tx);
       views[i] = ConsumerView.of(row, stream);
     }
     return views;

@@ -227,7 +227,7 @@ public final class StreamCatalog implements Streams {
       throw Refusal.conflict("Stream '" + change.name() + "' was deleted meanwhile.");
     }
     StreamInfo after = altered(tx, change);
-    tx.put(StreamInfo.TABLE, after.name(), after);
+    after.saveIn(tx);
     if (Boolean.TRUE.equals(change.overrideHolds())) {
       stamp.override(tx, id);
     }
@@ -318,7 +318,7 @@ public final class StreamCatalog implements Streams {
               before.topicSettings());
       StreamLimits.require(
           partitions, after.retentionMillis(), after.retentionBytes(), after.topicSettings());
-      tx.put(StreamInfo.TABLE, after.name(), after);
+      after.saveIn(tx);
       place(tx, after, before.partitions(), nodes);
     }
   }
@@ -399,12 +399,12 @@ public final class StreamCatalog implements Streams {
             wanted.appendTime(),
             Objects.requireNonNullElse(wanted.topicSettings(), Map.of()),
             List.of());
-    tx.put(StreamInfo.TABLE, stream.name(), stream);
+    stream.saveIn(tx);
     place(tx, stream, 0, nodes);
     for (String reader : rule.readers()) {
       ConsumerInfo row =
           ConsumerRouter.undeclared(reader, stream).declaredAs(ConsumerInfo.Reads.OPEN);
-      tx.put(ConsumerInfo.TABLE, row.key(), row);
+      row.saveIn(tx);
     }
     return stream;
   }
@@ -425,7 +425,7 @@ public final class StreamCatalog implements Streams {
             .collect(
                 Collectors.toMap(NodeHealth::node, node -> node.report().partitionCapacity())));
     for (Placement placement : placed) {
-      tx.put(Placement.TABLE, placement.group().name(), placement);
+      placement.saveIn(tx);
     }
     Placements.listCopies(tx, stream, hosts(tx, stream));
   }
@@ -547,7 +547,7 @@ public final class StreamCatalog implements Streams {
         throw Refusal.unavailable("The stream has changed meanwhile. Try again.");
       }
       if (purge.deletedAny()) {
-        tx.put(Purge.TABLE, before.id(), purge);
+        purge.saveIn(tx, before.id());
       }
     }
     return classify(tx, before, contents);
@@ -556,10 +556,10 @@ public final class StreamCatalog implements Streams {
   /** Classifies a stream that has no policy, within an edit. */
   public static StreamInfo classify(MetadataEdit tx, StreamInfo before, Contents contents) {
     StreamInfo stream = before.classified(contents);
-    tx.put(StreamInfo.TABLE, stream.name(), stream);
+    stream.saveIn(tx);
     if (contents == Contents.NO_PERSONAL_DATA && Purge.find(tx, stream.id()) == null) {
       tx.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(stream.id()))
-          .forEach(copy -> tx.delete(PlaintextCopy.TABLE, copy.id()));
+          .forEach(copy -> PlaintextCopy.remove(tx, copy.id()));
     }
     Placements.listCopies(tx, stream, hosts(tx, stream));
     return stream;

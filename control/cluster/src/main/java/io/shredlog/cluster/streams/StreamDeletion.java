@@ -78,7 +78,7 @@ record StreamDeletion(
   private CompletableFuture<Void> closeAndDelete(DeletionGuard guard, boolean overrideHolds) {
     var closing = new Closing(stream.id(), env.entropy().hex(16));
     return metadata
-        .update(tx -> tx.put(Closing.TABLE, stream.id(), closing))
+        .update(tx -> closing.saveIn(tx))
         .thenCompose(_ -> metadata.awaitEnforced().exceptionally(StreamDeletion::notBegun))
         .thenCompose(_ -> guard.check(stream, overrideHolds))
         .thenCompose(_ -> finalOffset.of(stream))
@@ -116,13 +116,13 @@ record StreamDeletion(
   }
 
   static void remove(MetadataEdit tx, StreamInfo stream) {
-    tx.delete(StreamInfo.TABLE, stream.name());
+    StreamInfo.remove(tx, stream.name());
     StreamOnDisk.forget(tx, stream);
     SavedOffset.forget(tx, stream.id());
     UnclaimedGroup.forget(tx, stream.id());
     KeptInPlace.set(tx, stream.id(), false);
     HoldStamp.forgetOverride(tx, stream.id());
-    stream.groups().forEach(group -> tx.delete(Placement.TABLE, group.name()));
+    stream.groups().forEach(group -> Placement.remove(tx, group));
     stream.groups().forEach(group -> RecoveryCount.forget(tx, group));
     LastSealedConsumers.keep(tx, stream);
     Recipients.removeAll(tx, stream);

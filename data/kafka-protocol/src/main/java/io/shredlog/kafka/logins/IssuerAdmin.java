@@ -109,7 +109,7 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
                               asked.keysUrl(),
                               keySet != null,
                               byClient);
-                      tx.put(TokenIssuer.TABLE, name, issuer);
+                      issuer.saveIn(tx);
                       return issuer.shown();
                     }));
   }
@@ -147,7 +147,7 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
                 enforce(
                     tx -> {
                       tx.delete(CertificateIssuer.TABLE, name);
-                      tx.delete(TokenIssuer.TABLE, name);
+                      TokenIssuer.remove(tx, name);
                       return before;
                     }))
         .thenApply(

@@ -167,7 +167,7 @@ final class SigningKeys {
             tx -> {
               TokenIssuer now = tx.get(TokenIssuer.TABLE, asked.name());
               if (asked.equals(now)) {
-                tx.put(TokenIssuer.TABLE, asked.name(), asked.withKeys(keys));
+                asked.withKeys(keys).saveIn(tx);
               } else if (now != null && !now.keys().equals(keys)) {
                 throw Refusal.unavailable("The issuer's keys changed while they were fetched.");
               }

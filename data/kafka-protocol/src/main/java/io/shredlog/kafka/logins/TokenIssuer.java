@@ -1,5 +1,6 @@
 package io.shredlog.kafka.logins;
 
+import io.shredlog.cluster.MetadataEdit;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -138,5 +139,13 @@ record TokenIssuer(
       }
     }
     return Optional.empty();
+  }
+
+  void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, name, this);
+  }
+
+  static void remove(MetadataEdit tx, String name) {
+    tx.delete(TABLE, name);
   }
 }

@@ -81,7 +81,7 @@ final class BackupCopies {
     return settled(catalogue, node.metadata().image()).isEmpty()
         ? Futures.done()
         : node.metadata()
-            .update(tx -> settled(catalogue, tx).forEach(id -> tx.delete(PlaintextCopy.TABLE, id)));
+            .update(tx -> settled(catalogue, tx).forEach(id -> PlaintextCopy.remove(tx, id)));
   }
 
   /** The ids of such rows. No later fact lists one again, so an old catalogue will do. */
@@ -169,7 +169,7 @@ final class BackupCopies {
   }
 
   private void list(Catalogue catalogue, MetadataEdit tx) {
-    settled(catalogue, tx).forEach(id -> tx.delete(PlaintextCopy.TABLE, id));
+    settled(catalogue, tx).forEach(id -> PlaintextCopy.remove(tx, id));
     listBackups(catalogue, tx);
     Restoring own = Restoring.find(tx);
     if (own == null) {
@@ -223,7 +223,7 @@ final class BackupCopies {
   private static void listOnce(
       MetadataEdit tx, String id, String kind, String description, Held held) {
     if (tx.get(PlaintextCopy.TABLE, id) == null) {
-      tx.put(PlaintextCopy.TABLE, id, PlaintextCopy.of(id, kind, description, held.stream()));
+      PlaintextCopy.of(id, kind, description, held.stream()).saveIn(tx);
     }
   }
 }

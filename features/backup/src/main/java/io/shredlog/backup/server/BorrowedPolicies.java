@@ -31,7 +31,7 @@ final class BorrowedPolicies {
         String what =
             "whatever is personal in '%s' and clear by the policy that a takeover took from a later stream of that name, until you have checked that it fits and written this off"
                 .formatted(stream.name());
-        tx.put(PlaintextCopy.TABLE, id, PlaintextCopy.of(id, KIND, what, stream.name()));
+        PlaintextCopy.of(id, KIND, what, stream.name()).saveIn(tx);
       }
     }
   }

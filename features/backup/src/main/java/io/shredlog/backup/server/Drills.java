@@ -132,10 +132,7 @@ final class Drills {
                 HistoryDays.inherit(tx, policy, days);
               });
     }
-    tx.put(
-        Restoring.TABLE,
-        Restoring.KEY,
-        new Restoring(restoring.backup(), false, streamsIn(tx), false, restoring.drill()));
+    new Restoring(restoring.backup(), false, streamsIn(tx), false, restoring.drill()).saveIn(tx);
     return new RestoreRoutes.Opened(listedAsPlaintext(tx, catalogue, restoring.backup()));
   }
 
@@ -199,10 +196,7 @@ final class Drills {
                 .formatted(held.stream()));
       }
     }
-    tx.put(
-        Restoring.TABLE,
-        Restoring.KEY,
-        new Restoring(backup, true, loaded, false, already == null ? fresh : already.drill()));
+    new Restoring(backup, true, loaded, false, already == null ? fresh : already.drill()).saveIn(tx);
     return loaded;
   }
 
@@ -334,7 +328,7 @@ final class Drills {
         ConsumerInfo.of(tx, stream).forEach(tried -> Recipients.remove(tx, stream, tried));
         request.consumers().stream()
             .filter(consumer -> consumer.streamId().equals(id))
-            .forEach(consumer -> tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.movedTo(0)));
+            .forEach(consumer -> consumer.movedTo(0).saveIn(tx));
       }
     }
   }

@@ -46,7 +46,7 @@ record LastDeclarations(MetadataEdit tx, Rows old, Catalogue catalogue) {
         .forEach(removed -> Recipients.remove(tx, stream, removed));
     for (ConsumerInfo consumer : standing.values()) {
       Recipients.redeclare(tx, stream, consumer);
-      tx.put(ConsumerInfo.TABLE, consumer.key(), consumer);
+      consumer.saveIn(tx);
     }
   }
 

@@ -122,7 +122,7 @@ final class LaterAssignments {
             new SavedAssignment(
                 stream.id(), note.partition, note.offset, stream.newestGeneration(), note.owners);
         if (tx.get(SavedAssignment.TABLE, row.key()) == null) {
-          tx.put(SavedAssignment.TABLE, row.key(), row);
+          row.saveIn(tx);
         }
       }
     }

@@ -49,13 +49,13 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
     dropped.removeIf(row -> row.startsWith("group-origins: "));
     for (User user : tx.all(User.TABLE)) {
       if (!List.of(principal, ClusterSettings.ADMINISTRATOR).contains(user.name())) {
-        tx.delete(User.TABLE, user.name());
+        User.remove(tx, user.name());
         dropped.add("users: " + user.name());
       }
     }
     FollowedRegistry followed = FollowedRegistry.of(tx);
     if (followed != null) {
-      tx.delete(FollowedRegistry.TABLE, FollowedRegistry.KEY);
+      FollowedRegistry.remove(tx);
       dropped.add("schema-registry: " + followed.url());
     }
     // Release 0.4.0 took an override on a drill, where no real hold could end it.
@@ -84,7 +84,7 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
       StreamInfo last = old.get(StreamInfo.TABLE, saved.name());
       if (last != null && last.id().equals(saved.id())) {
         StreamInfo stream = withSettingsOf(last, saved);
-        tx.put(StreamInfo.TABLE, stream.name(), stream);
+        stream.saveIn(tx);
         if (became(StreamInfo.Contents.PLAINTEXT, saved, old)) {
           StreamCatalog.classify(tx, stream, last.contents());
         }
@@ -93,7 +93,7 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
     for (BackupFact.Retained later : catalogue.all(BackupFact.Retained.class)) {
       StreamInfo stream = StreamInfo.withId(tx, later.streamId());
       if (stream != null) {
-        tx.put(StreamInfo.TABLE, stream.name(), later.lengthening(stream));
+        later.lengthening(stream).saveIn(tx);
       }
     }
   }

@@ -251,10 +251,7 @@ final class Takeover {
             .contains(copy.kind());
     String id = kept ? copy.id() : "old-" + copy.id();
     if (tx.get(PlaintextCopy.TABLE, id) == null) {
-      tx.put(
-          PlaintextCopy.TABLE,
-          id,
-          new PlaintextCopy(
+      new PlaintextCopy(
               id,
               disk ? PlaintextCopy.LOST_DISK : copy.kind(),
               copy.description() + (kept ? "" : ", in the cluster that was taken over"),
@@ -263,7 +260,7 @@ final class Takeover {
               null,
               null,
               copy.cleanThrough(),
-              copy.writtenOff()));
+              copy.writtenOff()).saveIn(tx);
     }
   }
 
@@ -372,10 +369,7 @@ final class Takeover {
     if (DrillWatch.lacksAny(tx, catalogue.laterPolicies(catalogue.require(drill.backup())))) {
       throw Refusal.conflict("A stream was given a policy during the takeover. Run it again.");
     }
-    tx.put(
-        Restoring.TABLE,
-        Restoring.KEY,
-        new Restoring(drill.backup(), false, drill.loaded(), true, drill.drill()));
+    new Restoring(drill.backup(), false, drill.loaded(), true, drill.drill()).saveIn(tx);
     Succession.updateStreams(tx, from.old(), catalogue);
     List<StreamInfo> streams =
         tx.all(StreamInfo.TABLE).stream().filter(Backups::worthSaving).toList();
@@ -435,7 +429,7 @@ final class Takeover {
                       LaterAssignments.inherit(from.tx(), assigned);
                       imports.inherit(from.tx(), from.old());
                       OrphanedSecrets.noteNoneLeft(from.tx());
-                      from.tx().delete(Restoring.TABLE, Restoring.KEY);
+                      Restoring.remove(from.tx());
                       return true;
                     }))
         .thenCompose(_ -> node.metadata().awaitSpread())

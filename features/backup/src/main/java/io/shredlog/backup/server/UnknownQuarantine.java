@@ -41,7 +41,7 @@ final class UnknownQuarantine {
         String what =
             "events of '%s' from backup %s that may have been destroyed or assigned in quarantine since"
                 .formatted(one.stream(), backup);
-        tx.put(PlaintextCopy.TABLE, id, PlaintextCopy.of(id, KIND, what, one.stream()));
+        PlaintextCopy.of(id, KIND, what, one.stream()).saveIn(tx);
       }
     }
   }

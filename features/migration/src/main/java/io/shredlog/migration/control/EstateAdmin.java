@@ -195,10 +195,7 @@ final class EstateAdmin {
     if (migration.stage() == Stage.BACKFILLING) {
       steps.backfill(request.maxRate(), null);
     }
-    tx.put(
-        ScheduledRun.TABLE,
-        stream.id(),
-        new ScheduledRun(
+    new ScheduledRun(
             name,
             stream.id(),
             migration.generation(),
@@ -211,7 +208,7 @@ final class EstateAdmin {
             size.events(),
             size.bytes(),
             earlier.filter(ScheduledRun::paused).isPresent(),
-            null));
+            null).saveIn(tx);
     return true;
   }
 
@@ -224,7 +221,7 @@ final class EstateAdmin {
               for (StreamInfo stream : patterns.streams(tx)) {
                 ScheduledRun run = tx.get(ScheduledRun.TABLE, stream.id());
                 if (run != null) {
-                  tx.put(ScheduledRun.TABLE, stream.id(), run.with(paused, run.problem()));
+                  run.with(paused, run.problem()).saveIn(tx);
                 }
                 Migration migration = Migration.find(tx, stream.id());
                 if (migration != null

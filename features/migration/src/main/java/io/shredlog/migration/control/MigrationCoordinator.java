@@ -224,13 +224,13 @@ public final class MigrationCoordinator {
     return node.metadata()
         .update(
             tx -> {
-              tx.delete(Migration.TABLE, streamId);
-              tx.delete(OrderedPolicy.TABLE, streamId);
-              tx.delete(ScrubFloor.TABLE, streamId);
-              tx.delete(ScrubReach.TABLE, streamId);
-              tx.delete(ScrubStart.TABLE, streamId);
+              Migration.remove(tx, streamId);
+              OrderedPolicy.remove(tx, streamId);
+              ScrubFloor.remove(tx, streamId);
+              ScrubReach.remove(tx, streamId);
+              ScrubStart.remove(tx, streamId);
               ScrubTurn.set(tx, streamId, null);
-              tx.delete(MisplacedValues.TABLE, streamId);
+              MisplacedValues.remove(tx, streamId);
             });
   }
 }

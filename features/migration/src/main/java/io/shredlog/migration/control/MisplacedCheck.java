@@ -239,10 +239,7 @@ public final class MisplacedCheck {
     boolean inherited = before != null && before.inherited();
     boolean coversBackups =
         before != null && before.coversBackups() && (!inherited || (result.whole && !found));
-    tx.put(
-        MisplacedValues.TABLE,
-        stream.id(),
-        new MisplacedValues(version, found && inherited, coversBackups, found));
+    new MisplacedValues(version, found && inherited, coversBackups, found).saveIn(tx, stream.id());
     MisplacedValues.endWait(tx, stream.id());
     if (inherited && !found && before != null && before.searchedVersion() == version) {
       // They are gone from the stream, but need not be from an archive.

@@ -171,7 +171,7 @@ final class RunDriver {
         : edits.update(
             tx -> {
               if (stands(tx, run)) {
-                tx.put(ScheduledRun.TABLE, run.streamId(), run.with(run.paused(), problem));
+                run.with(run.paused(), problem).saveIn(tx);
               }
             });
   }
@@ -201,7 +201,7 @@ final class RunDriver {
   private static void forgetIfFinished(MetadataEdit tx) {
     List<ScheduledRun> runs = tx.all(ScheduledRun.TABLE);
     if (runs.stream().allMatch(run -> run.unfinished(tx).isEmpty())) {
-      runs.forEach(run -> tx.delete(ScheduledRun.TABLE, run.streamId()));
+      runs.forEach(run -> ScheduledRun.remove(tx, run.streamId()));
     }
   }
 }

@@ -116,7 +116,7 @@ final class Steps {
     // The original's were declared anew. As the backup has them, they would pass over their events.
     consumers(null).stream()
         .filter(consumer -> !policy.types().containsAll(consumer.types()))
-        .forEach(consumer -> tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.undeclared()));
+        .forEach(consumer -> consumer.undeclared().saveIn(tx));
     if (stream.migrating() && policy.text().equals(stream.policy())) {
       return;
     }
@@ -162,7 +162,7 @@ final class Steps {
     // The disks' own rows now stand for whatever the old generation has.
     MisplacedValues.unlist(tx, stream.id());
     MisplacedValues.endWait(tx, stream.id());
-    tx.delete(MisplacedValues.TABLE, stream.id());
+    MisplacedValues.remove(tx, stream.id());
     Placements.listCopies(tx, migrating, Hosts.withLeaving(tx, migrating));
     save(Migration.begin(stream.id(), migrating.newestGeneration()), "began the readers step");
   }
@@ -231,7 +231,7 @@ final class Steps {
             "Consumer '%s' reads open but lacks the quarantine grant, so quarantined values that it gets now may become null. See `shredlog grant`. If that is what you want, revoke the grant after the cutover."
                 .formatted(consumer.name()));
       }
-      tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.movedTo(migration.generation()));
+      consumer.movedTo(migration.generation()).saveIn(tx);
     }
     if (migration.stage() == Stage.VERIFIED) {
       save(migration.at(Stage.MOVING), "began the cutover");
@@ -266,9 +266,9 @@ final class Steps {
   void rollBackCutover(@Nullable List<String> names) {
     Migration migration = reversible();
     // The job would take the step again.
-    tx.delete(ScheduledRun.TABLE, stream.id());
+    ScheduledRun.remove(tx, stream.id());
     List<ConsumerInfo> moved = consumers(names).stream().filter(c -> c.moved(stream)).toList();
-    moved.forEach(c -> tx.put(ConsumerInfo.TABLE, c.key(), c.movedTo(stream.oldestGeneration())));
+    moved.forEach(c -> c.movedTo(stream.oldestGeneration()).saveIn(tx));
     Stage furthest = names == null ? Stage.VERIFIED : Stage.MOVING;
     Stage stage = furthest.isBefore(migration.stage()) ? furthest : migration.stage();
     if (!moved.isEmpty() || stage != migration.stage()) {
@@ -387,7 +387,7 @@ final class Steps {
     }
     if (migration.stage() == Stage.CHECKING) {
       if (unmoved(tx, stream).isEmpty()) {
-        tx.put(StreamInfo.TABLE, stream.name(), stream.retired());
+        stream.retired().saveIn(tx);
         save(migration.deleting(copies(tx, stream)), "passed every check, and began deleting");
       }
     } else if (migration.stage() != Stage.DELETING || undeleted(tx, stream).isEmpty()) {
@@ -507,7 +507,7 @@ final class Steps {
     List<ConsumerInfo> undeclared = consumers(null).stream().filter(c -> !c.declared()).toList();
     if (reads != null) {
       for (ConsumerInfo consumer : undeclared) {
-        tx.put(ConsumerInfo.TABLE, consumer.key(), consumer.declaredAs(reads));
+        consumer.declaredAs(reads).saveIn(tx);
         Recipients.awaitPurgeIfSuspect(tx, stream, consumer.declaredAs(reads));
       }
     } else if (strict && !undeclared.isEmpty()) {
@@ -544,8 +544,8 @@ final class Steps {
     if (changed.compacted() && Restoring.find(tx) == null) {
       policy.requireCompactable();
     }
-    tx.put(OrderedPolicy.TABLE, stream.id(), ordered);
-    tx.put(StreamInfo.TABLE, stream.name(), changed);
+    ordered.saveIn(tx);
+    changed.saveIn(tx);
   }
 
   private void save(Migration migration, String what) {
@@ -554,8 +554,7 @@ final class Steps {
     boolean scrubbed =
         migration.generation() == 1 && migration.stage().isWithin(Stage.MARKED, Stage.DELETING);
     ScrubTurn.set(tx, stream.id(), scrubbed ? new ScrubTurn(migration.backfilling()) : null);
-    tx.put(
-        Migration.TABLE, stream.id(), migration.noting(new Migration.Entry(epochMillis, by, what)));
+    migration.noting(new Migration.Entry(epochMillis, by, what)).saveIn(tx);
   }
 
   private Refusal conflict(String rest) {

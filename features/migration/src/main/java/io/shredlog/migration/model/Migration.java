@@ -1,5 +1,6 @@
 package io.shredlog.migration.model;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
@@ -132,5 +133,13 @@ public record Migration(
         orders,
         copies,
         Stream.concat(kept, Stream.of(entry)).toList());
+  }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, streamId, this);
+  }
+
+  public static void remove(MetadataEdit tx, String streamId) {
+    tx.delete(TABLE, streamId);
   }
 }

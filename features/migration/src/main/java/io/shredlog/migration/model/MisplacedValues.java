@@ -62,7 +62,7 @@ public record MisplacedValues(
       if (stream.policy() != null && !stream.name().startsWith(StreamInfo.OWN_PREFIX)) {
         // A backup in mid-migration has history that was sealed on the way out.
         inherit(tx, stream, !stream.migrating());
-        tx.put(PlaintextCopy.TABLE, PlaintextCopy.UNREAD_TRAIL.id(), PlaintextCopy.UNREAD_TRAIL);
+        PlaintextCopy.UNREAD_TRAIL.saveIn(tx);
         if (stream.newestGeneration() > 1) {
           OldDisks.noteMigration(tx, stream.id());
         }
@@ -74,7 +74,7 @@ public record MisplacedValues(
     }
     for (Migration migration : tx.all(Migration.TABLE)) {
       if (migration.orders().paused()) {
-        tx.put(Migration.TABLE, migration.streamId(), migration.givingUpPausedTasks());
+        migration.givingUpPausedTasks().saveIn(tx);
       }
     }
     tx.put(TABLE, INHERITANCE_NOTED, new MisplacedValues(0, false, false, false));
@@ -112,11 +112,8 @@ public record MisplacedValues(
     String description =
         "events of %s that an earlier release sealed, until the cluster has searched them"
             .formatted(stream.name());
-    tx.put(
-        PlaintextCopy.TABLE,
-        id,
-        new PlaintextCopy(
-            id, UNSEARCHED, description, stream.name(), stream.id(), null, null, 0, null));
+    new PlaintextCopy(
+            id, UNSEARCHED, description, stream.name(), stream.id(), null, null, 0, null).saveIn(tx);
   }
 
   /**
@@ -193,15 +190,12 @@ public record MisplacedValues(
     String description =
         "events of %s with values under the wrong key or in the clear, until it is migrated again"
             .formatted(stream.name());
-    tx.put(
-        PlaintextCopy.TABLE,
-        id,
-        new PlaintextCopy(id, KIND, description, stream.name(), stream.id(), null, null, 0, null));
+    new PlaintextCopy(id, KIND, description, stream.name(), stream.id(), null, null, 0, null).saveIn(tx);
   }
 
   public static void unlist(MetadataEdit tx, String streamId) {
     if (copyOf(tx, streamId) != null) {
-      tx.delete(PlaintextCopy.TABLE, ID_PREFIX + streamId);
+      PlaintextCopy.remove(tx, ID_PREFIX + streamId);
     }
   }
 
@@ -239,7 +233,15 @@ public record MisplacedValues(
   /** Erasures need wait for a stream's first search no longer. */
   public static void endWait(MetadataEdit tx, String streamId) {
     if (tx.get(PlaintextCopy.TABLE, UNSEARCHED + "-" + streamId) != null) {
-      tx.delete(PlaintextCopy.TABLE, UNSEARCHED + "-" + streamId);
+      PlaintextCopy.remove(tx, UNSEARCHED + "-" + streamId);
     }
+  }
+
+  public void saveIn(MetadataEdit tx, String streamId) {
+    tx.put(TABLE, streamId, this);
+  }
+
+  public static void remove(MetadataEdit tx, String streamId) {
+    tx.delete(TABLE, streamId);
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.migration.model;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
@@ -125,5 +126,13 @@ public record OrderedPolicy(
   /** The policy of the latest migration, whatever has been amended since its end. */
   public AttachedPolicy migratedWith() {
     return retiredWith == null ? policy : retiredWith;
+  }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, streamId, this);
+  }
+
+  public static void remove(MetadataEdit tx, String streamId) {
+    tx.delete(TABLE, streamId);
   }
 }

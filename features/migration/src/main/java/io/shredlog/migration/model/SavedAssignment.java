@@ -1,5 +1,6 @@
 package io.shredlog.migration.model;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import io.shredlog.partitions.Partition;
@@ -42,5 +43,13 @@ public record SavedAssignment(
 
   public String key() {
     return keyOf(streamId, partition, offset);
+  }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, key(), this);
+  }
+
+  public static void remove(MetadataEdit tx, String key) {
+    tx.delete(TABLE, key);
   }
 }

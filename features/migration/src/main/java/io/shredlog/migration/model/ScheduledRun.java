@@ -1,5 +1,6 @@
 package io.shredlog.migration.model;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
@@ -58,5 +59,13 @@ public record ScheduledRun(
         bytes,
         nowPaused,
         newProblem);
+  }
+
+  public void saveIn(MetadataEdit tx) {
+    tx.put(TABLE, streamId, this);
+  }
+
+  public static void remove(MetadataEdit tx, String streamId) {
+    tx.delete(TABLE, streamId);
   }
 }

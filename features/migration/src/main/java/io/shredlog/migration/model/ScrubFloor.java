@@ -25,11 +25,11 @@ public record ScrubFloor(long position) {
   /** Moves a disk's position either way, and keeps the floor. */
   public static void move(MetadataEdit tx, String streamId, PlaintextCopy disk, long position) {
     if (isHeldDownByAnother(tx, streamId, disk)) {
-      tx.put(PlaintextCopy.TABLE, disk.id(), disk.cleanedThrough(position));
+      disk.cleanedThrough(position).saveIn(tx);
       return;
     }
     long before = of(tx, streamId);
-    tx.put(PlaintextCopy.TABLE, disk.id(), disk.cleanedThrough(position));
+    disk.cleanedThrough(position).saveIn(tx);
     tx.put(TABLE, streamId, new ScrubFloor(Math.max(before, of(tx, streamId))));
   }
 
@@ -56,5 +56,9 @@ public record ScrubFloor(long position) {
   private static Stream<PlaintextCopy> disks(Rows rows, String streamId) {
     return rows.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(streamId)).stream()
         .filter(copy -> copy.kind().equals(PlaintextCopy.DISK) && copy.writtenOff() == null);
+  }
+
+  public static void remove(MetadataEdit tx, String streamId) {
+    tx.delete(TABLE, streamId);
   }
 }

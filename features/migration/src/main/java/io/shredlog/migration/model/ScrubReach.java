@@ -1,5 +1,6 @@
 package io.shredlog.migration.model;
 
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 
@@ -14,5 +15,13 @@ public record ScrubReach(long position) {
   public static long of(Rows rows, String streamId) {
     ScrubReach reach = rows.get(TABLE, streamId);
     return reach == null ? 0 : reach.position;
+  }
+
+  public void saveIn(MetadataEdit tx, String streamId) {
+    tx.put(TABLE, streamId, this);
+  }
+
+  public static void remove(MetadataEdit tx, String streamId) {
+    tx.delete(TABLE, streamId);
   }
 }

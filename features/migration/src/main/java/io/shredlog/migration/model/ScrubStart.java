@@ -35,4 +35,8 @@ public record ScrubStart(long position) {
       tx.put(TABLE, streamId, new ScrubStart(position));
     }
   }
+
+  public static void remove(MetadataEdit tx, String streamId) {
+    tx.delete(TABLE, streamId);
+  }
 }

@@ -83,7 +83,7 @@ final class AssignmentKeeper {
   private static void put(MetadataEdit tx, List<SavedAssignment> due, EventKeeper.Round round) {
     due.stream()
         .filter(one -> !isSaved(tx, one))
-        .forEach(one -> tx.put(SavedAssignment.TABLE, one.key(), one));
+        .forEach(one -> one.saveIn(tx));
     round.put(tx);
   }
 
@@ -114,6 +114,6 @@ final class AssignmentKeeper {
         gone.isEmpty()
             ? Futures.done()
             : node.metadata()
-                .update(tx -> gone.forEach(key -> tx.delete(SavedAssignment.TABLE, key))));
+                .update(tx -> gone.forEach(key -> SavedAssignment.remove(tx, key))));
   }
 }

@@ -121,7 +121,7 @@ public final class Deletions {
           Migration migration = Migration.find(tx, copy.stream().id());
           boolean same = migration != null && migration.generation() == generation;
           if (row != null && same && copy.coversPlacements(tx)) {
-            tx.delete(PlaintextCopy.TABLE, row.id());
+            PlaintextCopy.remove(tx, row.id());
           }
         });
   }

@@ -94,7 +94,7 @@ public final class PurgedCopies {
     if (row != null
         && purge.equals(Purge.find(tx, copy.stream().id()))
         && copy.coversPlacements(tx)) {
-      tx.delete(PlaintextCopy.TABLE, row.id());
+      PlaintextCopy.remove(tx, row.id());
     }
   }
 

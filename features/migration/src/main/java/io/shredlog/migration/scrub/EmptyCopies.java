@@ -127,7 +127,7 @@ public final class EmptyCopies {
               PlaintextCopy row = copy.row(tx);
               if (row != null && takesPlaintext(tx, copy.stream()) && copy.coversPlacements(tx)) {
                 if (position > 0 && isEmpty(copy)) {
-                  tx.put(PlaintextCopy.TABLE, row.id(), row.cleanedThrough(position));
+                  row.cleanedThrough(position).saveIn(tx);
                   ScrubStart.raise(tx, copy.stream().id(), position);
                 } else {
                   takeBackAll(tx, copy.stream());
@@ -140,7 +140,7 @@ public final class EmptyCopies {
   private static void takeBackAll(MetadataEdit tx, StreamInfo stream) {
     tx.withPrefix(PlaintextCopy.TABLE, PlaintextCopy.prefixOf(stream.id())).stream()
         .filter(row -> row.kind().equals(PlaintextCopy.DISK) && row.cleanThrough() > 0)
-        .forEach(row -> tx.put(PlaintextCopy.TABLE, row.id(), row.cleanedThrough(0)));
+        .forEach(row -> row.cleanedThrough(0).saveIn(tx));
   }
 
   private static boolean isEmpty(LocalCopy copy) {

@@ -101,7 +101,7 @@ final class ScrubPass {
             throw behind();
           }
           if (ScrubReach.of(tx, id) < position) {
-            tx.put(ScrubReach.TABLE, id, new ScrubReach(position));
+            new ScrubReach(position).saveIn(tx, id);
           }
         });
   }

@@ -259,6 +259,6 @@ public final class EarlierActions {
       names.addAll(sealedOfDeleted.getOrDefault(stream, Set.of()));
       names.forEach(name -> Recipients.wasSealed(tx, id, stream, name));
     }
-    tx.delete(PlaintextCopy.TABLE, PlaintextCopy.UNREAD_TRAIL.id());
+    PlaintextCopy.remove(tx, PlaintextCopy.UNREAD_TRAIL.id());
   }
 }

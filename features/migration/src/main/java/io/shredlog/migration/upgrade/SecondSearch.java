@@ -98,11 +98,11 @@ public final class SecondSearch {
   /** Notes that no further stream needs it, if the cluster has switched. */
   public static void close(MetadataEdit tx) {
     if (tx.get(PlaintextCopy.TABLE, PlaintextCopy.UNORDERED_SEARCH.id()) != null) {
-      tx.delete(PlaintextCopy.TABLE, PlaintextCopy.UNORDERED_SEARCH.id());
+      PlaintextCopy.remove(tx, PlaintextCopy.UNORDERED_SEARCH.id());
     }
     for (Switch one : ALL) {
       if (one.isDue(tx)) {
-        tx.put(MisplacedValues.TABLE, one.row, new MisplacedValues(0, false, false, false));
+        new MisplacedValues(0, false, false, false).saveIn(tx, one.row);
       }
     }
   }

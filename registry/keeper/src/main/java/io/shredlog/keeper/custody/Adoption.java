@@ -57,9 +57,9 @@ public final class Adoption {
               "A node of this cluster has the name or id of %s. Remove that node first."
                   .formatted(keeper.name()));
         }
-        tx.put(NodeInfo.TABLE, keeper.id().toString(), keeper);
+        keeper.saveIn(tx);
       }
-      tx.put(Placement.TABLE, KeeperService.LEDGER.name(), roll.ledger());
+      roll.ledger().saveIn(tx);
     }
     return NodeInfo.withRole(tx, Role.KEEPER).toArray(NodeInfo[]::new);
   }
