@@ -35,11 +35,11 @@ public record CheckProgress(
    * @param unjudged but for rows that the source had trimmed, of which nothing can tell
    */
   public record Holes(long end, long harmlessTo, boolean unjudged) {
-    Holes(long end, long harmlessTo) {
+    public Holes(long end, long harmlessTo) {
       this(end, harmlessTo, false);
     }
 
-    boolean areInDoubt() {
+    public boolean areInDoubt() {
       return harmlessTo < end;
     }
   }
@@ -50,15 +50,16 @@ public record CheckProgress(
    * @param leaderEpoch null if the source keeps none
    */
   public record Mark(long offset, @Nullable Integer leaderEpoch, long timestamp) {
-    static Mark of(ConsumerRecord<?, ?> event) {
+    public static Mark of(ConsumerRecord<?, ?> event) {
       return new Mark(event.offset(), event.leaderEpoch().orElse(null), event.timestamp());
     }
   }
 
   /** By {@link #key}. */
-  static final Table<CheckProgress> TABLE = new Table<>("import-checks", CheckProgress.class);
+  public static final Table<CheckProgress> TABLE =
+      new Table<>("import-checks", CheckProgress.class);
 
-  static CheckProgress of(Rows rows, Import row, int partition) {
+  public static CheckProgress of(Rows rows, Import row, int partition) {
     var start =
         new CheckProgress(
             String.valueOf(row.streamId()),
@@ -76,7 +77,7 @@ public record CheckProgress(
         : stored;
   }
 
-  String key() {
+  public String key() {
     return streamId + "/" + partition;
   }
 
@@ -87,14 +88,14 @@ public record CheckProgress(
   }
 
   /** Release 0.3.0 didn't tell holes from transactions' gaps, so all that it met count. */
-  Holes holesOf(Import row) {
+  public Holes holesOf(Import row) {
     Holes all = holes != null ? holes : new Holes(metGaps(row) ? through : 0, 0);
     long limit = row.limit(partition);
     return all.end <= limit ? all : new Holes(limit, all.harmlessTo, all.unjudged);
   }
 
   /** For each partition whose holes are in doubt, a comparison that has yet to begin. */
-  static List<CheckProgress> doubtsOf(Rows rows, Import row) {
+  public static List<CheckProgress> doubtsOf(Rows rows, Import row) {
     return Reach.recorded(rows, row).checks().stream()
         .filter(checked -> checked.holesOf(row).areInDoubt())
         .map(checked -> checked.begunAgain(row))
@@ -108,13 +109,13 @@ public record CheckProgress(
   }
 
   /** Whether it vouches for offsets past a log's end. */
-  boolean isAheadOf(Import row, long logEnd) {
+  public boolean isAheadOf(Import row, long logEnd) {
     return Math.max(through, holesOf(row).harmlessTo)
         > Math.max(logEnd, row.startOffsets().get(partition));
   }
 
   /** Adds to what is known of the holes. */
-  CheckProgress knowing(Import row, Holes more) {
+  public CheckProgress knowing(Import row, Holes more) {
     Holes known = holesOf(row);
     return with(
         new Holes(
@@ -132,12 +133,12 @@ public record CheckProgress(
     return row.finalOffsets() == null && holesOf(row).areInDoubt() ? holesOf(row).end - 1 : through;
   }
 
-  void store(MetadataEdit tx) {
+  public void store(MetadataEdit tx) {
     tx.put(TABLE, key(), this);
   }
 
   /** Starts afresh for a log that now ends there, whose holes are in doubt again. */
-  void forget(MetadataEdit tx, Import row, long logEnd) {
+  public void forget(MetadataEdit tx, Import row, long logEnd) {
     tx.delete(TABLE, key());
     long holesEnd = Math.min(holesOf(row).end, logEnd);
     if (holesEnd > 0) {
@@ -145,7 +146,7 @@ public record CheckProgress(
     }
   }
 
-  CheckProgress advanced(
+  public CheckProgress advanced(
       long offset, Map<String, Long> more, long unmatched, @Nullable Mark newest) {
     Map<String, Long> sum = new TreeMap<>(events);
     more.forEach((type, count) -> sum.merge(type, count, Long::sum));
@@ -159,7 +160,7 @@ public record CheckProgress(
         holes);
   }
 
-  CheckProgress skippedTo(long offset) {
+  public CheckProgress skippedTo(long offset) {
     return offset <= through
         ? this
         : new CheckProgress(

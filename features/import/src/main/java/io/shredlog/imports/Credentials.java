@@ -6,6 +6,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.SealedSettings;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Futures;
+import io.shredlog.imports.source.Source;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.keyring.Crypto;
 import java.util.Base64;
@@ -41,7 +42,7 @@ public final class Credentials {
    * The address to store. Blocks on the keepers, unless there is nothing to seal. An import has one
    * secret, so that replaced passwords are destroyed with the last.
    */
-  Import.Address seal(Import.Address address, Map<String, String> settings) {
+  public Import.Address seal(Import.Address address, Map<String, String> settings) {
     SealedSettings before = address.credentials();
     if (before == null && settings.isEmpty()) {
       return address;
@@ -62,7 +63,7 @@ public final class Credentials {
   }
 
   /** A client of a stored address. Blocks on the keepers. */
-  Source connect(Import.Link link) {
+  public Source connect(Import.Link link) {
     return new Source(link.servers(), open(link.credentials(), link.servers()));
   }
 
@@ -81,7 +82,7 @@ public final class Credentials {
   }
 
   /** Destroys the settings of an import that is over, unless they are also another's or a job's. */
-  CompletableFuture<Void> destroy(@Nullable Import row) {
+  public CompletableFuture<Void> destroy(@Nullable Import row) {
     return destroy(Stream.ofNullable(row).toList(), List.of());
   }
 
@@ -106,7 +107,7 @@ public final class Credentials {
             });
   }
 
-  static Set<String> secretsOf(Stream<Import> rows, Stream<ImportJob> jobs) {
+  public static Set<String> secretsOf(Stream<Import> rows, Stream<ImportJob> jobs) {
     return Stream.concat(rows.map(Import::link), jobs.map(ImportJob::link))
         .flatMap(link -> Stream.ofNullable(link.credentials()))
         .map(SealedSettings::secret)

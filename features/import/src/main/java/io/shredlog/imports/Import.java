@@ -1,13 +1,14 @@
 package io.shredlog.imports;
 
-import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Refusal;
+import io.shredlog.imports.work.TableChecker;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,13 +70,13 @@ public record Import(
    *     for none
    */
   public record Groups(boolean allAccepted, List<String> accepted, List<String> leftBehind) {
-    static final Groups UNTOLD = new Groups(false, List.of(), List.of());
+    public static final Groups UNTOLD = new Groups(false, List.of(), List.of());
 
-    boolean accepts(String group) {
+    public boolean accepts(String group) {
       return allAccepted || accepted.contains(group);
     }
 
-    Groups accepting(boolean all, List<String> more) {
+    public Groups accepting(boolean all, List<String> more) {
       List<String> both = Stream.concat(accepted.stream(), more.stream()).distinct().toList();
       return new Groups(allAccepted || all, both, leftBehind);
     }
@@ -97,7 +98,7 @@ public record Import(
   }
 
   /** The import that feeds the stream now called by this name, if any. */
-  static @Nullable Import of(Rows rows, String name) {
+  public static @Nullable Import of(Rows rows, String name) {
     Import row = rows.get(TABLE, name);
     StreamInfo stream = row == null ? null : rows.get(StreamInfo.TABLE, name);
     return row != null
@@ -108,7 +109,7 @@ public record Import(
   }
 
   /** The row of a stream that is about to be made. */
-  static Import claim(
+  public static Import claim(
       String stream,
       long nowMillis,
       Address source,
@@ -130,14 +131,14 @@ public record Import(
   }
 
   /** Every import whose stream has been made, and is still there. */
-  static List<Import> started(Rows rows) {
+  public static List<Import> started(Rows rows) {
     return rows.all(TABLE).stream()
         .filter(row -> row.streamId != null && of(rows, row.stream) != null)
         .toList();
   }
 
   /** The import that feeds the stream now called by this name, or a refusal. */
-  static Import require(Rows rows, String name) {
+  public static Import require(Rows rows, String name) {
     Import row = of(rows, name);
     if (row == null) {
       throw Refusal.notFound(
@@ -156,19 +157,19 @@ public record Import(
    * The id of the topic that such a stream copies. It is empty text if that isn't known, or a
    * cluster that was taken over gave the stream events of its own.
    */
-  static Optional<String> originOf(Rows rows, String stream) {
+  public static Optional<String> originOf(Rows rows, String stream) {
     return Optional.ofNullable(of(rows, stream))
         .filter(row -> row.finalOffsets == null)
         .map(row -> row.limits == null ? row.topicId : "");
   }
 
   /** A position at the source, as one here. Past the promotion, offsets name other events. */
-  long positionHere(int partition, long offset) {
+  public long positionHere(int partition, long offset) {
     return Math.min(offset, finalOffsets == null ? limit(partition) : finalOffsets.get(partition));
   }
 
   /** The offset from which nothing of the source's partition is copied. */
-  long limit(int partition) {
+  public long limit(int partition) {
     return limits == null
         ? Long.MAX_VALUE
         : Math.max(offsetIn(limits, partition), offsetIn(startOffsets, partition));
@@ -179,33 +180,33 @@ public record Import(
   }
 
   /** How far partitions that end there at the source are to be copied. */
-  List<Long> withinLimits(List<Long> ends) {
+  public List<Long> withinLimits(List<Long> ends) {
     return IntStream.range(0, ends.size()).mapToObj(n -> Math.min(ends.get(n), limit(n))).toList();
   }
 
   /** Whether the same import still has a row, however that has changed. */
-  boolean isStillIn(Rows rows) {
+  public boolean isStillIn(Rows rows) {
     Import now = rows.get(TABLE, stream);
     return now != null && Objects.equals(now.streamId, streamId);
   }
 
   /** The key of a group's rows in the tables about this import. */
-  String keyOf(String group) {
+  public String keyOf(String group) {
     return streamId + "/" + group;
   }
 
   /** The id of the source in the list of plaintext copies. */
-  String copyId() {
+  public String copyId() {
     return PlaintextCopy.idOfSource(String.valueOf(streamId));
   }
 
   /** Whether that may be the topic that the import began with. */
-  boolean isOf(TopicDescription topic) {
+  public boolean isOf(TopicDescription topic) {
     return topicId.isEmpty() || topic.topicId().toString().equals(topicId);
   }
 
   /** Stops the import unless that is the topic that it began with. */
-  void requireOf(TopicDescription topic) {
+  public void requireOf(TopicDescription topic) {
     if (!isOf(topic)) {
       throw new ImportStopped(
           "The source's topic was deleted and made again. Import it into a new stream.");
@@ -213,7 +214,7 @@ public record Import(
   }
 
   /** The same, and refuses for now if the topic has partitions that the stream lacks. */
-  void requireAllOf(TopicDescription topic) {
+  public void requireAllOf(TopicDescription topic) {
     requireOf(topic);
     if (topic.partitions().size() > startOffsets.size()) {
       throw Refusal.conflict(
@@ -222,34 +223,34 @@ public record Import(
   }
 
   /** What the imports have in common that one client of the source can serve. */
-  record Link(String servers, @Nullable SealedSettings credentials, String renamedTo) {}
+  public record Link(String servers, @Nullable SealedSettings credentials, String renamedTo) {}
 
   /**
    * A client reads a topic only once, and only a renamed stream can share its topic with another.
    */
-  Link link() {
+  public Link link() {
     return new Link(source.servers, source.credentials, stream.equals(topic()) ? "" : stream);
   }
 
-  boolean isCopying() {
+  public boolean isCopying() {
     return finalOffsets == null && stopped == null;
   }
 
-  String topic() {
+  public String topic() {
     return source.topic;
   }
 
   /** The topics of imports that share a {@link #link}, with how many partitions each has here. */
-  static Map<String, Integer> topicsOf(Collection<Import> rows) {
+  public static Map<String, Integer> topicsOf(Collection<Import> rows) {
     return rows.stream().collect(Collectors.toMap(Import::topic, row -> row.startOffsets.size()));
   }
 
-  static Map<Link, List<Import>> byLink(Collection<Import> rows) {
+  public static Map<Link, List<Import>> byLink(Collection<Import> rows) {
     return rows.stream()
         .collect(Collectors.groupingBy(Import::link, LinkedHashMap::new, Collectors.toList()));
   }
 
-  Import following(String id, Address address, String presentTopicId) {
+  public Import following(String id, Address address, String presentTopicId) {
     String topic = topicId.isEmpty() ? presentTopicId : topicId;
     return new Import(
         stream,
@@ -266,7 +267,7 @@ public record Import(
         limits);
   }
 
-  Import at(Address address, List<Long> starts) {
+  public Import at(Address address, List<Long> starts) {
     return new Import(
         stream,
         streamId,
@@ -282,7 +283,7 @@ public record Import(
         limits);
   }
 
-  Import limitedTo(@Nullable List<Long> ends) {
+  public Import limitedTo(@Nullable List<Long> ends) {
     return new Import(
         stream,
         streamId,
@@ -298,12 +299,12 @@ public record Import(
         ends);
   }
 
-  Import stoppedBy(ImportStopped cause) {
+  public Import stoppedBy(ImportStopped cause) {
     return with(cause.getMessage(), cause.forGood(), finalOffsets, groups, cause.entityType());
   }
 
   /** What to raise for as long as this row stands. */
-  List<Alarm> alarms() {
+  public List<Alarm> alarms() {
     if (stopped == null) {
       return List.of();
     }
@@ -314,7 +315,7 @@ public record Import(
             alarm, Alarm.of("import-mismatch", stopped).onStream(stream).onType(mismatchedType));
   }
 
-  Import promotedAt(List<Long> ends, Groups settled) {
+  public Import promotedAt(List<Long> ends, Groups settled) {
     return with(null, false, ends, settled, null);
   }
 

@@ -29,7 +29,7 @@ public record ImportJob(
     List<Order> orders,
     long maxRate) {
   /** By {@link #clusterId}. */
-  static final Table<ImportJob> TABLE = new Table<>("import-jobs", ImportJob.class);
+  public static final Table<ImportJob> TABLE = new Table<>("import-jobs", ImportJob.class);
 
   /** By that and the topic's name. */
   private static final Table<Topic> TOPICS = new Table<>("import-job-topics", Topic.class);
@@ -64,28 +64,28 @@ public record ImportJob(
       @Nullable String policy,
       @Nullable String topicId,
       @Nullable String streamId) {
-    static Topic waiting(String name, Turn turn, @Nullable String policy) {
+    public static Topic waiting(String name, Turn turn, @Nullable String policy) {
       return new Topic(name, turn, policy, null, null);
     }
 
-    static Topic takenBy(Import row) {
+    public static Topic takenBy(Import row) {
       return new Topic(row.topic(), Turn.TAKEN, null, row.topicId(), row.streamId());
     }
 
-    static Topic takenByAnotherJob(String name, String topicId) {
+    public static Topic takenByAnotherJob(String name, String topicId) {
       return new Topic(name, Turn.TAKEN, null, topicId, null);
     }
 
     /** Whether the topic that has this name and that id may have had a stream. */
-    boolean wasTaken(Uuid id) {
+    public boolean wasTaken(Uuid id) {
       return turn == Turn.TAKEN && (topicId == null || topicId.equals(id.toString()));
     }
 
-    Topic begunAs(Import row) {
+    public Topic begunAs(Import row) {
       return new Topic(name, turn, policy, row.topicId(), row.streamId());
     }
 
-    Topic with(String newPolicy) {
+    public Topic with(String newPolicy) {
       return new Topic(name, turn, newPolicy, topicId, streamId);
     }
 
@@ -104,19 +104,19 @@ public record ImportJob(
   }
 
   /** The job that an import belongs to. */
-  static Optional<ImportJob> of(Rows rows, Import row) {
+  public static Optional<ImportJob> of(Rows rows, Import row) {
     return rows.all(TABLE).stream().filter(job -> job.owns(rows, row)).findAny();
   }
 
   /** The jobs whose sources have this cluster id. */
-  static List<ImportJob> ofSources(Rows rows, String sourceId) {
+  public static List<ImportJob> ofSources(Rows rows, String sourceId) {
     return rows.withPrefix(TABLE, sourceId).stream()
         .filter(job -> job.sourceId().equals(sourceId))
         .toList();
   }
 
   /** A key for one more of those. */
-  static String freeKey(Rows rows, String sourceId) {
+  public static String freeKey(Rows rows, String sourceId) {
     String key = sourceId;
     for (int number = 2; rows.get(TABLE, key) != null; number++) {
       key = sourceId + SUFFIX + number;
@@ -128,60 +128,60 @@ public record ImportJob(
     return clusterId.split(SUFFIX, 2)[0];
   }
 
-  Import.Link link() {
+  public Import.Link link() {
     return new Import.Link(servers, credentials, "");
   }
 
-  Import.Address addressOf(String topic) {
+  public Import.Address addressOf(String topic) {
     return new Import.Address(servers, topic, credentials);
   }
 
-  ImportJob limitedTo(long rate) {
+  public ImportJob limitedTo(long rate) {
     return new ImportJob(clusterId, servers, credentials, orders, rate);
   }
 
-  ImportJob boundBy(Order order) {
+  public ImportJob boundBy(Order order) {
     return new ImportJob(clusterId, servers, credentials, wishes().boundBy(order).all(), maxRate);
   }
 
-  Orders wishes() {
+  public Orders wishes() {
     return new Orders(orders);
   }
 
-  Topic topic(Rows rows, String name) {
+  public Topic topic(Rows rows, String name) {
     return Objects.requireNonNullElse(
         rows.get(TOPICS, clusterId + "/" + name), Topic.waiting(name, Turn.EXPECTED, null));
   }
 
-  void put(MetadataEdit tx, Topic topic) {
+  public void put(MetadataEdit tx, Topic topic) {
     tx.put(TOPICS, clusterId + "/" + topic.name, topic);
   }
 
   /** The policy stays, for a later topic of the same name. */
-  void putTaken(MetadataEdit tx, Topic taken) {
+  public void putTaken(MetadataEdit tx, Topic taken) {
     put(tx, taken.keepingPolicyOf(topic(tx, taken.name)));
   }
 
   /** Learns the policies that only another job of its source was given. */
-  void learnPolicies(MetadataEdit tx, ImportJob other) {
+  public void learnPolicies(MetadataEdit tx, ImportJob other) {
     tx.withPrefix(TOPICS, other.clusterId + "/").stream()
         .filter(theirs -> theirs.policy != null)
         .forEach(theirs -> put(tx, topic(tx, theirs.name).keepingPolicyOf(theirs)));
   }
 
   /** Whether a topic of the source is to get a stream, and has none yet. */
-  boolean awaits(Rows rows, String name, Uuid id) {
+  public boolean awaits(Rows rows, String name, Uuid id) {
     return wants(rows, name, id)
         && (topic(rows, name).turn != Turn.TAKEN || rows.get(StreamInfo.TABLE, name) == null);
   }
 
   /** The same, whatever stream has its name. */
-  boolean wants(Rows rows, String name, Uuid id) {
+  public boolean wants(Rows rows, String name, Uuid id) {
     return !topic(rows, name).wasTaken(id) && wishes().forTopic(name).isPresent();
   }
 
   /** Whether a topic of the source has its stream, though the import may be over. */
-  boolean hasStreamFor(Rows rows, String name, Uuid id) {
+  public boolean hasStreamFor(Rows rows, String name, Uuid id) {
     StreamInfo stream = rows.get(StreamInfo.TABLE, name);
     Import row = Import.of(rows, name);
     Topic known = topic(rows, name);
@@ -192,22 +192,22 @@ public record ImportJob(
   }
 
   /** The topics that a command found, and whose streams are yet to be made. */
-  List<String> due(Rows rows) {
+  public List<String> due(Rows rows) {
     return rows.withPrefix(TOPICS, clusterId + "/").stream()
         .filter(topic -> topic.turn == Turn.DUE && wishes().forTopic(topic.name).isPresent())
         .map(Topic::name)
         .toList();
   }
 
-  boolean takesTopics(Rows rows) {
+  public boolean takesTopics(Rows rows) {
     return !due(rows).isEmpty() || imports(rows).anyMatch(row -> row.finalOffsets() == null);
   }
 
-  boolean isOver(Rows rows) {
+  public boolean isOver(Rows rows) {
     return due(rows).isEmpty() && imports(rows).findAny().isEmpty();
   }
 
-  Stream<Import> imports(Rows rows) {
+  public Stream<Import> imports(Rows rows) {
     return Import.started(rows).stream().filter(row -> owns(rows, row));
   }
 
@@ -223,7 +223,7 @@ public record ImportJob(
    * Carries it over from the cluster that was taken over, unless it is here already. No topic stays
    * due, or nothing could end a job whose source is lost too.
    */
-  void inherit(MetadataEdit tx, Rows old) {
+  public void inherit(MetadataEdit tx, Rows old) {
     if (tx.get(TABLE, clusterId) == null) {
       tx.put(TABLE, clusterId, this);
       for (Topic topic : old.withPrefix(TOPICS, clusterId + "/")) {
@@ -239,7 +239,7 @@ public record ImportJob(
         .forEach(topic -> tx.delete(TOPICS, clusterId + "/" + topic.name));
   }
 
-  void saveIn(MetadataEdit tx) {
+  public void saveIn(MetadataEdit tx) {
     tx.put(TABLE, clusterId, this);
   }
 }

@@ -90,7 +90,7 @@ public final class ImportJobRoutes {
    */
   public record Imports(
       List<ImportRoutes.Status> imports, List<String> due, @Nullable List<String> notes) {
-    Imports(List<ImportRoutes.Status> imports, List<String> due) {
+    public Imports(List<ImportRoutes.Status> imports, List<String> due) {
       this(imports, due, null);
     }
   }

@@ -3,16 +3,16 @@ package io.shredlog.imports;
 import org.jspecify.annotations.Nullable;
 
 /** Going on would lose or change events, so the import waits for an operator. */
-final class ImportStopped extends RuntimeException {
+public final class ImportStopped extends RuntimeException {
   private final @Nullable String entityType;
   private final boolean forGood;
 
   /** The message gives the cause and the next step, and no personal value. */
-  ImportStopped(String message) {
+  public ImportStopped(String message) {
     this(message, null);
   }
 
-  ImportStopped(String message, @Nullable String entityType) {
+  public ImportStopped(String message, @Nullable String entityType) {
     this(message, entityType, true);
   }
 
@@ -23,7 +23,7 @@ final class ImportStopped extends RuntimeException {
   }
 
   /** A stop whose cause the operator can remove. Any other means that the copy can't be trusted. */
-  static ImportStopped untilResumed(String message) {
+  public static ImportStopped untilResumed(String message) {
     return new ImportStopped(message, null, false);
   }
 
@@ -32,7 +32,7 @@ final class ImportStopped extends RuntimeException {
   }
 
   /** The type whose events differ from the source's, if that is the cause. */
-  @Nullable String entityType() {
+  public @Nullable String entityType() {
     return entityType;
   }
 

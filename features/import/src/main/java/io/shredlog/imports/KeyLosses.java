@@ -13,16 +13,16 @@ import java.util.Objects;
  * @param comparedAgain whether the last of them made the comparison begin again. None runs after
  *     promotion, and a node of an earlier release would save its earlier progress once more.
  */
-record KeyLosses(int count, boolean comparedAgain) {
+public record KeyLosses(int count, boolean comparedAgain) {
   /** By stream id. */
   private static final Table<KeyLosses> TABLE = new Table<>("import-key-losses", KeyLosses.class);
 
-  static int countOf(Rows rows, Import row) {
+  public static int countOf(Rows rows, Import row) {
     KeyLosses losses = rows.get(TABLE, keyOf(row));
     return losses == null ? 0 : losses.count;
   }
 
-  static void note(MetadataEdit tx) {
+  public static void note(MetadataEdit tx) {
     for (Import row : Import.started(tx)) {
       if (StreamInfo.require(tx, row.stream()).policy() == null) {
         continue;
@@ -47,7 +47,7 @@ record KeyLosses(int count, boolean comparedAgain) {
   }
 
   /** A takeover keeps no comparison, so it keeps only the verdict. */
-  static void inherit(MetadataEdit tx, Rows old, Import promoted) {
+  public static void inherit(MetadataEdit tx, Rows old, Import promoted) {
     if (areUnchecked(old, promoted)) {
       tx.put(TABLE, keyOf(promoted), new KeyLosses(1, false));
     }

@@ -2,6 +2,7 @@ package io.shredlog.imports;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Refusal;
+import io.shredlog.imports.source.Source;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -12,9 +13,9 @@ import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 
 /** What deleting promoted imports' topics would lose. Its calls block. */
-record Leftovers(Source source, Function<String, TopicDescription> topics) {
+public record Leftovers(Source source, Function<String, TopicDescription> topics) {
   /** By how many offsets each topic has grown since its promotion. */
-  Map<Import, Long> growth(List<Import> promoted, Setbacks setbacks) {
+  public Map<Import, Long> growth(List<Import> promoted, Setbacks setbacks) {
     Map<String, Integer> partitions = new HashMap<>();
     setbacks.attemptEach(
         promoted,
@@ -38,7 +39,7 @@ record Leftovers(Source source, Function<String, TopicDescription> topics) {
   }
 
   /** For each whose topic should not be deleted yet, why. */
-  Map<Import, String> reasonsToKeep(NodeContext node, List<Import> promoted) {
+  public Map<Import, String> reasonsToKeep(NodeContext node, List<Import> promoted) {
     Map<List<String>, String> followers = new HashMap<>();
     Import.started(node.metadata().image()).stream()
         .filter(row -> row.finalOffsets() == null)

@@ -23,12 +23,12 @@ import java.util.stream.IntStream;
  * finds either the promotion or the mark, and gives none of the later offsets to the source's
  * events.
  */
-final class LoadBarrier implements AutoCloseable {
+public final class LoadBarrier implements AutoCloseable {
   private final NodeContext node;
   private final List<Import> rows;
   private final String token;
 
-  LoadBarrier(NodeContext node, List<Import> rows) {
+  public LoadBarrier(NodeContext node, List<Import> rows) {
     this.node = node;
     this.rows = rows;
     token = node.env().entropy().hex(16);
@@ -39,18 +39,18 @@ final class LoadBarrier implements AutoCloseable {
   }
 
   /** Differs once any has been raised or lifted. */
-  static long changesIn(Image image) {
+  public static long changesIn(Image image) {
     return image.versionOf(Closing.TABLE);
   }
 
   /** Give it one image, since promotion lifts the mark as it changes the row. */
-  static boolean admits(Rows rows, Import row) {
+  public static boolean admits(Rows rows, Import row) {
     return rows.get(Closing.TABLE, String.valueOf(row.streamId())) == null
         && Import.refusesAppends(rows, row.stream());
   }
 
   /** It is a setback unless every partition answers, and so has committed its last load. */
-  void raise(Setbacks setbacks) {
+  public void raise(Setbacks setbacks) {
     node.metadata()
         .update(
             tx -> {
@@ -81,7 +81,7 @@ final class LoadBarrier implements AutoCloseable {
         .forEach(n -> setbacks.add(rows.get(n), leaderless()));
   }
 
-  static Refusal leaderless() {
+  public static Refusal leaderless() {
     return Refusal.conflict(
         "A partition has no leader here. Try again once it has. If its nodes are lost, run `shredlog partition recover`.");
   }
@@ -93,7 +93,7 @@ final class LoadBarrier implements AutoCloseable {
   }
 
   /** Puts the promoted rows in the barrier's place, if it and the rows still stand as they were. */
-  void replaceWith(MetadataEdit tx, UnaryOperator<Import> promotion) {
+  public void replaceWith(MetadataEdit tx, UnaryOperator<Import> promotion) {
     for (Import row : rows) {
       Import now = Import.of(tx, row.stream());
       Import promoted = promotion.apply(row);

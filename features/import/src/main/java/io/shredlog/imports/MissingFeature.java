@@ -19,7 +19,7 @@ public enum MissingFeature {
     this.consequence = consequence;
   }
 
-  String objection() {
+  public String objection() {
     return "%s To promote it all the same, give --without %s."
         .formatted(consequence, Words.of(this));
   }

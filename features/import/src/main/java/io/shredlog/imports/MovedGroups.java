@@ -11,14 +11,14 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The groups that have moved to an imported stream here, by one of two signs. */
-record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
+public record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
   /**
    * One group's sign.
    *
    * @param deleted whether a client has asked to delete its commits. Absent for the other sign, and
    *     where releases before 0.5.0, which don't say, may have deleted them.
    */
-  record Moved(String group, @Nullable Boolean deleted) {
+  public record Moved(String group, @Nullable Boolean deleted) {
     boolean addsTo(@Nullable Moved known) {
       return known == null
           || (deleted != null && (known.deleted == null || (deleted && !known.deleted)));
@@ -26,7 +26,7 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
   }
 
   /** Both are by stream id and group. */
-  static final Table<Moved> COMMITTED = new Table<>("import-moves", Moved.class);
+  public static final Table<Moved> COMMITTED = new Table<>("import-moves", Moved.class);
 
   private static final Table<Moved> KEEPING = new Table<>("import-joins", Moved.class);
 
@@ -34,7 +34,7 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
    * Those that have committed here. Their own offsets say so too, but an operator may delete those,
    * and the source's old ones must not come back then.
    */
-  static MovedGroups committed(Metadata metadata, Import row) {
+  public static MovedGroups committed(Metadata metadata, Import row) {
     return new MovedGroups(metadata, row, COMMITTED);
   }
 
@@ -42,11 +42,11 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
    * Those that keep their positions if the source drops them: they have had members here, or an
    * operator has accepted them. Some clients commit nothing until an event comes.
    */
-  static MovedGroups keeping(Metadata metadata, Import row) {
+  public static MovedGroups keeping(Metadata metadata, Import row) {
     return new MovedGroups(metadata, row, KEEPING);
   }
 
-  boolean has(String group) {
+  public boolean has(String group) {
     return metadata.image().get(table, row.keyOf(group)) != null;
   }
 
@@ -54,12 +54,12 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
    * Otherwise only its shard can say whether it has a position of its own: that may have gone back
    * to before the move, while the keepers brought this sign forward.
    */
-  boolean mayHaveDeleted(String group) {
+  public boolean mayHaveDeleted(String group) {
     Moved moved = metadata.image().get(table, row.keyOf(group));
     return moved != null && !Boolean.FALSE.equals(moved.deleted);
   }
 
-  CompletableFuture<Void> note(Collection<String> groups) {
+  public CompletableFuture<Void> note(Collection<String> groups) {
     Boolean deleted = table.equals(COMMITTED) ? false : null;
     return add(groups.stream().map(group -> new Moved(group, deleted)).toList());
   }
@@ -92,7 +92,7 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
   }
 
   /** Returns at once. */
-  void drop(Collection<String> groups) {
+  public void drop(Collection<String> groups) {
     List<String> keys = groups.stream().filter(this::has).map(row::keyOf).toList();
     if (!keys.isEmpty()) {
       var _ = metadata.update(tx -> keys.forEach(key -> tx.delete(table, key)));
@@ -103,13 +103,13 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
    * The signs for a backup. Those of earlier releases count too: the backup has the group's own
    * commit unless that was deleted.
    */
-  static List<Moved> toSave(Rows rows, String streamId) {
+  public static List<Moved> toSave(Rows rows, String streamId) {
     return rows.withPrefix(COMMITTED, streamId + "/").stream()
         .filter(moved -> !Boolean.FALSE.equals(moved.deleted))
         .toList();
   }
 
-  static void restore(MetadataEdit tx, String streamId, List<Moved> signs) {
+  public static void restore(MetadataEdit tx, String streamId, List<Moved> signs) {
     signs.stream()
         .filter(sign -> sign.addsTo(tx.get(COMMITTED, streamId + "/" + sign.group)))
         .forEach(sign -> tx.put(COMMITTED, streamId + "/" + sign.group, sign));
@@ -119,14 +119,14 @@ record MovedGroups(Metadata metadata, Import row, Table<Moved> table) {
    * Commits since the backup are lost, so the source's may again be the later ones, unless the
    * group is known to have been deleted.
    */
-  static void inherit(MetadataEdit tx, String streamId, Rows old, String oldId) {
+  public static void inherit(MetadataEdit tx, String streamId, Rows old, String oldId) {
     old.withPrefix(KEEPING, oldId + "/")
         .forEach(moved -> tx.put(KEEPING, streamId + "/" + moved.group, moved));
     restore(
         tx, streamId, toSave(old, oldId).stream().filter(moved -> moved.deleted != null).toList());
   }
 
-  static void forget(MetadataEdit tx, String streamId) {
+  public static void forget(MetadataEdit tx, String streamId) {
     for (Table<Moved> table : List.of(COMMITTED, KEEPING)) {
       tx.withPrefix(table, streamId + "/")
           .forEach(moved -> tx.delete(table, streamId + "/" + moved.group));

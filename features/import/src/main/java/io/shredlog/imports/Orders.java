@@ -15,8 +15,8 @@ import java.util.stream.Stream;
  *
  * @param all oldest first
  */
-record Orders(List<Order> all) {
-  Orders then(Order next) {
+public record Orders(List<Order> all) {
+  public Orders then(Order next) {
     var orders = new ArrayList<Order>();
     Order last = next;
     for (Order order : all) {
@@ -30,7 +30,7 @@ record Orders(List<Order> all) {
     return new Orders(orders);
   }
 
-  Orders then(Orders later) {
+  public Orders then(Orders later) {
     Orders orders = this;
     for (Order order : later.all) {
       orders = orders.then(order);
@@ -61,7 +61,7 @@ record Orders(List<Order> all) {
   }
 
   /** Whether any command asked for a topic, though another may have left it out. */
-  boolean askedFor(String topic) {
+  public boolean askedFor(String topic) {
     return all.stream().anyMatch(order -> order.patterns().matches(topic));
   }
 
@@ -69,7 +69,7 @@ record Orders(List<Order> all) {
    * How a topic is to be imported, if at all. Only a later pattern that is as narrow lifts a {@code
    * !}.
    */
-  Optional<Order> forTopic(String topic) {
+  public Optional<Order> forTopic(String topic) {
     var plain = new Order(List.of(topic), false, false, false);
     Order wish = null;
     var leftOutBy = new ArrayList<String>();
@@ -87,7 +87,7 @@ record Orders(List<Order> all) {
   }
 
   /** What these say of the topics that match, and of no others. */
-  Orders within(NamePatterns patterns) {
+  public Orders within(NamePatterns patterns) {
     var orders = new ArrayList<Order>();
     for (Order order : all) {
       var match = new LinkedHashSet<String>();

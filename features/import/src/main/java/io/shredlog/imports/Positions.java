@@ -12,7 +12,10 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
-import io.shredlog.imports.GroupFollower.Pass;
+import io.shredlog.imports.restore.SavedImports;
+import io.shredlog.imports.source.Source;
+import io.shredlog.imports.work.GroupFollower.Pass;
+import io.shredlog.imports.work.ImportWork;
 import io.shredlog.kafka.groups.CommittedOffsets;
 import io.shredlog.kafka.groups.CommittedOffsets.Standing;
 import io.shredlog.kafka.groups.GroupGate;
@@ -36,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  * Vouches for groups' positions on imported streams. A position is good if the group has committed
  * here, if it has just been copied from the source, or on the operator's word.
  */
-final class Positions implements GroupGate.Voucher {
+public final class Positions implements GroupGate.Voucher {
   // Long enough for a first login to the source, and within clients' request timeouts.
   private static final Duration PASS_WAIT = Duration.ofSeconds(15);
 
@@ -187,7 +190,7 @@ final class Positions implements GroupGate.Voucher {
   /**
    * Records the operator's word that groups, named or all, needn't wait on some streams. It blocks.
    */
-  void accept(List<String> streams, @Nullable List<String> named, boolean all) {
+  public void accept(List<String> streams, @Nullable List<String> named, boolean all) {
     List<String> groups = Objects.requireNonNullElse(named, List.of());
     if (groups.isEmpty() != all) {
       throw Refusal.invalid("Name the groups, or accept all, but not both.");
@@ -206,14 +209,14 @@ final class Positions implements GroupGate.Voucher {
   }
 
   /** Copies every group's position once more, and refuses if one is in doubt. */
-  CompletableFuture<Import.Groups> settle(Import row, List<Long> ends) {
+  public CompletableFuture<Import.Groups> settle(Import row, List<Long> ends) {
     return askEachShard(node, SETTLE, row, ends);
   }
 
   /**
    * Refuses as {@link #settle} would once the source is quiet. It goes by the next routine copy.
    */
-  static CompletableFuture<?> requireNoLastingDoubt(NodeContext node, Import row) {
+  public static CompletableFuture<?> requireNoLastingDoubt(NodeContext node, Import row) {
     return askEachShard(node, DOUBTS, row, null);
   }
 

@@ -3,6 +3,7 @@ package io.shredlog.imports;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.env.Refusal;
+import io.shredlog.imports.work.TableChecker;
 import io.shredlog.partitions.watch.LogRoutes;
 import io.shredlog.partitions.watch.LogRoutes.PartitionStats;
 import java.time.Duration;
@@ -19,12 +20,12 @@ import java.util.stream.IntStream;
  *
  * @param logEnds the ends of the partitions whose leaders answered
  */
-record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds) {
+public record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds) {
   private static final int AT_ONCE = 64;
   private static final Duration ASK_AGAIN_AFTER = Duration.ofMillis(50);
 
   /** By the metadata alone. */
-  static Reach recorded(Rows rows, Import row) {
+  public static Reach recorded(Rows rows, Import row) {
     return new Reach(
         row,
         IntStream.range(0, row.startOffsets().size())
@@ -34,12 +35,12 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
   }
 
   /** By their leaders' word too. It blocks. */
-  static List<Reach> ask(NodeContext node, List<Import> rows) {
+  public static List<Reach> ask(NodeContext node, List<Import> rows) {
     return ask(node, rows, Duration.ZERO);
   }
 
   /** The same, waiting up to that long for leaders that have yet to begin serving. */
-  static List<Reach> ask(NodeContext node, List<Import> rows, Duration patience) {
+  public static List<Reach> ask(NodeContext node, List<Import> rows, Duration patience) {
     return ask(rows, row -> ask(node, row), patience);
   }
 
@@ -67,11 +68,11 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
   }
 
   /** Whether the {@link TableChecker} has found rows that it can't vouch for. */
-  boolean hasUnjudgedRows() {
+  public boolean hasUnjudgedRows() {
     return checks.stream().anyMatch(checked -> checked.holesOf(row).unjudged());
   }
 
-  boolean lacksLeader() {
+  public boolean lacksLeader() {
     return logEnds.size() < row.startOffsets().size();
   }
 
@@ -79,7 +80,7 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
    * Where each partition ends here or, if its leader is silent, how far it has been compared. A log
    * that has yet to be moved to the source's start counts as one offset short of it.
    */
-  List<Long> copied() {
+  public List<Long> copied() {
     return checks.stream()
         .map(
             c ->
@@ -90,7 +91,7 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
   }
 
   /** Only each leader's own word counts: a log may have gone back since it was compared. */
-  void requireEnds(List<Long> ends) {
+  public void requireEnds(List<Long> ends) {
     for (int partition = 0; partition < ends.size(); partition++) {
       Long end = logEnds.get(partition);
       if (end == null || end < ends.get(partition)) {
@@ -107,12 +108,12 @@ record Reach(Import row, List<CheckProgress> checks, Map<Integer, Long> logEnds)
     }
   }
 
-  long toCopy(List<Long> ends) {
+  public long toCopy(List<Long> ends) {
     return shortOf(ends, copied());
   }
 
   /** How many of the offsets below those are yet to be both copied and compared. */
-  long toCompare(List<Long> ends) {
+  public long toCompare(List<Long> ends) {
     List<Long> copied = copied();
     return shortOf(
         ends,

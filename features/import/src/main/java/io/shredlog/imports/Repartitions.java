@@ -1,5 +1,7 @@
 package io.shredlog.imports;
 
+import io.shredlog.imports.source.Source;
+import io.shredlog.imports.source.TopicSettings;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -12,7 +14,7 @@ import org.apache.kafka.clients.admin.OffsetSpec;
  * The topics through which Kafka Streams regroups events. It purges what it has processed, which
  * can be a moment after it was written. Nobody needs those events, so an import may pass over them.
  */
-final class Repartitions {
+public final class Repartitions {
   private static final Pattern NAME =
       Pattern.compile(".+-(repartition|(?i:subscription-(registration|response))(-\\d+)?-topic)");
 
@@ -21,7 +23,8 @@ final class Repartitions {
   /**
    * Where each partition now starts, for those of the imports that are of such topics. It blocks.
    */
-  static Function<Import, Optional<List<Long>>> purgedTo(Source source, Collection<Import> rows) {
+  public static Function<Import, Optional<List<Long>>> purgedTo(
+      Source source, Collection<Import> rows) {
     Map<String, Integer> named =
         Import.topicsOf(rows.stream().filter(row -> NAME.matcher(row.topic()).matches()).toList());
     var settings = source.settingsOf(named.keySet());

@@ -11,27 +11,27 @@ import org.apache.kafka.common.errors.InterruptException;
  * The imports that some shared work has failed for. One topic's failure must not hold up the
  * others, so the work goes on without it. One thread uses this.
  */
-final class Setbacks {
+public final class Setbacks {
   /** The work is to begin again from what is committed, and nothing is wrong. */
-  static final class StartAgain extends RuntimeException {}
+  public static final class StartAgain extends RuntimeException {}
 
   private final Set<String> streams = new HashSet<>();
   private final BiConsumer<Import, RuntimeException> report;
 
   /** Each import's first failure is reported. */
-  Setbacks(BiConsumer<Import, RuntimeException> report) {
+  public Setbacks(BiConsumer<Import, RuntimeException> report) {
     this.report = report;
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return streams.isEmpty();
   }
 
-  boolean has(Import row) {
+  public boolean has(Import row) {
     return streams.contains(row.stream());
   }
 
-  void add(Import row, RuntimeException failure) {
+  public void add(Import row, RuntimeException failure) {
     if (failure instanceof InterruptException || Thread.currentThread().isInterrupted()) {
       throw failure;
     }
@@ -41,7 +41,7 @@ final class Setbacks {
   }
 
   /** Does one import's part, unless an earlier part has failed. */
-  void attempt(Import row, Runnable part) {
+  public void attempt(Import row, Runnable part) {
     try {
       if (!has(row)) {
         part.run();
@@ -51,7 +51,7 @@ final class Setbacks {
     }
   }
 
-  void attemptEach(Collection<Import> rows, Consumer<Import> part) {
+  public void attemptEach(Collection<Import> rows, Consumer<Import> part) {
     rows.forEach(row -> attempt(row, () -> part.accept(row)));
   }
 }

@@ -5,6 +5,7 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
+import io.shredlog.imports.source.Source;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,15 +32,15 @@ public record Sighting(
     String topicId,
     @Nullable List<Integer> brokers) {
   /** By the id of the source's plaintext copy. */
-  static final Table<Sighting> TABLE = new Table<>("import-sightings", Sighting.class);
+  public static final Table<Sighting> TABLE = new Table<>("import-sightings", Sighting.class);
 
   /** That of an import's topic at its present address, if there has been one. */
-  static Optional<Sighting> of(Rows rows, Import row) {
+  public static Optional<Sighting> of(Rows rows, Import row) {
     return Optional.ofNullable(rows.get(TABLE, row.copyId()))
         .filter(seen -> seen.servers.equals(row.source().servers()));
   }
 
-  static void note(MetadataEdit tx, Import row, String clusterId) {
+  public static void note(MetadataEdit tx, Import row, String clusterId) {
     Sighting earlier = tx.get(TABLE, row.copyId());
     put(tx, row, clusterId, earlier == null ? null : earlier.brokers);
   }
@@ -54,7 +55,8 @@ public record Sighting(
   }
 
   /** Asks a source which brokers have these imports' topics, and notes any news. It blocks. */
-  static void refresh(Metadata metadata, Source source, List<Import> rows, Setbacks setbacks) {
+  public static void refresh(
+      Metadata metadata, Source source, List<Import> rows, Setbacks setbacks) {
     var topics = source.describe(Import.topicsOf(rows).keySet());
     Map<Import, List<Integer>> news = new HashMap<>();
     setbacks.attemptEach(
@@ -89,7 +91,7 @@ public record Sighting(
   }
 
   /** The topics that were imported from a source into streams that have gone. */
-  static List<Sighting> ofDeletedStreams(Rows rows, String clusterId, String servers) {
+  public static List<Sighting> ofDeletedStreams(Rows rows, String clusterId, String servers) {
     Set<String> live =
         Import.started(rows).stream().map(Import::copyId).collect(Collectors.toSet());
     return rows.all(TABLE).stream()
@@ -102,7 +104,7 @@ public record Sighting(
   }
 
   /** For a source that has a new address. Those of its deleted streams go with it. */
-  static void moveAll(MetadataEdit tx, String clusterId, String from, String to) {
+  public static void moveAll(MetadataEdit tx, String clusterId, String from, String to) {
     ofDeletedStreams(tx.unchecked(), clusterId, from)
         .forEach(
             seen ->
@@ -120,7 +122,7 @@ public record Sighting(
         .forEach(seen -> tx.delete(TABLE, seen.copyId));
   }
 
-  void saveIn(MetadataEdit tx) {
+  public void saveIn(MetadataEdit tx) {
     tx.put(TABLE, copyId, this);
   }
 }

@@ -7,6 +7,8 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
+import io.shredlog.imports.restore.DrillDoubts;
+import io.shredlog.imports.source.Source;
 import io.shredlog.kafka.events.FetchApi;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.Partitions;
@@ -23,7 +25,7 @@ import org.apache.kafka.common.TopicPartition;
  * Tells clients where imported partitions end at their sources. The questions of one moment share a
  * request, and no answer is kept for a later one.
  */
-final class SourceEnds implements FetchApi.Sources {
+public final class SourceEnds implements FetchApi.Sources {
   private static final Duration LOOK_EVERY = Duration.ofMillis(25);
 
   // Together, within the five seconds that the least patient clients wait.
@@ -61,7 +63,7 @@ final class SourceEnds implements FetchApi.Sources {
     return servedBelow(metadata.image(), partition);
   }
 
-  static long servedBelow(Rows image, PartitionId partition) {
+  public static long servedBelow(Rows image, PartitionId partition) {
     Import row = Import.of(image, partition.stream());
     if (row == null) {
       return DrillDoubts.servedBelow(image, partition);

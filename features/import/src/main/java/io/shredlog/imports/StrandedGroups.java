@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
  * positions that were copied from the source, no member here, and events that the source lacks. It
  * asks the source nothing, so it outlives the import.
  */
-final class StrandedGroups {
-  static final Duration LOOK_EVERY = Duration.ofSeconds(5);
+public final class StrandedGroups {
+  public static final Duration LOOK_EVERY = Duration.ofSeconds(5);
   private static final Duration ALARM_LIFE = Duration.ofSeconds(20);
 
   private final NodeContext node;
@@ -42,14 +42,14 @@ final class StrandedGroups {
     this.loop = loop;
   }
 
-  static Alarm alarm(String stream, String group) {
+  public static Alarm alarm(String stream, String group) {
     String message =
         "Group '%s' is left at the import's source, where it gets no new events. Point its consumers at this cluster or, if it is no longer used, delete it at the source and here."
             .formatted(group);
     return Alarm.of("consumer-stranded", message).onStream(stream).about(group);
   }
 
-  static void raise(NodeContext node, Alarm alarm) {
+  public static void raise(NodeContext node, Alarm alarm) {
     node.alarms().raise(alarm, ALARM_LIFE);
   }
 

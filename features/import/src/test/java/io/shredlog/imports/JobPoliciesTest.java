@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.imports.ImportJob.Topic;
 import io.shredlog.imports.ImportJob.Turn;
+import io.shredlog.imports.restore.SavedImportsTest;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

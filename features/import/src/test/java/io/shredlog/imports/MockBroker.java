@@ -21,22 +21,23 @@ import org.apache.kafka.common.requests.RequestHeader;
 import org.apache.kafka.common.requests.RequestUtils;
 
 /** A Kafka broker on loopback that gives the answers which a test has set. */
-final class MockBroker implements AutoCloseable {
+public final class MockBroker implements AutoCloseable {
   /** The last version of each in which topics go by name and the cluster lists its rights. */
-  final Map<ApiKeys, Integer> newest =
+  public final Map<ApiKeys, Integer> newest =
       new ConcurrentHashMap<>(
           Map.of(ApiKeys.METADATA, 10, ApiKeys.FETCH, 12, ApiKeys.LIST_OFFSETS, 7));
 
-  final Map<ApiKeys, Function<AbstractRequest, ApiMessage>> answers = new ConcurrentHashMap<>();
+  public final Map<ApiKeys, Function<AbstractRequest, ApiMessage>> answers =
+      new ConcurrentHashMap<>();
 
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
 
-  MockBroker() throws IOException {
+  public MockBroker() throws IOException {
     answers.put(ApiKeys.API_VERSIONS, _ -> versions());
     Thread.startVirtualThread(this::accept);
   }
 
-  int port() {
+  public int port() {
     return listener.getLocalPort();
   }
 

@@ -1,7 +1,7 @@
 package io.shredlog.cluster.access;
 
-import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Table;
 import java.util.Objects;
 

@@ -139,7 +139,8 @@ public final class Revocations {
               user.name(),
               newest ? left.verifiers() : user.verifiers(),
               user.rights().stream().filter(held -> left.has(held.grant(), held.stream())).toList(),
-              user.groups().stream().filter(left::mayUseGroup).toList()).saveIn(tx);
+              user.groups().stream().filter(left::mayUseGroup).toList())
+          .saveIn(tx);
     }
   }
 

@@ -229,7 +229,8 @@ public final class OldImages {
               : " or of a node that was removed before it";
       String what = "any old image of " + node.name() + others;
       PlaintextCopy.of(REMOVED, REMOVED, what, null)
-              .writeOff("written off by " + principal + " (the node was removed)").saveIn(tx);
+          .writeOff("written off by " + principal + " (the node was removed)")
+          .saveIn(tx);
     }
   }
 

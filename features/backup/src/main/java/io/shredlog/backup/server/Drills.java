@@ -196,7 +196,8 @@ final class Drills {
                 .formatted(held.stream()));
       }
     }
-    new Restoring(backup, true, loaded, false, already == null ? fresh : already.drill()).saveIn(tx);
+    new Restoring(backup, true, loaded, false, already == null ? fresh : already.drill())
+        .saveIn(tx);
     return loaded;
   }
 

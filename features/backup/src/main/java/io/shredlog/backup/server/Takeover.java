@@ -260,7 +260,8 @@ final class Takeover {
               null,
               null,
               copy.cleanThrough(),
-              copy.writtenOff()).saveIn(tx);
+              copy.writtenOff())
+          .saveIn(tx);
     }
   }
 

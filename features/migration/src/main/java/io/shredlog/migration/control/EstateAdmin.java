@@ -208,7 +208,8 @@ final class EstateAdmin {
             size.events(),
             size.bytes(),
             earlier.filter(ScheduledRun::paused).isPresent(),
-            null).saveIn(tx);
+            null)
+        .saveIn(tx);
     return true;
   }
 

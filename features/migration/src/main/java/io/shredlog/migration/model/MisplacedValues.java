@@ -112,8 +112,8 @@ public record MisplacedValues(
     String description =
         "events of %s that an earlier release sealed, until the cluster has searched them"
             .formatted(stream.name());
-    new PlaintextCopy(
-            id, UNSEARCHED, description, stream.name(), stream.id(), null, null, 0, null).saveIn(tx);
+    new PlaintextCopy(id, UNSEARCHED, description, stream.name(), stream.id(), null, null, 0, null)
+        .saveIn(tx);
   }
 
   /**
@@ -190,7 +190,8 @@ public record MisplacedValues(
     String description =
         "events of %s with values under the wrong key or in the clear, until it is migrated again"
             .formatted(stream.name());
-    new PlaintextCopy(id, KIND, description, stream.name(), stream.id(), null, null, 0, null).saveIn(tx);
+    new PlaintextCopy(id, KIND, description, stream.name(), stream.id(), null, null, 0, null)
+        .saveIn(tx);
   }
 
   public static void unlist(MetadataEdit tx, String streamId) {

@@ -81,9 +81,7 @@ final class AssignmentKeeper {
   }
 
   private static void put(MetadataEdit tx, List<SavedAssignment> due, EventKeeper.Round round) {
-    due.stream()
-        .filter(one -> !isSaved(tx, one))
-        .forEach(one -> one.saveIn(tx));
+    due.stream().filter(one -> !isSaved(tx, one)).forEach(one -> one.saveIn(tx));
     round.put(tx);
   }
 
@@ -113,7 +111,6 @@ final class AssignmentKeeper {
         events.prune(image),
         gone.isEmpty()
             ? Futures.done()
-            : node.metadata()
-                .update(tx -> gone.forEach(key -> SavedAssignment.remove(tx, key))));
+            : node.metadata().update(tx -> gone.forEach(key -> SavedAssignment.remove(tx, key))));
   }
 }

@@ -1,0 +1,2 @@
+/** Carries imports through a backup, a drill and a takeover. */
+package io.shredlog.imports.restore;
