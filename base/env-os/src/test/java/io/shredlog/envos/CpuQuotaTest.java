@@ -20,10 +20,10 @@ class CpuQuotaTest {
 
   @Test
   void backgroundWorkTakesWhatOtherThreadsLeaveAndNeverNothing() {
-    assertEquals(3.4, coresBeside(0), 0.1);
-    assertEquals(1.4, coresBeside(2), 0.1);
-    assertEquals(0.25, coresBeside(4), 0.02);
-    assertEquals(2.4, coresBeside(1), 0.1);
+    assertWithinOnePercent(3.4, coresBeside(0));
+    assertWithinOnePercent(1.4, coresBeside(2));
+    assertWithinOnePercent(0.25, coresBeside(4));
+    assertWithinOnePercent(2.4, coresBeside(1));
     assertEquals(SECONDS.toNanos(1), quota.restAfter(SECONDS.toNanos(60), now));
   }
 
@@ -62,6 +62,10 @@ class CpuQuotaTest {
     assertEquals(CpuQuota.NONE, CpuQuota.coresUnder(root));
     write("sys/fs/cgroup/cpu/cpu.cfs_quota_us", "50000");
     assertEquals(0.5, CpuQuota.coresUnder(root));
+  }
+
+  private static void assertWithinOnePercent(double cores, double got) {
+    assertEquals(cores, got, cores / 100);
   }
 
   /** What four threads with endless work get in 20 s. */
