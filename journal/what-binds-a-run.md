@@ -13,7 +13,7 @@ The benchmark reported only the servers' total CPU. It took scripts outside it, 
 | A profiler | Stages within a thread | It slows the run, and needs a native library. |
 | **Linux's counters, by threads' names** | Any build, on any machine with a worker | Sealing, auditing and the replay share threads, so they are one stage. A sleeping thread doesn't say what it waits for. |
 
-We chose the last. A server's child processes count as its own.
+We chose the last.
 
 Linux doesn't know a JVM's pauses. The launcher turns off the JVM's shared counters, and a log turned on later with `jcmd` is written by the thread that ends the pause.
 So the benchmark starts servers with an asynchronous log of safepoints, through `JDK_JAVA_OPTIONS`, and finds it among each one's open files.

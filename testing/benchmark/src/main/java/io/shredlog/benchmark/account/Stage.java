@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 /** A part of the servers' work, known by the names of the threads that do it. */
 public enum Stage {
   /** Sealing, auditing and the replay. */
-  BULK("idle|bulk|modest|child/.*"),
+  BULK("idle|bulk|modest"),
   SHIPPING("peer-bulk|chores?|history.*"),
   DISK("disk|journal.*|read-again"),
   APPENDS("raft|produce|live"),

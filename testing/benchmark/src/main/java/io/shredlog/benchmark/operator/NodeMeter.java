@@ -5,18 +5,13 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 
-/**
- * What one server uses, with any processes that it starts, as the operating system counts it. It
- * may be restarted meanwhile.
- */
+/** What one server uses, as the operating system counts it. It may be restarted meanwhile. */
 final class NodeMeter {
   /** A folder that loses this share of its bytes between two samples is being emptied. */
   private static final double DELETION_SHARE = 0.05;
@@ -29,7 +24,6 @@ final class NodeMeter {
   private final Server server;
   private final long startedMillis = System.currentTimeMillis();
   private final Map<ProcessHandle, ProcessMeter> processes = new HashMap<>();
-  private final Set<ProcessHandle> lives = new HashSet<>();
   private final List<Double> cpuBySecond = new ArrayList<>();
   private Counts total = Counts.NONE;
   private Folder folder;
@@ -44,13 +38,12 @@ final class NodeMeter {
     skip();
   }
 
-  /** Leaves out all that its processes have used so far. */
+  /** Leaves out all that it has used so far. */
   void skip() {
     sampledAt = Time.now();
-    for (ProcessHandle process : family()) {
-      meterOf(process).sample();
-      meterOf(process).newPauses();
-    }
+    Optional<ProcessMeter> meter = server.process().map(this::meterOf);
+    meter.ifPresent(ProcessMeter::sample);
+    meter.ifPresent(ProcessMeter::newPauses);
   }
 
   Sample sample() {
@@ -60,9 +53,9 @@ final class NodeMeter {
     if (folder.bytes < (1 - DELETION_SHARE) * before.bytes) {
       lastDeletionMillis = System.currentTimeMillis();
     }
-    List<ProcessHandle> family = family();
-    List<PauseLog.Pause> pauses =
-        family.stream().limit(1).flatMap(own -> meterOf(own).newPauses().stream()).toList();
+    Optional<ProcessHandle> process = server.process();
+    Optional<ProcessMeter> meter = process.map(this::meterOf);
+    List<PauseLog.Pause> pauses = meter.map(ProcessMeter::newPauses).orElse(List.of());
     var used =
         new Counts(
             Map.of(
@@ -73,11 +66,8 @@ final class NodeMeter {
                     pauses.stream().mapToDouble(PauseLog.Pause::stoppingSeconds).sum()),
             Map.of());
     sampledAt = Time.now();
-    long resident = 0;
-    for (ProcessHandle process : family) {
-      used = used.plus(meterOf(process).sample());
-      resident += Server.residentBytes(process);
-    }
+    used = used.plus(meter.map(ProcessMeter::sample).orElse(Counts.NONE));
+    long resident = process.map(Server::residentBytes).orElse(0L);
     total = total.plus(used);
     cpuBySecond.add(used.get(Of.SERVER_CPU));
     peakBytes = Math.max(peakBytes, resident);
@@ -105,7 +95,7 @@ final class NodeMeter {
             .flatMap(process -> Proc.openFiles(process).stream())
             .filter(name -> name.startsWith("socket:"))
             .count(),
-        Math.max(0, lives.size() - 1),
+        Math.max(0, processes.size() - 1),
         (long) total.get(Of.RANGE_BYTES),
         (lastRangeMillis - startedMillis) / 1e3,
         (lastDeletionMillis - startedMillis) / 1e3,
@@ -113,16 +103,8 @@ final class NodeMeter {
         List.copyOf(cpuBySecond));
   }
 
-  /** The server's own process, and then its children. */
-  private List<ProcessHandle> family() {
-    Optional<ProcessHandle> own = server.process();
-    own.ifPresent(lives::add);
-    return own.stream().flatMap(each -> Stream.concat(Stream.of(each), each.children())).toList();
-  }
-
   private ProcessMeter meterOf(ProcessHandle process) {
-    return processes.computeIfAbsent(
-        process, _ -> new ProcessMeter(process, lives.contains(process) ? "" : "child/"));
+    return processes.computeIfAbsent(process, ProcessMeter::new);
   }
 
   private Folder measureFolder() {

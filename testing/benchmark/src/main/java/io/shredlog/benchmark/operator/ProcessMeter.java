@@ -14,15 +14,12 @@ final class ProcessMeter {
   private record Task(String kind, long runningNanos, long queuedNanos) {}
 
   private final ProcessHandle process;
-  private final String prefix;
   private final PauseLog pauses;
   private Map<String, Task> tasks = Map.of();
   private Counts totals = Counts.NONE;
 
-  /** The prefix goes before each kind of thread. */
-  ProcessMeter(ProcessHandle process, String prefix) {
+  ProcessMeter(ProcessHandle process) {
     this.process = process;
-    this.prefix = prefix;
     this.pauses = new PauseLog(Proc.openFiles(process));
   }
 
@@ -56,8 +53,8 @@ final class ProcessMeter {
     var used = new HashMap<String, ThreadTime>();
     var seen = new HashMap<String, Task>();
     for (File folder : Folders.children(Proc.of(process, "task"))) {
-      for (String line : Proc.lines(folder.toPath().resolve("schedstat"))) {
-        long[] nanos = Proc.numbers(line);
+      long[] nanos = Proc.firstTwoNumbers(new File(folder, "schedstat"));
+      if (nanos.length > 0) {
         Task known = tasks.get(folder.getName());
         Task before = known == null ? new Task(kindOf(folder.toPath()), 0, 0) : known;
         seen.put(folder.getName(), new Task(before.kind, nanos[0], nanos[1]));
@@ -74,6 +71,6 @@ final class ProcessMeter {
   }
 
   private String kindOf(Path task) {
-    return prefix + String.join("", Proc.lines(task.resolve("comm"))).replaceAll("[-#\\d ]+$", "");
+    return String.join("", Proc.lines(task.resolve("comm"))).replaceAll("[-#\\d ]+$", "");
   }
 }
