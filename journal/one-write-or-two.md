@@ -72,4 +72,4 @@ Fresh blocks: 210 MB a second of live events, and 1,060 bytes for each historica
 
 ## Since
 
-The third design [did gain in the disk's slow spells](the-main-job-after-0.5.0.md#one-write-again-with-history-held-back-less) once history was held back less. So writing over the journal's ring is probably not free.
+The third design [did gain in the disk's slow spells](the-main-job-after-0.5.0.md#one-write-again-with-history-held-back-less) once history was held back less. But that gain was the pace's: [a model that split the two](sharing-a-slow-disk.md) found the ring nearly free, and own files worse than two writes.

@@ -16,6 +16,8 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -43,6 +45,30 @@ class FolderDiskTest {
     }
 
     assertThat(disk.read("folder/file")).isEqualTo(bytes);
+  }
+
+  @Test
+  void partsOfAnySizeAreWrittenWholeAndInPlace(@TempDir Path root) {
+    Disk disk = new FolderDisk(root, AssertionError::new);
+    var random = new Random(1);
+    for (int pages : new int[] {0, 1, 128, 129, 256, 2048, 2049, 5000}) {
+      byte[] bytes = new byte[(1 + pages) * Disk.PAGE_BYTES];
+      random.nextBytes(bytes);
+      List<ByteBuffer> parts = new ArrayList<>();
+      for (int at = Disk.PAGE_BYTES; at < bytes.length; at += parts.getLast().remaining()) {
+        int length = Math.min(bytes.length - at, random.nextInt(1 << random.nextInt(21)));
+        parts.add(ByteBuffer.wrap(bytes, at, length));
+      }
+      parts.add(ByteBuffer.allocate(0));
+      for (boolean direct : new boolean[] {true, false}) {
+        try (DiskFile file = direct ? disk.createDirect("file") : disk.create("file")) {
+          file.write(Disk.PAGE_BYTES, parts);
+          file.write(0, List.of(ByteBuffer.wrap(bytes, 0, Disk.PAGE_BYTES)));
+        }
+        assertThat(Arrays.mismatch(disk.read("file"), bytes)).as("%d", pages).isEqualTo(-1);
+        disk.delete("file");
+      }
+    }
   }
 
   @Test

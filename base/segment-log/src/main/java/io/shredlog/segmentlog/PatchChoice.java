@@ -18,7 +18,9 @@ final class PatchChoice {
    */
   private static final int MOST_BACKLOG_PATCHES = 4;
 
-  private static final long SLOW_NANOS = Duration.ofMillis(25).toNanos();
+  /** A migration yields at half of this, which is a far cheaper cure. */
+  private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
+
   private static final long BELIEVED_NANOS = Duration.ofSeconds(1).toNanos();
 
   private long usualSyncNanos;

@@ -2,12 +2,14 @@ package io.shredlog.migration.history;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.function.IntToDoubleFunction;
 import org.junit.jupiter.api.Test;
 
 /** A disk with one queue, which appends and drafts share. Rates are in MB a second. */
 class DiskPaceTest {
   private static final double WANTED = 300;
+  private static final double STEP_MB = 2;
 
   private final DiskPace pace = new DiskPace();
   private double queuedMb;
@@ -21,38 +23,47 @@ class DiskPaceTest {
   @Test
   void aSlowDiskGivesDraftsWhatAppendsLeaveUntilItRecovers() {
     rateOn(1200, 400, _ -> 2);
-    assertThat(rateOn(500, 400, _ -> 2)).isBetween(80.0, 105.0);
-    assertThat(meanSyncMillis).isLessThan(25);
+    assertThat(rateOn(500, 400, _ -> 2)).isBetween(95.0, 105.0);
+    assertThat(meanSyncMillis).isLessThan(60);
     assertThat(rateOn(1200, 400, _ -> 2)).isGreaterThan(0.95 * WANTED);
   }
 
   @Test
   void aDiskThatAppendsFillStillTakesSome() {
-    assertThat(rateOn(400, 400, _ -> 2)).isBetween(DiskPace.LEAST_RATE / 1e6 - 1, 15.0);
+    assertThat(rateOn(400, 400, _ -> 2)).isBetween(3.0, 15.0);
   }
 
   @Test
-  void aPauseInEverySecondCostsLittle() {
-    assertThat(rateOn(1200, 400, tick -> tick % 10 == 9 ? 500 : 2)).isGreaterThan(0.9 * WANTED);
+  void draftsYieldOnceTheyHaveMadeSyncsSlow() {
+    assertThat(rateOn(100, 80, _ -> 2)).isBetween(18.0, 21.0);
+    assertThat(meanSyncMillis).isLessThan(60);
   }
 
   @Test
-  void syncsThatAreAsSlowWithoutDraftsDoNotHoldThemBack() {
-    pace.begin(30e6);
+  void aPauseInEverySecondCostsNothing() {
+    assertThat(rateOn(1200, 400, tick -> tick % 10 == 9 ? 500 : 2)).isEqualTo(WANTED);
+  }
+
+  @Test
+  void slowSyncsThatDraftsDidNotCauseDoNotStarveThem() {
     assertThat(rateOn(1200, 400, _ -> 35)).isEqualTo(WANTED);
-    pace.begin(300e6);
-    assertThat(rateOn(1200, 400, _ -> 300)).isLessThan(15);
+    assertThat(rateOn(1200, 400, _ -> 300)).isGreaterThan(WANTED / 2);
   }
 
-  /** The drafts' mean rate over 30 s. */
+  @Test
+  void aWriteThatStalledIsFollowedByAShortRest() {
+    rateOn(1200, 400, _ -> 300);
+    assertThat(pace.restAfter(1, Duration.ofMinutes(1).toNanos())).hasSeconds(1);
+  }
+
+  /** The drafts' mean rate over 30 s, with two writers that each wait for the queue. */
   private double rateOn(double disk, double appends, IntToDoubleFunction ownMillis) {
     double total = 0;
     meanSyncMillis = 0;
     for (int tick = 0; tick < 300; tick++) {
-      double mb = 0;
-      for (long nanos = 0; mb < WANTED / 10 && nanos < DiskPace.TICK.toNanos(); mb += 0.25) {
-        nanos += pace.charge(250_000);
-      }
+      double took = Math.max(queuedMb, 2 * STEP_MB) / disk;
+      double rest = (double) pace.restAfter(0, (long) (took * 1e9)).toNanos() / 1e9;
+      double mb = Math.min(WANTED, 2 * STEP_MB / (took + rest)) / 10;
       total += mb;
       queuedMb = Math.max(0, queuedMb + mb + (appends - disk) / 10);
       double millis = ownMillis.applyAsDouble(tick) + 1000 * queuedMb / disk;
