@@ -98,12 +98,28 @@ public final class LivesScenario {
       clients.demandProgress();
     }
     if (site.keepersHaveScantMemory()) {
-      // So many lives fill their ledger.
+      demandAnErasureOrTheAlarm();
       site.raiseKeepersMemory();
     }
     site.demand("the migration ends", COMPLETION, steps::isEmpty, steps::toString);
     restoreLater();
     finish();
+  }
+
+  /** So many lives fill a small ledger, and only its alarm excuses a standstill. */
+  private void demandAnErasureOrTheAlarm() {
+    int before = livesEnded();
+    long deadline = world.nanos() + COMPLETION.toNanos();
+    while (livesEnded() == before && !site.hasAlarm("ledger-large")) {
+      if (world.nanos() - deadline > 0) {
+        throw new AssertionError("nobody is erased, and no alarm says why: " + people);
+      }
+      world.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private int livesEnded() {
+    return people.stream().mapToInt(person -> person.ended).sum();
   }
 
   private void begin() {

@@ -65,7 +65,7 @@ record Participants(
     List<Integer> asked = List.copyOf(truth.erasures().keySet());
     site.demand("every replica is sound", site::isWhole, site::describeReplicas);
     clients.demandAppendsFrom(events);
-    if (site.keepersHaveScantMemory() && isRaised("ledger-large")) {
+    if (site.keepersHaveScantMemory() && site.hasAlarm("ledger-large")) {
       site.coverage().reached("the keepers were given more memory");
       site.raiseKeepersMemory();
       site.demand("every replica is sound", site::isWhole, site::describeReplicas);
@@ -120,14 +120,6 @@ record Participants(
               .equals(List.of(victim.name()));
         },
         seen::toString);
-  }
-
-  private boolean isRaised(String kind) {
-    return new Terminal(site)
-            .persist(
-                () -> site.ask(site.logNodes().getFirst(), node -> node.context().alarms().list()))
-            .stream()
-            .anyMatch(alarm -> alarm.kind().equals(kind));
   }
 
   /** Cuts the power of every machine. */

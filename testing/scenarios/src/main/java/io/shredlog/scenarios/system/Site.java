@@ -180,6 +180,12 @@ final class Site {
     return sockets;
   }
 
+  boolean hasAlarm(String kind) {
+    return new Terminal(this)
+        .persist(() -> ask(logNodes().getFirst(), node -> node.context().alarms().list())).stream()
+            .anyMatch(alarm -> alarm.kind().equals(kind));
+  }
+
   boolean keepersHaveScantMemory() {
     return keepersMemoryBytes < MEMORY_BYTES;
   }
