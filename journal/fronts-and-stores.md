@@ -31,7 +31,8 @@ The same comparison rebuilds, drains and evens, so none of those has a case for 
 | Being judged slow | A front's figures are held against other fronts' where it shares groups with any. Its stores are far less busy. |
 | Recovery and takeover | Neither looks at ranks. The recovered leader hands over as any other. An heir has its own inventory. |
 | A live upgrade | 0.5.0 would drop the mark from a row that it rewrote, so no node is a store before the switch. |
-| Relays and stand-ins, which go by the lowest ids | `cluster init` numbers stores last. |
+| Relays and stand-ins, which go by the lowest ids | `cluster init` numbers stores last. Stand-ins at first compared ids as text, so store 100 drove migrations. |
+| Kafka's metadata | Above 32 nodes it lists the fronts, the stores that lead any group, and one store of each zone. librdkafka starts a thread for each broker, and clients forget those that an answer leaves out. |
 
 ## Who seals
 
@@ -53,6 +54,5 @@ On one machine, three fronts and four stores passed every check of `bench main-j
 ## What is left
 
 - Fronts hold a third of all bytes, and receive every sealed range. At 5 million events a second that is about 46 MB a second for each of 36. `migrate plan` counts both.
-- Kafka's metadata still lists every store, since any may come to lead. librdkafka starts a thread for each broker that it is told of.
 - Fronts are evened only within a zone, since a move changes one replica at a time.
 - The sizes in the manual are reckoned from the stand-in. Nothing has run with stores on many machines.

@@ -35,19 +35,19 @@ public final class IdleAdministrators implements IdleRule {
   }
 
   /**
-   * The last log node that isn't silent, since clients most often begin with the first. None if it
-   * is alone.
+   * The last log node that isn't silent, since clients most often begin with the first, and a store
+   * only if no front is left. None if it is alone.
    */
   public static Optional<NodeId> controllerFor(Peer peer, Image image, Set<NodeId> silent) {
     if (!peer.isLibrdkafka()) {
       return Optional.empty();
     }
-    List<NodeId> nodes =
+    List<NodeInfo> nodes =
         NodeInfo.withRole(image, Role.LOG).stream()
-            .map(NodeInfo::id)
-            .filter(id -> !silent.contains(id))
+            .filter(one -> !silent.contains(one.id()))
             .toList();
-    return nodes.size() < 2 ? Optional.empty() : nodes.stream().max(Comparator.naturalOrder());
+    var order = Comparator.comparing((NodeInfo one) -> !one.isStore()).thenComparing(NodeInfo::id);
+    return nodes.size() < 2 ? Optional.empty() : nodes.stream().max(order).map(NodeInfo::id);
   }
 
   @Override

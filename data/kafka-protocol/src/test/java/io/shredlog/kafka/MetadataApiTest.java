@@ -79,14 +79,14 @@ class MetadataApiTest {
     return answer.topics().find("orders").partitions().getFirst();
   }
 
-  private static <Q extends AbstractRequest> CompletableFuture<Reply> send(
+  static <Q extends AbstractRequest> CompletableFuture<Reply> send(
       Api<Q> api, AbstractRequest body) {
     var header = new RequestHeader(ApiKeys.METADATA, VERSION, "test", 1);
     var peer = new Peer(InetAddress.getLoopbackAddress(), null, "");
     return api.handler().apply(new Request<>(header, api.type().cast(body), peer));
   }
 
-  private static @Nullable MetadataApi start(NodeContext node) {
+  static @Nullable MetadataApi start(NodeContext node) {
     if (node.self().has(Role.KEEPER)) {
       KeeperService.start(node);
       return null;

@@ -15,7 +15,8 @@ import tools.jackson.dataformat.yaml.YAMLMapper;
     description =
         "Prints an inventory for `cluster init`. Each line of its input is HOST ROLES NODES"
             + " MEMORY_MB [CORES], such as `server-1 log,key-shard 4 2048 1`, for so many nodes of"
-            + " that size. A host may have several lines.")
+            + " that size. A host may have several lines. The role `store` is a log node with"
+            + " `leads: false`.")
 final class InventoryCommand implements Callable<Integer> {
   @Option(names = "--people", required = true, description = "How many the cluster will know.")
   private long people;

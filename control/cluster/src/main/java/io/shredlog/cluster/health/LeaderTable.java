@@ -55,8 +55,13 @@ public final class LeaderTable {
     return lead == null ? null : new Leader(lead.node(), lead.term());
   }
 
+  /** The published leader of each group that has one. */
+  public static Stream<NodeId> leaders(Rows rows) {
+    return rows.all(TABLE).stream().map(Lead::node);
+  }
+
   /** In a small cluster it is quicker to ask the replicas. */
-  static boolean isKept(Image image) {
+  public static boolean isKept(Image image) {
     return image.sizeOf(NodeInfo.TABLE) > RelayTree.FAN_OUT;
   }
 

@@ -9,6 +9,7 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Timer;
 import java.time.Duration;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -68,19 +69,24 @@ public final class LogDuty {
   private boolean isDue() {
     NodeId self = node.self().id();
     long before =
-        NodeInfo.withRole(node.metadata().image(), Role.LOG).stream()
+        logNodes()
+            .filter(other -> other.compareTo(self) < 0)
             .limit((long) NODES_PER_PERIOD * MOST_PERIODS)
-            .takeWhile(other -> !other.id().equals(self))
             .count();
     return (self.value() + looks++) % Math.max(1, before / NODES_PER_PERIOD) == 0;
   }
 
   private boolean isAmongTheFirst(Set<NodeId> away) {
-    return NodeInfo.withRole(node.metadata().image(), Role.LOG).stream()
-        .map(NodeInfo::id)
+    return logNodes()
         .filter(id -> !away.contains(id))
+        .sorted()
         .limit(STAND_INS)
         .anyMatch(node.self().id()::equals);
+  }
+
+  /** In the order of their ids as text, in which node 100, a store, would come third. */
+  private Stream<NodeId> logNodes() {
+    return NodeInfo.withRole(node.metadata().image(), Role.LOG).stream().map(NodeInfo::id);
   }
 
   private void set(boolean nowLeads, boolean nowStandsIn) {

@@ -5,7 +5,6 @@ import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
-import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.health.LaggingReplicas;
 import io.shredlog.cluster.health.LaggingReplicas.Lag;
@@ -20,6 +19,7 @@ import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.raft.GroupId;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -97,7 +97,7 @@ public final class MetadataApi {
     return deadNodes(silentNodes.get())
         .thenApply(
             dead -> {
-              NodeInfo.withRole(node.metadata().image(), Role.LOG).stream()
+              ListedBrokers.of(node.metadata().image(), dead, List.of(node.self().id())).stream()
                   .filter(broker -> asked.includeFencedBrokers() || !dead.contains(broker.id()))
                   .map(
                       broker ->
@@ -137,9 +137,9 @@ public final class MetadataApi {
             (leaders, silent) -> {
               Set<NodeId> dead = new HashSet<>(silent);
               leaders.values().forEach(leader -> dead.remove(leader.node()));
-              listBrokers(image, dead, response);
               IdleAdministrators.controllerFor(request.peer(), image, unheard.resultNow())
                   .ifPresent(named -> response.setControllerId(named.value()));
+              listBrokers(image, dead, leaders.values(), response);
               streams.forEach(
                   stream ->
                       response
@@ -187,8 +187,14 @@ public final class MetadataApi {
         });
   }
 
-  private static void listBrokers(Image image, Set<NodeId> dead, MetadataResponseData response) {
-    for (NodeInfo broker : NodeInfo.withRole(image, Role.LOG)) {
+  private static void listBrokers(
+      Image image,
+      Set<NodeId> dead,
+      Collection<Leaders.Leader> leaders,
+      MetadataResponseData response) {
+    var named = new HashSet<>(Set.of(new NodeId(response.controllerId())));
+    leaders.forEach(leader -> named.add(leader.node()));
+    for (NodeInfo broker : ListedBrokers.of(image, dead, named)) {
       if (!dead.contains(broker.id())) {
         response
             .brokers()

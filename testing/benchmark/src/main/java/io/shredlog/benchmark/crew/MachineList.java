@@ -17,6 +17,9 @@ public final class MachineList {
               + "(\\s+(?<cores>\\d{1,4}))?");
   private static final List<String> ZONES = List.of("a", "b", "c", "d");
 
+  /** Stands for a log node that doesn't lead. */
+  private static final String STORE = "store";
+
   /** Above a worker's, and below those that Linux gives to outgoing connections. */
   private static final int FIRST_PORT = 10_000;
 
@@ -52,7 +55,10 @@ public final class MachineList {
       node.put("name", role + "-" + next(nodesByRole, role));
       node.put("host", host);
       node.put("zone", zone);
-      node.put("roles", roles);
+      node.put("roles", roles.stream().map(one -> one.equals(STORE) ? "log" : one).toList());
+      if (roles.contains(STORE)) {
+        node.put("leads", false);
+      }
       node.put("port", FIRST_PORT + PORTS_PER_NODE * next(nodesByHost, host));
       node.put("memory_mb", Integer.parseInt(line.group("memory")));
       if (line.group("cores") != null) {

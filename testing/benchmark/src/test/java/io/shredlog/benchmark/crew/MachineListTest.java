@@ -24,6 +24,16 @@ class MachineListTest {
   }
 
   @Test
+  void storesAreLogNodesThatDoNotLeadAndAreDealtRoundTheZonesByThemselves() {
+    assertThat(MachineList.nodes(List.of("x log 1 1024", "y store 1 1024")))
+        .extracting(
+            n -> n.get("name"), n -> n.get("zone"), n -> n.get("roles"), n -> n.get("leads"))
+        .containsExactly(
+            tuple("log-0", "a", List.of("log"), null),
+            tuple("store-0", "a", List.of("log"), false));
+  }
+
+  @Test
   void aLineThatIsCutShortIsNamed() {
     assertThatThrownBy(() -> MachineList.nodes(List.of("x log"))).hasMessageContaining("`x log`");
   }
