@@ -1,7 +1,5 @@
 package io.shredlog.cli;
 
-import static java.nio.charset.StandardCharsets.US_ASCII;
-
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.env.Refusal;
@@ -12,15 +10,11 @@ import io.shredlog.node.Documents.Encoding;
 import io.shredlog.node.admin.AdminServer;
 import io.shredlog.node.admin.ApiHandler;
 import io.shredlog.node.admin.Problem;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
-import java.security.GeneralSecurityException;
-import java.security.KeyStore;
-import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,10 +27,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import javax.net.ssl.HttpsURLConnection;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
 import javax.net.ssl.SSLSocketFactory;
-import javax.net.ssl.TrustManagerFactory;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -70,7 +62,7 @@ public final class AdminClient {
     this.current = firstNode;
     this.encoding = encoding;
     this.profile = profile;
-    this.tls = profile.authority() == null ? null : trusting(profile.authority());
+    this.tls = profile.authority() == null ? null : new AdminSockets(profile.authority());
   }
 
   public Profile profile() {
@@ -295,22 +287,5 @@ public final class AdminClient {
       https.setSSLSocketFactory(tls);
     }
     return http;
-  }
-
-  private static SSLSocketFactory trusting(String pem) {
-    try {
-      KeyStore store = KeyStore.getInstance(KeyStore.getDefaultType());
-      store.load(null, null);
-      var in = new ByteArrayInputStream(pem.getBytes(US_ASCII));
-      store.setCertificateEntry(
-          "ca", CertificateFactory.getInstance("X.509").generateCertificate(in));
-      var trust = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-      trust.init(store);
-      SSLContext context = SSLContext.getInstance("TLS");
-      context.init(null, trust.getTrustManagers(), null);
-      return context.getSocketFactory();
-    } catch (GeneralSecurityException | IOException _) {
-      throw Refusal.invalid("The profile's `authority` is not a certificate. Get a new profile.");
-    }
   }
 }

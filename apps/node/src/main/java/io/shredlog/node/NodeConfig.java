@@ -3,6 +3,7 @@ package io.shredlog.node;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.Role;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.env.Refusal;
 import java.nio.file.Path;
@@ -34,6 +35,7 @@ public record NodeConfig(
     String peerSecret,
     Secrets.Verifiers administrator,
     @Nullable Tls tls,
+    @Nullable ClientTls clientTls,
     ClusterSettings cluster,
     List<NodeInfo> peers) {
 
@@ -41,6 +43,9 @@ public record NodeConfig(
 
   /** The authority's certificate, and the node's certificate with its key. */
   public record Tls(String authority, String identity) {}
+
+  /** The certificate that a log node shows to clients in place of its own, and its key. */
+  public record ClientTls(String cert, String key) {}
 
   /** A program that wraps and unwraps a key, with its arguments. */
   public record ShareWrap(
@@ -73,6 +78,9 @@ public record NodeConfig(
     requireFormat(file, config.format());
     if (config.cluster().secure() != (config.tls() != null)) {
       throw Refusal.invalid(file + ": a secure cluster needs `tls`, and no other takes it.");
+    }
+    if (config.clientTls() != null && (config.tls() == null || !config.node().has(Role.LOG))) {
+      throw Refusal.invalid(file + ": only a log node of a secure cluster takes `client_tls`.");
     }
     LayoutRules.check(config.cluster());
     LayoutRules.checkNode(config.cluster(), config.node());

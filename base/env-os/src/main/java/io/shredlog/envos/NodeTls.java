@@ -1,24 +1,21 @@
 package io.shredlog.envos;
 
 import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.ReferenceCountedOpenSslEngine;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.netty.internal.tcnative.SSL;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import java.io.File;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
+import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -29,28 +26,36 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's TLS settings, from two files: the authority's certificate, and the node's own key and
- * certificate. When either is replaced, new connections use it and open ones carry on.
+ * certificate. Clients may be shown a {@link CompanyCertificate} instead. When any is replaced, new
+ * connections use it and open ones carry on.
  */
 public final class NodeTls {
   private static final Logger LOG = LoggerFactory.getLogger(NodeTls.class);
 
-  private record Loaded(
-      long stamp,
-      Instant expires,
-      SslContext peerServer,
-      SslContext peerClient,
-      SslContext clients,
-      SSLContext admin) {}
+  private record Loaded(long stamp, Identity own, SslContext peerServer, SslContext peerClient) {}
+
+  /** What clients meet: the company's certificate if there is one, and otherwise the node's. */
+  private record Facing(Identity shown, SslContext kafka, SSLContext admin) {}
 
   private final File authority;
   private final File identity;
-  private volatile @Nullable X509TrustManager clientTrust;
+  private final @Nullable CompanyCertificate company;
+  private long companyStamp;
+  private @Nullable X509TrustManager clientTrust;
   private volatile Loaded loaded;
+  private volatile Facing facing;
 
   public NodeTls(Path authority, Path identity) {
+    this(authority, identity, null);
+  }
+
+  public NodeTls(Path authority, Path identity, @Nullable CompanyCertificate company) {
     this.authority = authority.toFile();
     this.identity = identity.toFile();
+    this.company = company;
+    this.companyStamp = company == null ? 0 : company.stamp();
     this.loaded = load();
+    this.facing = face(loaded.own, company == null ? loaded.own : company.read());
   }
 
   /** The subject of a node's certificate. */
@@ -61,10 +66,10 @@ public final class NodeTls {
   /**
    * For the Kafka port. The trust judges a client's certificate, where a connection asks for one.
    */
-  public Supplier<SslContext> forClients(X509TrustManager trust) {
+  public synchronized Supplier<SslContext> forClients(X509TrustManager trust) {
     clientTrust = trust;
-    loaded = load();
-    return () -> loaded.clients();
+    facing = face(loaded.own, facing.shown);
+    return () -> facing.kafka;
   }
 
   /** Call it during a handshake, so that this client's next is a whole one. */
@@ -78,24 +83,43 @@ public final class NodeTls {
 
   /** For the admin port. */
   public SSLContext forAdmin() {
-    return loaded.admin();
+    return facing.admin;
   }
 
-  /** When the certificate in use stops being valid. */
+  /** When the node's own certificate stops being valid. */
   public Instant expires() {
-    return loaded.expires();
+    return loaded.own.certificate().getNotAfter().toInstant();
   }
 
   /** Reads the files again if they have changed. If the new ones are wrong, the old stay in use. */
-  public void refresh() {
+  public synchronized void refresh() {
     try {
       if (stamp() != loaded.stamp()) {
-        loaded = load();
-        LOG.info("Loaded a certificate that is valid until {}.", loaded.expires());
+        Loaded next = load();
+        facing = face(next.own, company == null ? next.own : facing.shown);
+        loaded = next;
+        LOG.info("Loaded a certificate that is valid until {}.", expires());
       }
     } catch (Refusal wrong) {
       LOG.warn(wrong.getMessage());
     }
+  }
+
+  /** The same for the company's files, but it throws the refusal for as long as they are wrong. */
+  public synchronized void refreshCompanyCertificate() {
+    if (company != null && company.stamp() != companyStamp) {
+      long stamp = company.stamp();
+      facing = face(loaded.own, company.read());
+      companyStamp = stamp;
+      LOG.info(
+          "Loaded a certificate for clients that is valid until {}.",
+          facing.shown.certificate().getNotAfter().toInstant());
+    }
+  }
+
+  /** The one in use, if clients are shown another than the node's own. */
+  public Optional<X509Certificate> companyCertificate() {
+    return company == null ? Optional.empty() : Optional.of(facing.shown.certificate());
   }
 
   SslContext peerServer() {
@@ -112,33 +136,45 @@ public final class NodeTls {
 
   private Loaded load() {
     long stamp = stamp();
-    try (InputStream in = Files.newInputStream(identity.toPath())) {
+    try {
       String mode = PosixFilePermissions.toString(Files.getPosixFilePermissions(identity.toPath()));
       if (!mode.endsWith("------")) {
         throw Refusal.invalid("Others can read " + identity + ". Run `chmod 600` on it.");
       }
-      var own = (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(in);
-      own.checkValidity();
+      Identity own = Identity.read(identity.toPath(), identity.toPath());
       return new Loaded(
           stamp,
-          own.getNotAfter().toInstant(),
-          server().trustManager(authority).clientAuth(ClientAuth.REQUIRE).build(),
+          own,
+          server(own).trustManager(authority).clientAuth(ClientAuth.REQUIRE).build(),
           // Peers are checked by node id, not by host name.
           SslContextBuilder.forClient()
-              .keyManager(identity, identity)
+              .keyManager(own.key(), own.chain())
               .trustManager(authority)
               .endpointIdentificationAlgorithm(null)
-              .build(),
-          (clientTrust == null ? server() : server().trustManager(clientTrust)).build(),
-          ((JdkSslContext) server().sslProvider(SslProvider.JDK).build()).context());
-    } catch (IOException | CertificateException | IllegalArgumentException e) {
-      throw Refusal.invalid(
-          "The certificate %s can't be used (%s). Make a new one with `shredlog cluster renew`."
-              .formatted(identity, e));
+              .build());
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw unusable(e);
     }
   }
 
-  private SslContextBuilder server() {
-    return SslContextBuilder.forServer(identity, identity);
+  private Facing face(Identity own, Identity shown) {
+    try {
+      return new Facing(
+          shown,
+          (clientTrust == null ? server(shown) : server(shown).trustManager(clientTrust)).build(),
+          AdminKeys.context(own, shown));
+    } catch (IOException | GeneralSecurityException | IllegalArgumentException e) {
+      throw company == null ? unusable(e) : company.refusal(e);
+    }
+  }
+
+  private Refusal unusable(Exception cause) {
+    return Refusal.invalid(
+        "The certificate %s can't be used (%s). Make a new one with `shredlog cluster renew`."
+            .formatted(identity, cause));
+  }
+
+  private static SslContextBuilder server(Identity identity) {
+    return SslContextBuilder.forServer(identity.key(), identity.chain());
   }
 }

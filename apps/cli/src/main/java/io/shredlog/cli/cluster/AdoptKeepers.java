@@ -53,7 +53,8 @@ public final class AdoptKeepers extends BaseCommand {
               config.memoryMb(),
               config.cores(),
               Objects.requireNonNullElse(config.readyPort(), 0),
-              config.shareWrap()),
+              config.shareWrap(),
+              null),
           members);
     }
     print(

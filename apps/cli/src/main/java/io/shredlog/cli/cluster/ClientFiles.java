@@ -33,16 +33,15 @@ record ClientFiles(ClusterFolder folder, ClusterSettings settings, Secrets secre
     PrivateFiles.write(folder.profileFile(), Documents.toYaml(profile));
   }
 
-  void writeKafkaSettings(Path authority) throws IOException {
-    Object[] values = {bootstrap(), authority, ClusterSettings.ADMINISTRATOR, secrets.password()};
+  /** With no authority, clients go by those that their machine trusts. */
+  void writeKafkaSettings(@Nullable Path authority) throws IOException {
     PrivateFiles.write(
         folder.path().resolve("java.properties"),
         CLIENT_SETTINGS.formatted("the Java client")
             + """
             bootstrap.servers=%s
             security.protocol=SASL_SSL
-            ssl.truststore.type=PEM
-            ssl.truststore.location=%s
+            %s
             sasl.mechanism=SCRAM-SHA-256
             sasl.jaas.config=org.apache.kafka.common.security.scram.ScramLoginModule required \
             username="%s" password="%s";
@@ -53,14 +52,15 @@ record ClientFiles(ClusterFolder folder, ClusterSettings settings, Secrets secre
             # With a longer rest, it may dial that leader again and again before it asks for the new one.
             retry.backoff.max.ms=100
             """
-                .formatted(values));
+                .formatted(
+                    values(authority, "ssl.truststore.type=PEM", "ssl.truststore.location=")));
     PrivateFiles.write(
         folder.path().resolve("librdkafka.properties"),
         CLIENT_SETTINGS.formatted("librdkafka")
             + """
             bootstrap.servers=%s
             security.protocol=SASL_SSL
-            ssl.ca.location=%s
+            %s
             sasl.mechanism=SCRAM-SHA-256
             sasl.username=%s
             sasl.password=%s
@@ -70,7 +70,16 @@ record ClientFiles(ClusterFolder folder, ClusterSettings settings, Secrets secre
             # Otherwise a request that times out, as under a quota, may be stored twice.
             enable.idempotence=true
             """
-                .formatted(values));
+                .formatted(values(authority, "ssl.ca.location=")));
+  }
+
+  private Object[] values(@Nullable Path authority, String... trustLines) {
+    String trust =
+        authority == null
+            ? "# If this machine doesn't trust the authority of `client_tls`, name its file:\n#"
+                + String.join("\n#", trustLines)
+            : String.join("\n", trustLines) + authority;
+    return new Object[] {bootstrap(), trust, ClusterSettings.ADMINISTRATOR, secrets.password()};
   }
 
   /** A few are enough to find the rest. */

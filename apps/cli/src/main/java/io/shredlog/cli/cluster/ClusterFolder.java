@@ -15,6 +15,7 @@ import io.shredlog.envos.SystemEntropy;
 import io.shredlog.node.Documents;
 import io.shredlog.node.LayoutRules;
 import io.shredlog.node.NodeConfig;
+import io.shredlog.node.NodeConfig.ClientTls;
 import io.shredlog.node.NodeConfig.ShareWrap;
 import io.shredlog.node.Server;
 import java.io.IOException;
@@ -54,9 +55,10 @@ public record ClusterFolder(Path path) {
       int memoryMb,
       int cores,
       int readyPort,
-      List<ShareWrap> shareWrap) {
+      List<ShareWrap> shareWrap,
+      @Nullable ClientTls clientTls) {
     Machine(NodeInfo node, String data, int memoryMb, int cores, int readyPort) {
-      this(node, data, memoryMb, cores, readyPort, List.of());
+      this(node, data, memoryMb, cores, readyPort, List.of(), null);
     }
   }
 
@@ -186,6 +188,23 @@ public record ClusterFolder(Path path) {
     return parents.getFirst().get().toString();
   }
 
+  /** A new keeper must not start in the clear among wrapped ones, so it gets another's wrappers. */
+  List<ShareWrap> usualShareWrap() throws IOException {
+    return configsIn(".yaml").stream()
+        .map(config -> config.shareWrap().stream().filter(one -> !one.unwrapOnly()).toList())
+        .filter(wrappers -> !wrappers.isEmpty())
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  /** Clients may trust only the company's authority, so a new log node gets another's setting. */
+  @Nullable ClientTls usualClientTls() throws IOException {
+    return configsIn(".yaml").stream()
+        .flatMap(config -> Stream.ofNullable(config.clientTls()))
+        .findFirst()
+        .orElse(null);
+  }
+
   private List<NodeInfo> nodesIn(String suffix) throws IOException {
     return configsIn(suffix).stream().map(NodeConfig::node).toList();
   }
@@ -237,7 +256,8 @@ public record ClusterFolder(Path path) {
     if (authority != null) {
       Path certificate = path.resolve("config").resolve(AUTHORITY);
       PrivateFiles.write(certificate, authority.certificate());
-      clientFiles.writeKafkaSettings(certificate);
+      boolean showsOwn = machines.stream().allMatch(machine -> machine.clientTls() == null);
+      clientFiles.writeKafkaSettings(showsOwn ? certificate : null);
     }
     // Written last: it is what shows that the folder is complete.
     clientFiles.writeProfile(authority);
@@ -276,6 +296,7 @@ public record ClusterFolder(Path path) {
             founding.authority() == null
                 ? null
                 : new NodeConfig.Tls(AUTHORITY, node.name() + ".pem"),
+            machine.clientTls(),
             founding.settings(),
             peers.stream().limit(PEERS_LISTED).toList());
     if (founding.authority() != null) {

@@ -7,12 +7,14 @@ import io.shredlog.cluster.Role;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.node.LayoutRules;
+import io.shredlog.node.NodeConfig.ClientTls;
 import io.shredlog.node.NodeConfig.ShareWrap;
 import io.shredlog.sealing.policy.Yaml;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,7 +47,8 @@ record Inventory(long people, @Nullable String data, @Nullable String homeZone, 
       @Nullable String advertise,
       int readyPort,
       boolean leads,
-      List<ShareWrap> shareWrap) {
+      List<ShareWrap> shareWrap,
+      @Nullable ClientTls clientTls) {
     Machine machine(NodeId id, String usualData) {
       int first = port == 0 ? DEFAULT_PORT : port;
       boolean log = roles.contains(Role.LOG);
@@ -64,6 +67,9 @@ record Inventory(long people, @Nullable String data, @Nullable String homeZone, 
               advertise,
               leads);
       LayoutRules.checkReadyPort(node, readyPort);
+      if (clientTls != null && !log) {
+        throw Refusal.invalid(name + " serves no clients, so it takes no `client_tls`.");
+      }
       LayoutRules.checkShareWrap(node, shareWrap);
       return new Machine(
           node,
@@ -71,17 +77,19 @@ record Inventory(long people, @Nullable String data, @Nullable String homeZone, 
           memoryMb,
           cores,
           readyPort,
-          shareWrap);
+          shareWrap,
+          clientTls);
     }
   }
 
   static Inventory read(Path path) {
-    Settings file = Settings.read(path, "people", "data", "home_zone", "nodes");
+    Settings file = Settings.read(path, "people", "data", "home_zone", "client_tls", "nodes");
+    Optional<ClientTls> usualTls = file.optional("client_tls").map(Inventory::clientTls);
     return new Inventory(
         file.count("people"),
         file.parsed("data", Inventory::folder).orElse(null),
         file.optional("home_zone").map(Yaml::text).orElse(null),
-        file.required("nodes").items().stream().map(Inventory::entry).toList());
+        file.required("nodes").items().stream().map(item -> entry(item, usualTls)).toList());
   }
 
   private static String folder(String text) {
@@ -91,7 +99,7 @@ record Inventory(long people, @Nullable String data, @Nullable String homeZone, 
     return text;
   }
 
-  private static Entry entry(Yaml item) {
+  private static Entry entry(Yaml item, Optional<ClientTls> usualTls) {
     Settings node =
         Settings.of(
             item,
@@ -106,15 +114,18 @@ record Inventory(long people, @Nullable String data, @Nullable String homeZone, 
             "advertise",
             "ready_port",
             "leads",
-            "share_wrap");
+            "share_wrap",
+            "client_tls");
+    List<Role> roles =
+        node.required("roles").items().stream()
+            .map(role -> role.oneOf("log", "key-shard", "controller", "keeper"))
+            .map(new NodeCommands.RoleName()::convert)
+            .toList();
     return new Entry(
         node.required("name").text(),
         node.required("host").text(),
         node.required("zone").text(),
-        node.required("roles").items().stream()
-            .map(role -> role.oneOf("log", "key-shard", "controller", "keeper"))
-            .map(new NodeCommands.RoleName()::convert)
-            .toList(),
+        roles,
         node.count("port"),
         node.count("memory_mb"),
         node.count("cores"),
@@ -126,7 +137,16 @@ record Inventory(long people, @Nullable String data, @Nullable String homeZone, 
             .orElse(true),
         node.optional("share_wrap").map(Yaml::items).orElse(List.of()).stream()
             .map(Inventory::wrapper)
-            .toList());
+            .toList(),
+        node.optional("client_tls")
+            .map(Inventory::clientTls)
+            .or(() -> usualTls.filter(_ -> roles.contains(Role.LOG)))
+            .orElse(null));
+  }
+
+  private static ClientTls clientTls(Yaml map) {
+    Settings files = Settings.of(map, "cert", "key");
+    return new ClientTls(files.required("cert").text(), files.required("key").text());
   }
 
   private static ShareWrap wrapper(Yaml item) {

@@ -142,7 +142,8 @@ final class NodeCommands {
                   advertise,
                   readyPort,
                   !store,
-                  List.of())
+                  roles.contains(Role.KEEPER) ? folder.usualShareWrap() : List.of(),
+                  roles.contains(Role.LOG) ? folder.usualClientTls() : null)
               .machine(id, usualData);
       LayoutRules.checkNode(founding.settings(), machine.node());
       LayoutRules.checkDistinct(
@@ -152,6 +153,13 @@ final class NodeCommands {
         folder.setAsideDataOfNamesake(added);
       }
       folder.writeNode(founding, machine, members);
+      if (machine.clientTls() != null || !machine.shareWrap().isEmpty()) {
+        say(
+            "It has another node's `%s`. Check that in %s."
+                .formatted(
+                    machine.clientTls() != null ? "client_tls" : "share_wrap",
+                    folder.configFile(name)));
+      }
       print(
           added,
           () ->

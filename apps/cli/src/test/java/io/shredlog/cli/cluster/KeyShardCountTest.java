@@ -21,7 +21,8 @@ class KeyShardCountTest {
   void followsThePeopleAndWhetherShardsHaveNodesOfTheirOwn(
       long millions, int nodes, boolean alone, int shards) {
     List<Role> roles = alone ? List.of(Role.KEY_SHARD) : List.of(Role.LOG, Role.KEY_SHARD);
-    var node = new Inventory.Entry("n", "h", "z", roles, 0, 0, 0, null, null, 0, true, List.of());
+    var node =
+        new Inventory.Entry("n", "h", "z", roles, 0, 0, 0, null, null, 0, true, List.of(), null);
 
     var inventory =
         new Inventory(millions * 1_000_000, null, null, Collections.nCopies(nodes, node));

@@ -1,5 +1,6 @@
 package io.shredlog.node.admin;
 
+import io.shredlog.envos.AdminKeys;
 import io.shredlog.envos.NodeTls;
 import java.security.SecureRandom;
 import javax.net.ssl.KeyManager;
@@ -41,12 +42,12 @@ final class RenewedContext extends SSLContext {
 
     @Override
     protected SSLEngine engineCreateSSLEngine() {
-      return tls.forAdmin().createSSLEngine();
+      return AdminKeys.heeding(tls.forAdmin().createSSLEngine());
     }
 
     @Override
     protected SSLEngine engineCreateSSLEngine(String host, int port) {
-      return tls.forAdmin().createSSLEngine(host, port);
+      return AdminKeys.heeding(tls.forAdmin().createSSLEngine(host, port));
     }
 
     @Override

@@ -1,0 +1,68 @@
+package io.shredlog.envos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.env.Refusal;
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class CompanyCertificateFilesTest {
+  private static final String MAKE =
+      """
+      make() {
+        openssl req -x509 -nodes -subj /CN=shop.example -keyout key -out cert \
+          -addext 'subjectAltName=DNS:*.Shop.example,DNS:10.0.0.2,IP:10.0.0.1,IP:fd00::1' "$@"
+      }
+      ec='-newkey ec -pkeyopt ec_paramgen_curve:P-256'
+      make $ec
+      """;
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource({
+    "a.shop.example, true",
+    "10.0.0.1, cat cert >>key; cp key cert",
+    "fd00:0::1, openssl ec -in key -out old; mv old key; chmod 640 key"
+  })
+  void aRightOneIsRead(String host, String change) throws Exception {
+    assertThat(after(change, host).read().chain()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "shop.example | true | names lack shop.example",
+        "a.b.shop.example | true | names lack",
+        "10.0.0.2 | true | names lack",
+        "10.0.0.1 | rm key | key is missing",
+        "10.0.0.1 | chmod 644 key | chmod 600",
+        "10.0.0.1 | : >cert | no certificate",
+        "10.0.0.1 | truncate -s 300 cert | not whole PEM",
+        "10.0.0.1 | cp cert old; make $ec; mv old cert | not the key",
+        "10.0.0.1 | openssl genrsa -out key 2048 | not the key",
+        "10.0.0.1 | openssl pkey -in key -aes128 -passout pass:word -out new; mv new key | unencrypted",
+        "10.0.0.1 | make -newkey ed25519 | neither RSA nor ECDSA",
+        "10.0.0.1 | make $ec -addext extendedKeyUsage=clientAuth | lacks serverAuth",
+        "10.0.0.1 | openssl x509 -in cert -key key -days 0 -out new; mv new cert; sleep 1 | it expired at"
+      })
+  void aWrongOneIsRefusedWithItsCause(String host, String change, String cause) throws Exception {
+    assertThatThrownBy(after(change, host)::read)
+        .isInstanceOf(Refusal.class)
+        .hasMessageContaining(cause);
+  }
+
+  private CompanyCertificate after(String change, String host) throws Exception {
+    Process script =
+        new ProcessBuilder("sh", "-ec", MAKE + change)
+            .directory(folder.toFile())
+            .redirectError(ProcessBuilder.Redirect.DISCARD)
+            .start();
+    assertThat(script.waitFor()).isZero();
+    return new CompanyCertificate(folder.resolve("cert"), folder.resolve("key"), host);
+  }
+}
