@@ -48,8 +48,11 @@ record SealedLayout(
 
   /** The layouts that one program has needed lately. Threads may lose each other's. */
   static final class Cache {
-    /** A prime, so that single bits get different slots. */
-    private static final int SLOTS_FOR_ERASED = 13;
+    /**
+     * A prime, so that single bits get different slots. So does every choice among five people,
+     * since making a layout costs as much as sealing twenty events.
+     */
+    private static final int SLOTS_FOR_ERASED = 37;
 
     private final @Nullable SealedLayout[] slots = new SealedLayout[1 + SLOTS_FOR_ERASED];
     private final byte[] type;
