@@ -15,6 +15,12 @@ final class SealedSide {
   /** A page ends early once it has grown this much, however well it was compressed. */
   private static final int MOST_GROWTH = 3;
 
+  /** Each read of a range file opens it, and checks its index. */
+  private static final int LEAST_READ_BYTES = 1 << 20;
+
+  /** While keys are at hand, a page is one block, and stays in a core's cache. */
+  private static final int NEAR_PAGE_BYTES = 192 << 10;
+
   /** Room for the page in use, and for the next. */
   record Scratch(SealedPage first, SealedPage second) {
     Scratch() {
@@ -31,13 +37,16 @@ final class SealedSide {
   private final StoredCursor stored;
   private Asked current;
   private @Nullable Asked ahead;
+  private boolean hasWaited;
   private int event;
 
   SealedSide(Extent extent, Keys keys, Scratch scratch) {
     this.extent = extent;
     this.keys = keys;
     this.scratch = scratch;
-    this.stored = new StoredCursor(extent, extent.generation(), extent.sealedPageBytes());
+    this.stored =
+        new StoredCursor(
+            extent, extent.generation(), Math.max(LEAST_READ_BYTES, extent.sealedPageBytes()));
     this.current = empty(scratch.first);
   }
 
@@ -125,10 +134,14 @@ final class SealedSide {
         .read()
         .thenApply(
             _ -> {
-              stored.decode(page.clear().events(), MOST_GROWTH * extent.sealedPageBytes());
+              stored.decode(
+                  page.clear().events(),
+                  hasWaited ? MOST_GROWTH * extent.sealedPageBytes() : NEAR_PAGE_BYTES);
               CompletableFuture<ErasureGuard> found =
                   keys.resolve(page.collect(), Keys.Need.FIND, Keys.Urgency.BULK);
-              return new Asked(page, found, !found.isDone());
+              boolean waits = !found.isDone();
+              hasWaited |= waits;
+              return new Asked(page, found, waits);
             });
   }
 }
