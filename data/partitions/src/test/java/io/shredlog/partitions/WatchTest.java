@@ -64,6 +64,25 @@ class WatchTest {
   }
 
   @Test
+  void anUndeclaredTypeIsStillReportedOnceEveryDeclaredOneHasBeen() {
+    var log = LogWorld.plaintext(1);
+    log.append(order("ada"), event("refund", "ada"));
+    for (int n = 0; n < 80; n++) {
+      log.offer(
+          batch(IntStream.range(0, 1000).mapToObj(i -> order("p" + i)).toArray(String[]::new)));
+    }
+    log.append(event("strange", "ada"));
+    log.attach(1, POLICY);
+    log.startSealing(1);
+    log.declare("all", OPEN, 0);
+    log.fetch(LogWorld.fetchOf("all", 0, 1, false));
+
+    log.world.runFor(Duration.ofSeconds(150));
+
+    assertThat(stalls(log)).extracting(Alarm::entityType).containsOnly("order", "refund", "unknown_type");
+  }
+
+  @Test
   void aStallIsReportedWithinAMinuteThoughTheLeaderKeepsChanging() {
     var log = migrating(1);
     log.read("refunds", 0);

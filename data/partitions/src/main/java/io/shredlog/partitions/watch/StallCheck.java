@@ -36,6 +36,15 @@ final class StallCheck {
   /** Once some type is known to wait, others are looked for only this many offsets ahead. */
   private static final long FURTHEST_LOOK = 1_000_000;
 
+  /**
+   * An alarm is for a consumer and a type. Once other partitions have given it every declared one,
+   * a search can find only an undeclared type, so it goes on in one of this many rounds.
+   */
+  private static final int ROUNDS_A_LOOK_FOR_STRAYS = 16;
+
+  /** A consumer stops on all partitions at once, but is noticed to have a round or two apart. */
+  private static final long SAME_STOP_NANOS = 2_000_000_000;
+
   // Kafka Connect names its sinks' groups so, and by default commits only this often.
   private static final String CONNECT_GROUP = "connect-";
   private static final long CONNECT_COMMITS_EVERY_MILLIS = 60_000;
@@ -44,6 +53,8 @@ final class StallCheck {
   record Standstill(long mark, long sinceNanos) {}
 
   private record Key(Backlog.Place place, String consumer) {}
+
+  private record Finding(String streamId, String consumer, String type) {}
 
   /** What waits at one place, for all who stand there. */
   private static final class Search {
@@ -69,6 +80,11 @@ final class StallCheck {
   private Map<Key, Long> since = new HashMap<>();
   private Map<Backlog.Place, Search> earlierSearches = Map.of();
   private Map<Backlog.Place, Search> searches = new HashMap<>();
+
+  // By finding, since when the consumer has stood at the place where it has stood longest.
+  private Map<Finding, Long> earlierFindings = Map.of();
+  private Map<Finding, Long> findings = new HashMap<>();
+
   private final Map<Search, Long> dueUpTo = new LinkedHashMap<>();
   private CompletableFuture<?> looks = Futures.done();
   private long round;
@@ -112,8 +128,14 @@ final class StallCheck {
       long stoodMillis = (until - from) / 1_000_000;
       long limitMillis = limitMillis(standing);
       // Looking starts early, so that the alarm need not wait for it.
-      if (stoodMillis >= limitMillis / 2 && needsLook(search.backlog, place, end)) {
-        dueUpTo.put(search, end);
+      if (stoodMillis >= limitMillis / 2) {
+        for (String type : search.backlog.byType().keySet()) {
+          findings.merge(new Finding(partition.streamId(), name, type), from, Math::min);
+        }
+        if (needsLook(search.backlog, place, end)
+            && (round % ROUNDS_A_LOOK_FOR_STRAYS == 0 || !hasEveryType(partition, standing, from))) {
+          dueUpTo.put(search, end);
+        }
       }
       if (stoodMillis < limitMillis && (now - from) / 1_000_000 >= limitMillis) {
         // Routine answers are some seconds old, and the alarm would be late by that much.
@@ -128,6 +150,17 @@ final class StallCheck {
       }
     }
     return still;
+  }
+
+  /** Whether each type that a consumer wants waits for it where it has stood as long as here. */
+  private boolean hasEveryType(LocalPartition partition, Standing standing, long sinceNanos) {
+    List<String> wanted = standing.consumer().types();
+    List<String> types = wanted.isEmpty() ? partition.declaredTypes() : wanted;
+    return !types.isEmpty()
+        && types.stream()
+            .map(type -> new Finding(partition.streamId(), standing.consumer().name(), type))
+            .map(earlierFindings::get)
+            .allMatch(found -> found != null && found - sinceNanos <= SAME_STOP_NANOS);
   }
 
   /** Looks at what waits where that is due, and forgets those that this round did not check. */
@@ -146,6 +179,8 @@ final class StallCheck {
     dueUpTo.clear();
     earlierSince = since;
     since = new HashMap<>();
+    earlierFindings = findings;
+    findings = new HashMap<>();
     earlierSearches = searches;
     searches = new HashMap<>();
   }
