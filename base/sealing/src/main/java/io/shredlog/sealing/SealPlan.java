@@ -175,7 +175,12 @@ public final class SealPlan {
 
   /** From now on, sealing leaves {@link #cuts} for a writer of blocks. */
   public SealPlan forBlocks() {
-    keepsFits = true;
+    return forBlocks(true);
+  }
+
+  /** The same, or no longer. */
+  public SealPlan forBlocks(boolean leavesCuts) {
+    keepsFits = leavesCuts;
     return this;
   }
 

@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param bytes a heap buffer; the batch lies between its position and its limit, so read a
  *     duplicate
- * @param hasher for a batch of a range file, which may be a templated block: its key ids are hashed
- *     again from the clear ids
+ * @param hasher for a sealed batch of a log or a range file, which may be a templated block: its
+ *     key ids are hashed again from the clear ids
  */
 public record StoredBatch(ByteBuffer bytes, Form form, @Nullable Supplier<PersonHasher> hasher) {
   /** A batch that is not a templated block. */

@@ -79,7 +79,9 @@ class WatchTest {
 
     log.world.runFor(Duration.ofSeconds(150));
 
-    assertThat(stalls(log)).extracting(Alarm::entityType).containsOnly("order", "refund", "unknown_type");
+    assertThat(stalls(log))
+        .extracting(Alarm::entityType)
+        .containsOnly("order", "refund", "unknown_type");
   }
 
   @Test

@@ -4,13 +4,16 @@ import io.shredlog.records.BatchHeader;
 import io.shredlog.records.BlockBatch;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.cipher.Gcm;
 import io.shredlog.sealing.schema.Payload;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,12 +37,31 @@ public final class BlockWriter {
 
   private static final int MOST_BYTES_KEPT = 6 << 20;
 
+  /** Each frame's tables take 4 µs to make, which fewer bytes than these don't repay. */
+  private static final int LEAST_FRAME_BYTES = 2 << 10;
+
+  private static final int MOST_POLICIES_KEPT = 256;
+
+  /** What outlasts a block, for the streams of one policy. */
+  private record Habits(List<byte[]> prefixes, TextCompressor text) {
+    static Habits of(Policy policy) {
+      return new Habits(
+          policy.compiled().declared().stream()
+              .flatMap(entity -> entity.idPrefixes().stream())
+              .map(ByteBuffer::wrap)
+              .distinct()
+              .limit(KeyIdMatcher.MOST_PREFIXES)
+              .map(ByteBuffer::array)
+              .toList(),
+          new TextCompressor());
+    }
+  }
+
   private final Directory directory = new Directory();
   private final ValueCutter cutter = new ValueCutter(directory);
   private final BinaryCutter binaryCutter = new BinaryCutter(directory, cutter);
   private final StencilCutter stencils = new StencilCutter(cutter);
   private final Nonce nonce = new Nonce();
-  private final TextCompressor text = new TextCompressor();
   private final Bytes frame = new Bytes();
   private final Bytes frames = new Bytes();
   private final Bytes block = new Bytes();
@@ -48,8 +70,9 @@ public final class BlockWriter {
   private final List<Section> sections = new ArrayList<>(List.of(new Section()));
   private int sectionCount;
 
-  private String policy = "";
-  private List<byte[]> prefixes = List.of();
+  private final Map<String, Habits> habitsByPolicy = new HashMap<>();
+  private Habits habits = new Habits(List.of(), new TextCompressor());
+  private @Nullable StreamRules rules;
   private @Nullable KeyIdMatcher owners;
   private Payload value = new Payload(null, false);
   private int count;
@@ -62,20 +85,17 @@ public final class BlockWriter {
 
   /** Forgets any open block. The events to come were sealed under these rules. */
   public BlockWriter begin(StreamRules rules) {
-    if (!policy.equals(rules.policy().text())) {
-      policy = rules.policy().text();
-      text.forget();
+    if (!rules.equals(this.rules)) {
+      this.rules = rules;
+      if (habitsByPolicy.size() == MOST_POLICIES_KEPT) {
+        habitsByPolicy.clear();
+      }
+      habits =
+          habitsByPolicy.computeIfAbsent(rules.policy().text(), _ -> Habits.of(rules.policy()));
+      value = rules.payload(false);
+      owners = new KeyIdMatcher(rules.hasher(), habits.prefixes, directory, cutter);
+      stencils.use(habits.prefixes);
     }
-    prefixes =
-        rules.policy().compiled().declared().stream()
-            .flatMap(entity -> entity.idPrefixes().stream())
-            .map(ByteBuffer::wrap)
-            .distinct()
-            .limit(KeyIdMatcher.MOST_PREFIXES)
-            .map(ByteBuffer::array)
-            .toList();
-    value = rules.payload(false);
-    owners = new KeyIdMatcher(rules.hasher(), prefixes, directory, cutter);
     reset();
     return this;
   }
@@ -278,8 +298,8 @@ public final class BlockWriter {
     block.setSize(BatchHeader.SIZE);
     block.putVarint(VERSION);
     block.putVarint(largestBody);
-    block.putVarint(prefixes.size());
-    prefixes.forEach(prefix -> block.putField(prefix, 0, prefix.length));
+    block.putVarint(habits.prefixes.size());
+    habits.prefixes.forEach(prefix -> block.putField(prefix, 0, prefix.length));
     block.putVarint(used.size());
     used.forEach(section -> block.putField(section.type, 0, section.type.length));
     for (Column column : Column.ALL) {
@@ -291,14 +311,16 @@ public final class BlockWriter {
 
   private void writeColumns(List<Section> used) {
     frames.clear();
-    for (List<Column> alike : Column.FRAMES) {
-      frame.clear();
-      alike.forEach(column -> gather(used, column, frame));
-      BlockBatch.RUNS.compress(frame, frames);
-    }
     frame.clear();
+    for (List<Column> alike : Column.FRAMES) {
+      alike.forEach(column -> gather(used, column, frame));
+      if (frame.size() >= LEAST_FRAME_BYTES || alike.equals(Column.FRAMES.getLast())) {
+        BlockBatch.RUNS.compress(frame, frames);
+        frame.clear();
+      }
+    }
     gather(used, Column.TEXT, frame);
-    text.compress(frame, frames);
+    habits.text.compress(frame, frames);
     block.putField(frames.array(), 0, frames.size());
     gather(used, Column.OPAQUE, block);
   }
@@ -321,7 +343,7 @@ public final class BlockWriter {
     sections.getFirst().reset(new byte[0]);
     sectionCount = 1;
     value.release();
-    stencils.reset(prefixes);
+    stencils.reset();
     nonce.clear();
     count = 0;
     openBytes = 0;

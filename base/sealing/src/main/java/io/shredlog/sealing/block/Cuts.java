@@ -18,12 +18,19 @@ public final class Cuts {
   int[] numbers = new int[256];
 
   private int used;
+  private int count;
 
   /** Forgets every event. */
   public void clear() {
     Arrays.fill(stencils, 0, events, null);
     events = 0;
     used = 0;
+    count = 0;
+  }
+
+  /** How many events it has. */
+  public int count() {
+    return count;
   }
 
   /** Starts on an event, which follows all so far. */
@@ -39,6 +46,7 @@ public final class Cuts {
     stencils[event] = stencil;
     starts[event] = used;
     events = event + 1;
+    count++;
   }
 
   /** Gives the places of the nonce, and of the list of holes, in which the value's are a run. */

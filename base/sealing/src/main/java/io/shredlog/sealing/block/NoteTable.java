@@ -29,10 +29,16 @@ final class NoteTable {
   // By their length, which spares most events the hashing of their notes.
   private final Known[] recent = new Known[1 << RECENT_BITS];
 
-  void clear() {
-    byChecksum.clear();
-    count = 0;
+  NoteTable() {
     Arrays.fill(recent, NOTHING);
+  }
+
+  void clear() {
+    if (count > 0) {
+      byChecksum.clear();
+      count = 0;
+      Arrays.fill(recent, NOTHING);
+    }
   }
 
   /** The span is not empty. */

@@ -60,7 +60,8 @@ final class Piece {
   /** Its place among its type's pieces in the block. */
   int number;
 
-  /** The next piece that the writer finds under the same hash. */
+  // Where the writer finds it by its hash, and the next piece there.
+  int slot;
   @Nullable Piece sameHash;
 
   /** The piece that followed it last time, and is expected to again. */

@@ -41,7 +41,9 @@ final class Section {
   void reset(byte[] type) {
     this.type = type;
     columns.forEach(Bytes::clear);
-    Arrays.fill(byHash, null);
+    for (Piece piece : numbered) {
+      byHash[piece.slot] = null;
+    }
     numbered.clear();
     notes.clear();
     last = Piece.origin();
@@ -79,8 +81,9 @@ final class Section {
   }
 
   Piece define(Piece piece, long hash) {
-    piece.sameHash = withHash(hash);
-    byHash[(int) (hash >>> -HASH_BITS)] = piece;
+    piece.slot = (int) (hash >>> -HASH_BITS);
+    piece.sameHash = byHash[piece.slot];
+    byHash[piece.slot] = piece;
     piece.number = numbered.size();
     numbered.add(piece);
     piece.write(definitions);

@@ -56,9 +56,13 @@ final class StencilCutter {
     this.cutter = cutter;
   }
 
-  /** Starts a block. */
-  void reset(List<byte[]> prefixes) {
+  /** Gives the prefixes of the blocks to come. */
+  void use(List<byte[]> prefixes) {
     this.prefixes = prefixes.stream().map(ByteBuffer::wrap).toList();
+  }
+
+  /** Starts a block. */
+  void reset() {
     routes.clear();
   }
 

@@ -25,11 +25,6 @@ final class TextCompressor {
   private int blocksUntilTrial;
   private int triedBytes;
 
-  /** The next text is another stream's. */
-  void forget() {
-    blocksUntilTrial = 0;
-  }
-
   void compress(Bytes text, Bytes to) {
     // A little text says little about a lot.
     if (blocksUntilTrial-- > 0 && text.size() / 4 <= triedBytes) {

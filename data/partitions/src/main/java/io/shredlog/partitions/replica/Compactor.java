@@ -219,7 +219,7 @@ final class Compactor {
     if (inHistory < boundary) {
       return CompletableFuture.completedFuture(inHistory);
     }
-    var reader = new LogReader(partition.log());
+    var reader = new LogReader(partition.log(), partition::hasher);
     return host.largeEvents
         .run(bulk, limit -> bulk.submit(() -> reader.offsetNear(applied, young, limit)))
         .thenApply(offset -> Math.min(offset, state.stableEnd()));

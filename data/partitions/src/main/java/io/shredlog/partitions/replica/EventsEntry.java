@@ -5,7 +5,9 @@ import io.shredlog.partitions.StoredBatch;
 import io.shredlog.raft.Entry;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.PersonHasher;
 import java.nio.ByteBuffer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -163,7 +165,13 @@ public final class EventsEntry {
     return out.put(FORM_AT, code(other.form())).array();
   }
 
+  /** A batch of which only the header will be read, unless it is plaintext. */
   StoredBatch batch() {
+    return batch(null);
+  }
+
+  /** Sealed events may be a templated block, which can't be decoded without the hasher. */
+  StoredBatch batch(@Nullable Supplier<PersonHasher> hasher) {
     Form form =
         switch (payload.get(FORM_AT)) {
           case 'P' -> Form.PRODUCED;
@@ -171,7 +179,8 @@ public final class EventsEntry {
           case 'S' -> Form.SEALED;
           default -> throw new IllegalStateException("an entry has an unknown form");
         };
-    return new StoredBatch(payload.slice(HEADER_BYTES, payload.limit() - HEADER_BYTES), form);
+    return new StoredBatch(
+        payload.slice(HEADER_BYTES, payload.limit() - HEADER_BYTES), form, hasher);
   }
 
   public int sizeBytes() {

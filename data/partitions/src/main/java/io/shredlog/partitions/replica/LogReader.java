@@ -7,9 +7,11 @@ import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.raft.Entry;
+import io.shredlog.sealing.PersonHasher;
 import io.shredlog.segmentlog.SegmentLog;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * Reads committed batches from a partition's Raft log by offset or time. It blocks on the disk. See
@@ -20,9 +22,16 @@ final class LogReader {
   private static final int SEEK_BYTES = 64 << 10;
 
   private final SegmentLog log;
+  private final Supplier<PersonHasher> hasher;
 
-  LogReader(SegmentLog log) {
+  LogReader(SegmentLog log, Supplier<PersonHasher> hasher) {
     this.log = log;
+    this.hasher = hasher;
+  }
+
+  /** An entry's batch, ready to be decoded. */
+  StoredBatch batchOf(EventsEntry events) {
+    return events.batch(hasher);
   }
 
   /**
@@ -56,7 +65,7 @@ final class LogReader {
             throw lacking();
           }
           if (events.hasBatch() && !applied.aborted().have(events)) {
-            batches.add(events.batch());
+            batches.add(batchOf(events));
           }
           next = events.endOffset();
           bytes += entry.payload().length;
@@ -91,7 +100,7 @@ final class LogReader {
         batches, next < copies.size() ? copies.get(next).from() : applied.state().movedOffset());
   }
 
-  private static List<StoredBatch> batchesIn(Entry copy) {
+  private List<StoredBatch> batchesIn(Entry copy) {
     if (!EventsEntry.is(copy)) {
       return ((StateChange.Keep) StateChange.in(copy)).stored();
     }
@@ -99,7 +108,7 @@ final class LogReader {
     if (!EventsEntry.in(copy).hasBatch()) {
       throw lacking();
     }
-    return List.of(EventsEntry.in(copy).batch());
+    return List.of(batchOf(EventsEntry.in(copy)));
   }
 
   /** An offset before which no event in the log has this timestamp or a later one. */

@@ -175,11 +175,11 @@ final class SegmentFiles implements PartitionFiles {
         if ((events.baseOffset() < offset || applied.aborted().have(events))
             && events.generationIn(applied.state()) == generation) {
           if (applied.aborted().have(events)) {
-            pages.add(new StoredPage(List.of(events.batch()), events.endOffset()));
+            pages.add(new StoredPage(List.of(reader.batchOf(events)), events.endOffset()));
           } else if (events.isSurvivors()) {
-            pages.add(new StoredPage(List.of(events.batch()), offset));
+            pages.add(new StoredPage(List.of(reader.batchOf(events)), offset));
           } else {
-            appended.add(events.batch());
+            appended.add(reader.batchOf(events));
           }
         }
       } else if (entry.kind() == Entry.Kind.COMMAND && !EventsEntry.is(entry)) {
@@ -212,7 +212,7 @@ final class SegmentFiles implements PartitionFiles {
                 reader
                     .entries(file.nextIndex(), applied, Rewriting.PAGE_BYTES, largestEventBytes)
                     .stream()
-                    .map(entry -> Superseded.removeFrom(entry, applied, largestEventBytes))
+                    .map(entry -> Superseded.removeFrom(entry, reader, applied, largestEventBytes))
                     .toList(),
                 change));
   }

@@ -92,7 +92,9 @@ final class Successions {
     boolean rival =
         note.term() > lastTerm && Terms.recoveries(note.term()) == Terms.recoveries(lastTerm);
     long lastCommand =
-        rival ? new LogReader(log).lastIndexBefore(note.endOffset()) : Long.MAX_VALUE;
+        rival
+            ? new LogReader(log, host.keys::hasherForReads).lastIndexBefore(note.endOffset())
+            : Long.MAX_VALUE;
     return new Succession(note.term(), lastCommand, note.startIndex());
   }
 

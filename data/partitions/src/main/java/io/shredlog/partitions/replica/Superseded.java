@@ -21,15 +21,15 @@ final class Superseded {
         && EventsEntry.in(entry).batch().baseOffset() < firstInForce(entry, applied);
   }
 
-  static Entry removeFrom(Entry entry, Applied applied, int largestEventBytes) {
+  static Entry removeFrom(Entry entry, LogReader reader, Applied applied, int largestEventBytes) {
     if (!isIn(entry, applied)) {
       return entry;
     }
-    StoredBatch batch = EventsEntry.in(entry).batch();
+    StoredBatch batch = reader.batchOf(EventsEntry.in(entry));
     var events = new EventBatch();
     var rest = new BatchWriter(Compression.ZSTD_TEXT);
     for (long next = firstInForce(entry, applied); next < batch.endOffset(); ) {
-      next = events.clear().readWindow(batch.bytes(), next, Long.MAX_VALUE, largestEventBytes);
+      next = batch.readWindow(events.clear(), next, Long.MAX_VALUE, largestEventBytes, _ -> true);
       rest.addAll(events).endFrame();
     }
     return Rewriting.withBatch(

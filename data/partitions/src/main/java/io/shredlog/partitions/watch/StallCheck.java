@@ -133,7 +133,8 @@ final class StallCheck {
           findings.merge(new Finding(partition.streamId(), name, type), from, Math::min);
         }
         if (needsLook(search.backlog, place, end)
-            && (round % ROUNDS_A_LOOK_FOR_STRAYS == 0 || !hasEveryType(partition, standing, from))) {
+            && (round % ROUNDS_A_LOOK_FOR_STRAYS == 0
+                || !hasEveryType(partition, standing, from))) {
           dueUpTo.put(search, end);
         }
       }

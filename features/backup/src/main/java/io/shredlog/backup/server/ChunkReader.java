@@ -238,7 +238,7 @@ final class ChunkReader {
       if (batch.form() != expected) {
         throw changed(stream);
       }
-      // A restore puts batches in the partition's log, which holds no templated blocks.
+      // A backup must be readable without the cluster's hash key, so it holds no templated blocks.
       boolean block = BlockBatch.isBlock(batch.bytes());
       if (batch.baseOffset() >= offset && !block) {
         batches.add(batch.bytes().duplicate());

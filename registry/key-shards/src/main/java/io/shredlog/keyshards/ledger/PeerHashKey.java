@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Hands the key that hashes ids from node to node while the keepers are away. Migrated history
+ * Hands the key that hashes ids from node to node while the keepers are away. A templated block
  * can't be read without it, even in its sealed form, and no disk may hold it. Thread-safe.
  */
 public final class PeerHashKey {

@@ -1,0 +1,53 @@
+# Storing appended batches as templated blocks
+
+**Problem.** On the machines that judge the main job, the disk takes about 500 MB a second of new blocks for much of a run. Live events take 210 of them, and history gets the rest.
+We set out to shrink history, and [found it at its floor](a-cheaper-event.md#bytes). But the same event took 350 bytes as history and 460 as an append.
+
+A split batch has all that is not ciphertext in one zstd frame. Of its 230 bytes an event, about 140 are information. The rest is key ids that follow from clear ids, a match for each member's name, and one Huffman table for letters, digits and random bytes together.
+
+## Options
+
+One thread on busy cores, the main job's live events. Times are ns an event, and only those of one row compare.
+
+| events a batch | split: bytes; write; read | a block, as history wrote it | a block, as built |
+|---|---|---|---|
+| 12 | 462; 2,000; 900 | 410; 4,650; 2,200 | 419; 3,050; 1,550 |
+| 24 | 445; 1,450; 680 | 383; 2,450; 1,150 | 391; 1,900; 1,000 |
+| 48 | 435; 1,400; 630 | 367; 2,000; 1,000 | 371; 1,700; 930 |
+| 96 | 430; 1,300; 560 | 357; 1,500; 800 | |
+
+| other option | |
+|---|---|
+| A zstd dictionary, trained on the stream | On a real log of 11 events a batch it saved 31 bytes, a quarter of compressing and half of decompressing. Not built: every reader of a batch would need the stream's state, and it would outlive the events that it was trained on. |
+| Key ids outside the frame | Not built. We estimate 10 bytes, for a new format. |
+| Blocks with their key ids stored | Not built. It would need no hash key, and give up 20 bytes. |
+| **Blocks** | Chosen. The format is the one that history has, and nearly every reader of a log already went through `StoredBatch`. |
+
+Small blocks were dear for reasons that large ones hid. At 24 events, in ns an event:
+
+| fixed cost | was | cure |
+|---|---|---|
+| Clearing each section's table of pieces | 390 | Clear only the slots that were used |
+| Finding the policy's prefixes | 240 | Keep them, and the choice of compressor, for each policy |
+| Three frames beside the text's, each with its tables | 1,050 | A frame ends only at 2 KiB. That costs 8 bytes an event at 24, and none in history. |
+
+A batch becomes a block if it has 12 events, and most of them followed a [program](compiled-sealing.md). Others would be parsed again, at twice the cost. So Avro and Protobuf stay split.
+
+## In a cluster
+
+One run of the main job at 110,000 appends a second, on 11 cores. These are the entries of one replica's logs, with their headers. A storm had erased a fifth of the people halfway, so all are smaller than above.
+
+| events a batch | 8 to 11 | 12 to 15 | 16 to 23 | 24 to 31 | 32 to 47 | 48 to 95 | more |
+|---|---|---|---|---|---|---|---|
+| Share of events | 7% | 17% | 15% | 11% | 12% | 13% | 25% |
+| Stored as | split | split | block | block | block | block | block |
+| Bytes an event | 446 | 440 | 379 | 365 | 357 | 347 | 339 |
+
+Blocks then began at 16 events. By that run's profile they took 1.7 µs an event to write, and the smaller split batches 2.2, so we lowered the limit to 12.
+
+## What it costs
+
+- Reading a live block back takes half as long again as a split batch. The tail is [served from memory](the-tails-pages.md), so that falls on replays and on the audit of live events. A replay of some types skips the others.
+- A backup used to copy these batches. It now decodes them and writes split ones, as it does for history, since a backup must be readable without the hash key.
+- A node needs the hash key to read them even sealed. It gets that from any peer, so it matters only if every log node restarts while the keepers are away.
+- History's blocks are audited before their plaintext goes, and live ones are not. They rest on the round-trip property tests, on the simulation, whose producers now send a large batch in every 32, and on each benchmark's comparison of every byte.
