@@ -24,6 +24,8 @@ public final class IntakeLoop extends TurnLoop {
   private volatile @Nullable Thread thread;
   private long readAtNanos = System.nanoTime();
   private long workedNanos;
+  private int patientRequests;
+  private int otherRequests;
 
   private IntakeLoop() {
     super("produce");
@@ -50,10 +52,19 @@ public final class IntakeLoop extends TurnLoop {
     return System.nanoTime();
   }
 
-  /** An append that began at that time is being answered. */
-  public static void requestEnds(long beganNanos, int bytes) {
+  /**
+   * An append that began at that time is being answered.
+   *
+   * @param pipelined whether it came before its connection's last was answered
+   */
+  public static void requestEnds(long beganNanos, int largestBatchBytes, boolean pipelined) {
     if (current() instanceof IntakeLoop intake) {
-      intake.rounds.countAnswer(System.nanoTime() - beganNanos, bytes);
+      intake.rounds.countAnswer(System.nanoTime() - beganNanos, largestBatchBytes);
+      if (pipelined && largestBatchBytes <= Rounds.SMALL_BYTES) {
+        intake.patientRequests++;
+      } else {
+        intake.otherRequests++;
+      }
     }
   }
 
@@ -88,6 +99,9 @@ public final class IntakeLoop extends TurnLoop {
   void pass(TurnLoop other, List<Runnable> tasks) {
     if (other instanceof RaftLoop raft) {
       rounds.lastAtLeast(raft.crowding().roundNanos());
+      raft.crowding().countRequests(patientRequests, otherRequests);
+      patientRequests = 0;
+      otherRequests = 0;
     }
     super.pass(other, tasks);
   }

@@ -19,11 +19,19 @@ public interface Loop extends Workers {
   }
 
   /**
-   * The same, for a task that costs packets or a sync. A crowded loop holds it for up to a few
+   * The same, for a task that costs packets or a sync. A crowded loop holds it for up to 16
    * milliseconds, so that others share them. Such tasks keep their order, and any other may pass.
    */
   default void executeGathered(Runnable task) {
     executeLast(task);
+  }
+
+  /**
+   * The same, for a task that comes between those, such as the sync that follows a proposal. A
+   * crowded loop runs the two kinds in turn, so that such a step waits half as long.
+   */
+  default void executeOffBeat(Runnable task) {
+    executeGathered(task);
   }
 
   /**

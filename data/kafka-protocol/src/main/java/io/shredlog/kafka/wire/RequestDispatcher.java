@@ -45,9 +45,10 @@ final class RequestDispatcher {
   record Call(
       RequestHeader header,
       int partitions,
+      int largestBatchBytes,
       Function<RequestScopes.Sender, CompletableFuture<Reply>> start) {
     Call(RequestHeader header, Function<RequestScopes.Sender, CompletableFuture<Reply>> start) {
-      this(header, 0, start);
+      this(header, 0, 0, start);
     }
   }
 
@@ -196,6 +197,7 @@ final class RequestDispatcher {
     return new Call(
         header,
         partitionsOf(body.data()),
+        largestBatchIn(body.data()),
         sender -> {
           var reply = api.handle(new Request<>(header, body, peer, sender));
           return key == ApiKeys.METADATA ? reply.thenApply(this::noteController) : reply;
@@ -214,6 +216,18 @@ final class RequestDispatcher {
       }
     }
     return partitions;
+  }
+
+  private static int largestBatchIn(ApiMessage request) {
+    int largest = 0;
+    if (request instanceof ProduceRequestData produce) {
+      for (var topic : produce.topicData()) {
+        for (var part : topic.partitionData()) {
+          largest = Math.max(largest, part.records() == null ? 0 : part.records().sizeInBytes());
+        }
+      }
+    }
+    return largest;
   }
 
   private Reply noteController(Reply reply) {

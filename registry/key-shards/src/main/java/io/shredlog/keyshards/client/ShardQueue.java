@@ -5,6 +5,7 @@ import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Env;
+import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.RequestScope;
@@ -76,7 +77,8 @@ final class ShardQueue {
   private void dispatch(PendingLookup ask) {
     if (method.equals(LookupRequest.LIVE)) {
       // It leaves from the Raft loop anyway, so a whole round of requests can share a question.
-      env.threads().raftLoop().executeTogether(this::sendWaiting);
+      Loop raft = env.threads().raftLoop();
+      raft.executeTogether(() -> raft.executeOffBeat(this::sendWaiting));
     } else {
       sendWaiting();
     }

@@ -1,0 +1,69 @@
+# A slow beat beside a backfill
+
+## The problem
+
+The live load took half of the servers' cores during a backfill, and nearly as many at half the rate. This is a profile with kernel time, at 70,000 appends a second and 150 consumers on 8 cores.
+
+| cores | threads | paid for each |
+|---|---|---|
+| 1.00 | Intake | Event and batch |
+| 0.93 | Log nodes' Raft loops | Packet and wake-up, for two thirds of it |
+| 0.65 | Fetches | Fetch and byte |
+| 0.50 | Disk threads | Sync of the journal, for three fifths |
+| 0.48 | Keepers' Raft loops | Tally and clock check |
+| 0.75 | Timers, probes and the migration's calls, on all seven nodes | Second |
+
+A keeper spent 180 µs on each wake-up. Most of its Java was optimised, so we put that down to cold caches. About 2 of the 4.4 cores were paid by the sync and the packet, and [longer rounds alone](gathering-when-wanted.md#longer-rounds-beside-a-backfill) had saved none of it.
+A round's requests are sealed one after another, so its commits were spread over many gaps of 2 ms, each with its own packets, syncs and tally.
+
+## Options
+
+Settings took turns of 2 or 3 s through one backfill, by the wall clock, so that they met the same host. Each figure is the mean of one to four turns, and turns of one setting differ by about 0.3 cores. *Live* is the Raft loops, intake, disk and fetch threads. Compare only within a series.
+
+| series | rounds; gap, ms | live cores | append p50, ms |
+|---|---|---|---|
+| 1: 80,000 a second, 10 cores | As before: 8; 2 at most | 4.45 | 34 |
+| | 16; 4 | 3.93 | 36 |
+| | That, and every Raft loop sleeps until the next 2 ms after each turn | 3.84 | 76 |
+| | 32; 8, and it sleeps until the next 4 ms | 3.39 | 128 |
+| 2: 80,000, 8 cores | As before | 3.63 | 36 |
+| | 32; 4 | 3.51 | 67 |
+| | That, with tallies 16 ms apart | 3.30 | 75 |
+| | That, with answers 24 ms apart instead, so that producers fill their batches | 3.52 | 131 |
+| | 32; 8 | 2.96 | 61 |
+| | 64; 8 | 3.14 | 89 |
+| 3: 90,000, 7 cores | As before | 3.44 | 83 |
+| | 16; 8, with syncs half a gap after proposals | 3.01 | 76 |
+| | 16; 16, the same | 2.96 | 104 |
+| | That, with look-ups of keys gathered with the syncs | 2.75 | 106 |
+| | That, with rounds of 32 | 2.66 | 108 |
+| | **That, and work goes at once after an empty beat** | **2.74** | **76** |
+
+**The gap is what counts, and the round hardly does.** But a follower got its entries just after each gap's end, so every step of an append waited a whole gap. With syncs half a gap after proposals, a gap of 16 ms costs the latency that one of 8 did, for half the syncs.
+
+## When
+
+It is for a node whose background work has tasks for half of its cores. A later answer would cut the rate of a producer that waits for each, or whose batches are full, so most requests must be from neither.
+*Full* used to mean a request of over 12 KiB. The main job's requests are larger than that, with sixteen batches of 2 KiB, so they had never got rounds of over 8 ms. It is now the request's largest batch.
+
+## What it gave
+
+`bench main-job --size machine --events 3000000 --live-rate 80000 --consumers 120 --storm 100000 --server-cores 9`, beside other work on the machine's other cores and disk. Cores are means over the backfill. Every gate passed in all four runs.
+
+| | before | the beat |
+|---|---|---|
+| Cores of appends, keys, fetches and disk threads | 4.10; 4.23 | 3.42; 3.28 |
+| Append p50, ms | 28; 33 | 108; 88 |
+| Append p99, ms | 406; 473 | 381; 444 |
+| Lag p99, ms | 750; 958 | 688; 741 |
+| A single erasure, p50, ms | 123; 117 | 255; 154 |
+| The storm, s | 2.8; 3.2 | 3.6; 3.1 |
+| Events a second for each core | 11,921; 10,717 | 9,773; 15,391 |
+
+The host took 6% of the cores in the beat's first run, and none in the others. **The price is the median append, which triples while a backfill fills the cores.**
+
+## What failed
+
+- **A sleeping Raft loop** saved no wake-ups on the keepers, and doubled the latency.
+- **Spacing the answers** can't reduce the batches below five for each round trip, which is the producers' window.
+- **Reusing the warmest buffers first** showed no gain. Requests hold theirs while they wait for keys, so most are in use anyway.
