@@ -1,5 +1,7 @@
 # masons-1: a drill and a takeover served an imported table's deleted row
 
+**What users can meet.** A drill can serve a deleted row of a compacted topic that was being imported with `--keep-all`, if a release before 0.6.0 took the backup and it lacks a gap that the import met. Take a new backup after the upgrade.
+
 **Found by** the tester of the operator's tools (a model).
 
 **How it showed.** An import had missed a tombstone, so its consumers waited. On a drill, and after a takeover, they reached the end with the deleted row.

@@ -1,5 +1,7 @@
 # folds-5: kafkajs's retry failed once a pass had covered its batch
 
+**What users can meet.** A kafkajs send can fail though it is stored, if its answer was lost and a pass of compaction covers it before the retry. It fails if, before the retry, someone in it is erased, every replica restarts or loses the keepers, or the policy changes. Read the table before you send it again.
+
 **Found by** the tester of compaction (a model).
 
 **How it showed.** The answer to two records of one key was delayed, and a pass ran before the retry. `send` failed with `OUT_OF_ORDER_SEQUENCE_NUMBER`, though the batch was stored.

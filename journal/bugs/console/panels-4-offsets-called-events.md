@@ -1,5 +1,7 @@
 # panels-4: a migration counted offsets as events
 
+**What users can meet.** A backfill's count of events is only an upper bound until all are sealed.
+
 **Found by** the tester of the console (a model), in Chromium.
 
 **How it showed.** A table of 12,000 rows was "120,000 events, 20 min", and took 3.

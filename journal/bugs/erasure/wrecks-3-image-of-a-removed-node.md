@@ -1,5 +1,7 @@
 # wrecks-3: an image that starts after its node's removal holds up no erasure
 
+**What users can meet.** If a node is started on an old image after its removal, and reaches no keeper or controller that the cluster can ask, people become `erased` with their plaintext on it. No server can see such an image, so receipts name it as written off. Destroy a removed node's images.
+
 **Found by** the fixer of [reckoners-1](reckoners-1-removal-ended-a-doubt.md) (a model). **Open.**
 
 **How it showed.** In the simulator, a node was drained and removed while all witnesses answered. Later it was started on an image with plaintext, cut off together with one keeper. A person became `erased`.

@@ -1,5 +1,7 @@
 # guilds-1: kafka-python's deserializer is handed a record that nobody sent (partly open)
 
+**What users can meet.** If kafka-python asks for the end of a partition that has only filtered or aborted events, it hands its deserializers a null record. Make them accept `None`. The record is never delivered.
+
 **Found by** the tester of clients and connectors (a model).
 
 **How it shows.** A consumer with the usual `value_deserializer` for JSON stops with an `AttributeError` when all that is left in a partition is filtered out or aborted.

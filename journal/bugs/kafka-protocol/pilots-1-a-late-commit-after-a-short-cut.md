@@ -1,5 +1,7 @@
 # pilots-1: a late commit replaced later ones after a short cut
 
+**What users can meet.** A timed-out commit can replace later ones if it was sent to a node that didn't coordinate its group, and arrives just after that node has begun to. The next commit mends that.
+
 **Found by** the tester of clients and connectors (a model), once in three cuts. Two raw connections then showed it every time.
 
 **How it showed.** A Java consumer with a time limit of 3 s was cut off for 4 s while it committed offset 20. It reconnected and committed 100. At 7 s the group's offset fell to 20.

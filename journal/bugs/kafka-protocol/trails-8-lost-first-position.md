@@ -1,5 +1,7 @@
 # trails-8: a `--start latest` group skipped events after a recovery had lost its only position
 
+**What users can meet.** A group with no `--start` goes by `auto.offset.reset` if a recovery loses its commits [before the keepers have heard of it](../../../docs/recovery.md#when-a-majority-is-lost), since commits don't wait for them. Declare its `--start`.
+
 **Found by** the fixer who tried the testers' leads (a model).
 
 **How it showed.** On real processes, a group began at offset 0 while one node was down, and an event was appended. The two other replicas of its shard were lost. After `partition recover-all` the group was given offset 1. The manual said only that events are read again.

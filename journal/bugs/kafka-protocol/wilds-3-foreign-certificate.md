@@ -1,5 +1,7 @@
 # wilds-3: a certificate for another service locked out a password
 
+**What users can meet.** While one client keeps trying a lapsed certificate alone, another that has it beside a right password can fail its handshake.
+
 **Found by** the tester of cases from public reports (a model).
 
 **How it showed.** After `auth add mtls`, a librdkafka client with a right password and an unrelated certificate failed every handshake. A cut-off node likewise gave a new authority's clients a final refusal (wilds-10).

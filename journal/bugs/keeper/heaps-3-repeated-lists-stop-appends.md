@@ -1,5 +1,7 @@
 # heaps-3: long lists of erasures that are repeated stop appends on starved cores (open)
 
+**What users can meet.** With seven servers on two busy cores, two lists of 100,000 erasures take over two minutes, and longer if they are sent again to other nodes. Meanwhile appends can wait some seconds, and another erasure can time out. Send shorter lists, one at a time.
+
 **Found by** the tester of recorded histories (a model), who saw it once. The fixer of memory (a model) repeated it in two runs of two.
 
 **How it shows.** With two purposes and a migration, two lists of 100,000 are each sent again after every 504. With seven servers on two cores, neither was answered in 120 s, nodes could not renew their leases, and appends stopped for 15 and 13 s. In the second run one list ended, and appends stopped for 30 s. On four cores both lists ended within 57 s, and the longest gap was 2 s.

@@ -1,5 +1,7 @@
 # caveats-2: a field that an amendment reassigns goes with its first owner (open)
 
+**What users can meet.** If an amendment gives a second person a field that was [sealed as the only person's](../../../docs/migration.md#findings-and-amendments), events appended before it lose that field with the first person's erasure. Migrate again before you erase anyone in that stream.
+
 **Found by** the reviewer of open bugs (a model), in the manual.
 
 **How it shows.** A policy has only a buyer, so an undeclared `phone` is sealed as hers. An amendment gives it to a courier. If the buyer is erased before a second migration, the living courier's phone is gone from events that were appended in between.

@@ -1,5 +1,7 @@
 # drovers-3: kafkajs lost count of its sequences between two leaders
 
+**What users can meet.** If a kafkajs producer has several sends to one partition under way when its leader stalls, it can store an event twice, or lose count of its sequences. Its sends then fail within about two minutes, though some are stored, and one that equals an earlier send can be taken for its repeat. Await each `send` to a partition.
+
 **Found by** the tester of clients and connectors (a model).
 
 **How it showed.** Fifteen idempotent kafkajs producers each had twelve sends under way, and two nodes were paused in turn. Eight producers then got only `NOT_ENOUGH_REPLICAS` on a healthy cluster, and no send failed. Six events were stored twice, and none that was acknowledged was lost. With each send awaited, nothing went wrong. 0.4.0 has it too.

@@ -1,5 +1,7 @@
 # joiners-1: a damaged entry that no other replica has can stop a group
 
+**What users can meet.** If the only copy of an uncommitted entry is damaged, and the other replicas are `unproven`, as after a power cut, their group keeps electing the damaged replica and commits nothing. It raises `damaged-log`. [Vouch for the others' disks](../../../docs/recovery.md#vouching-for-disks).
+
 **Found** by `raft` seed 448 at commit 1a0419a69, and traced by the tester of the faster paths (a model). Later changes of timing moved that seed, and seeds 0 to 899 now pass. The bug is older than the direct journal, and is **still open**.
 
 **How it showed.** A bit was flipped in node 1's entry 14, which no follower had, and then all power was cut. Nodes 2 and 3 came back `unproven`, with 13 entries. Node 1 was elected about 50 times in a minute, and committed nothing. Nothing was lost.

@@ -1,5 +1,7 @@
 # drovers-1: an erasure stops a sink that reads its headers as Connect's JSON
 
+**What users can meet.** An erased person's event stops a Connect sink whose `header.converter` is `JsonConverter` with schemas. Use the default converter for headers.
+
 **Found by** the tester of clients and connectors (a model).
 
 **How it shows.** A sink has `header.converter=JsonConverter`, with schemas on. Its task fails at an erased person's event, and at each restart. The default header converter reads them all.

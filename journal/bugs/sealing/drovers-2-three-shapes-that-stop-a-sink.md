@@ -1,5 +1,7 @@
 # drovers-2: three policies under which an erasure stops a Connect sink
 
+**What users can meet.** An erased person's event stops a Connect sink if its policy owns the whole of Connect's JSON, or leaves its schema undeclared. `policy check` warns of it. List `$.schema.**` as `clear`.
+
 **Found by** the tester of clients and connectors (a model).
 
 **How it showed.** The sink had its default settings, and its task failed at an erased person's event. `policy suggest` drafted none of these policies.

@@ -41,7 +41,7 @@ class KnownIssuesTest {
     List<String> lines =
         section
             .lines()
-            .filter(line -> line.startsWith("- `") && !line.endsWith("No test shows it."))
+            .filter(line -> line.startsWith("- ") && !line.endsWith("No test shows it."))
             .toList();
     assertThat(lines)
         .allMatch(line -> ids("`" + ID + "`", line).stream().anyMatch(tested::contains));
