@@ -1,4 +1,4 @@
-"""Transactions, tables, purposes, holds, returning customers, backups and a migration in one history, through faults. wholecheck.py checks it."""
+"""Transactions, tables, purposes, holds, returning customers, people with several ids, backups and a migration in one history, through faults. wholecheck.py checks it."""
 import argparse
 import json
 import os
@@ -16,6 +16,7 @@ from confluent_kafka import Producer, TopicPartition
 import clients
 import wholecheck
 import wholeclients
+import wholelinks
 import wholelives
 from cluster import SHREDLOG, Api, scan
 from model import now
@@ -112,6 +113,7 @@ class Whole(Run):
             child.join()
             assert not child.exitcode, f"a whole read of {where}"
         wholelives.read(api, self.record, where)
+        wholelinks.read(api, self.record, where)
         for group in ["teller-5", "teller-6", "teller-7", *GROUPS]:
             stream = GROUPS.get(group, "clock")
             client = clients.consumer(api, group.split("-")[0], **{"group.id": group})
@@ -137,10 +139,12 @@ class Whole(Run):
         for s in ("copies", "clock"):
             api("stream/create", timeout=30, name=s, partitions=PARTS.get(s, 1), contents="no-personal-data")
         wholelives.create(api)
+        api.links = "skip"
+        wholelinks.create(api)
         ticks = Producer(api.kafka("writer"))
         [ticks.produce("clock", b"") for _ in range(20_000)], ticks.flush(30)
         for name, s in [*GROUPS.items(), ("sieve", "events"), ("sieve", "ledger")]:
-            api("consumer/set", name=name, stream=s, reads="open", **{"types": [FILTERS[name]], "start": "earliest"} if name in FILTERS else {})
+            api("consumer/set", name=name, stream=s, reads="open", **{"compression": "zstd"} if name == "billing" else {}, **{"types": [FILTERS[name]], "start": "earliest"} if name in FILTERS else {})
         self.spawn(clients.watch_machine, None)
         writers = [self.spawn(wholeclients.teller, stop, n) for n in (5, 6, 7)]
         self.spawn(wholeclients.writer, stop, 0, 6000, o.history, "zstd").join()
@@ -158,6 +162,7 @@ class Whole(Run):
         self.amid(lambda: self.each("readers"))
         self.amid(lambda: self.each("writers"))
         writers.append(self.spawn(wholelives.customers, stop))
+        writers.append(self.spawn(wholelinks.officer, stop))
         moment = o.seed % 3  # When the backup of the drill is taken.
         if moment == 0 or o.backups:
             self.amid(self.backup, ONE_FAILS)

@@ -5,6 +5,7 @@ import functools
 import gc
 import sys
 
+import wholelinks
 import wholelives
 from model import RETRIABLE, load
 from wholemodel import FILTERS, KEPT, STREAMS, TABLES, spec
@@ -250,11 +251,12 @@ def judge(rows):
             for i, (_, who, purpose) in enumerate(spec(n)[4]):
                 if who == p and max(sure(n), step.get((spec(n)[0], "readers"), NEVER)) < began and min(window(p, purpose)[0], expiring.get(spec(n)[0], NEVER), replaced.get(n, 0 if spec(n)[0] in TABLES else NEVER)) > at and (p, n * 4 + i) not in marks:
                     fail("D15 export-missed", at, p, n, spec(n)[:3], purpose, sent[n][1], unsearched)
-    notices = collections.Counter(int(row[0]) for _, some in by["notices"] for row in some if row[0] and row[0] not in wholelives.PEOPLE)
+    notices = collections.Counter(int(row[0]) for _, some in by["notices"] for row in some if row[0] and row[0] not in wholelives.PEOPLE and not row[0].startswith(wholelinks.PREFIX))
     for p in {*notices, *destroyed} if by["end"] else ():
         if p < 10**7 and (notices[p] != 1 or first_ask(p) == NEVER):
             fail("D11 notices", t0, p, notices[p])
     wholelives.judge(by, fail, count)
+    wholelinks.judge(by, fail, count)
     for at, name, found in by["scan"]:
         count["values on disks"] += len(found)
         for p, m in found:

@@ -71,6 +71,9 @@ PLANTS = {
     "V1 ended-life-shown": lambda: rows + [("life-read", end, "final", end - 0.1, [r[4] for r in of("life-wrote")], 0)],
     "V2 present-life-missed": lambda: rows + [("life-read", (at := of("life-wrote")[0][1]), "main", at, [], 10**6)],
     "V3 old-request-taken": lambda: rows + [("life-old-request", end, "Ada", 200)],
+    "W1 other-id-shown": lambda: rows + [("link-read", end, "final", end - 0.1, of("link-ended")[0][2], {})],
+    "W2 bystander-erased": lambda: rows + [("link-read", end, "final", end - 0.1, [], {0: 10**6, 1: 10**6})],
+    "W3 wrong-export": lambda: rows + [("link-export", end, end - 0.1, {"link-0-shared-mail": ["link-0-shared-mail"]})],
     "V4 notices": lambda: rows + [("notices", end, [("Ada", None, None, 1, None, False)])],
     "A10 gave-up": lambda: rows + [("nack", end, plain, "X")], "B9 final-error": lambda: rows + [("fetch-error", end, 1)], "N4 died": lambda: rows + [("died", end)]}
 PLANTS = {rule: plant for rule, plant in PLANTS.items() if rule.split()[0] in sys.argv[2:] or not sys.argv[2:]}

@@ -299,7 +299,8 @@ final class IdReader {
     return rules.erasureEntries().erasedAt(id.hi(), id.lo()) != 0;
   }
 
-  private String decoded() {
+  /** The text last read. */
+  String decoded() {
     return halved != null ? halved : string();
   }
 

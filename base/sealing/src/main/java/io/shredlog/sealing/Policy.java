@@ -9,6 +9,7 @@ import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.policy.FieldPath;
 import io.shredlog.sealing.policy.FieldPath.Area;
 import io.shredlog.sealing.policy.KeyRule;
+import io.shredlog.sealing.policy.LinkRule;
 import io.shredlog.sealing.policy.Place;
 import io.shredlog.sealing.policy.PolicyParser;
 import io.shredlog.sealing.policy.PurposeMoves;
@@ -210,6 +211,11 @@ public final class Policy {
   /** By entity type, how long anonymous events are kept. */
   public SortedMap<String, Lifetime> anonymous() {
     return Collections.unmodifiableSortedMap(anonymous);
+  }
+
+  /** By entity type, the other ids that its events link people to. */
+  public SortedMap<String, List<LinkRule>> links() {
+    return compiled.links();
   }
 
   /** Whether ids that differ only in letter case are one person. */

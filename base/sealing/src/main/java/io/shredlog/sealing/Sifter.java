@@ -6,6 +6,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -22,6 +23,7 @@ public final class Sifter {
 
   private final StreamRules rules;
   private final Predicate<KeyId> wanted;
+  private final Set<String> types;
   private final Opening opening = new Opening();
   private final SealPlan plan = new SealPlan().refusingNothing();
   private final KeyBatch people = new KeyBatch();
@@ -30,6 +32,12 @@ public final class Sifter {
 
   /** For plaintext, and for events that these rules would still read as their sealer did. */
   public Sifter(StreamRules rules, Predicate<KeyId> wanted) {
+    this(rules, wanted, Set.of());
+  }
+
+  /** The same, and it picks every event of these types, whomever that names. */
+  public Sifter(StreamRules rules, Predicate<KeyId> wanted, Set<String> types) {
+    this.types = Set.copyOf(types);
     this.rules = rules;
     this.wanted = wanted;
   }
@@ -43,7 +51,8 @@ public final class Sifter {
       opening.collect(events, people.clear());
     }
     for (int event = 0; event < events.count(); event++) {
-      if (isInDoubt(events, event, form) || (sealed && anyWanted(opening.owners(event)))) {
+      if (isInDoubt(events, event, form)
+          || (sealed && (isOfTypes(opening.type(event)) || anyWanted(opening.owners(event))))) {
         picked.set(event);
       } else if (!sealed || !envelopesShowEveryone(event)) {
         toScan.set(event);
@@ -59,6 +68,10 @@ public final class Sifter {
         || OwnHeaders.find(events, event, headers, OwnHeaders.QUARANTINED) >= 0
         || OwnHeaders.find(events, event, headers, OwnHeaders.LOST) >= 0
         || !rules.assigned().ownersAt(events.offset(event)).isEmpty();
+  }
+
+  private boolean isOfTypes(String type) {
+    return !types.isEmpty() && types.contains(type);
   }
 
   private boolean anyWanted(List<KeyId> ids) {
@@ -92,7 +105,7 @@ public final class Sifter {
       }
       plan.scan(rules, unsure, form, people.clear());
       for (int event = 0; event < unsure.count(); event++) {
-        if (anyWanted(plan.named(event))) {
+        if (isOfTypes(plan.type(event)) || anyWanted(plan.named(event))) {
           picked.set(places[first + event]);
         }
       }

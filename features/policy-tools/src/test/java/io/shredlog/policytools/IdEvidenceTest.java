@@ -49,7 +49,8 @@ class IdEvidenceTest {
   private static void assertDraftShows(List<Event> events, Sign sign) {
     String draft = suggest(events);
     CheckReport report =
-        assertCheckShows(draft.replaceFirst("unsure:\n(  - .*\n)+", ""), events, sign);
+        assertCheckShows(
+            draft.replaceAll("unsure:\n(  - .*\n)+| +also_known_as: \\[.*\n", ""), events, sign);
     assertThat(Policy.parse(draft).unsure())
         .containsAll(report.idWarnings().stream().map(IdWarning::message).toList());
     assertThat(draft).doesNotContain("example.org");
@@ -388,6 +389,17 @@ class IdEvidenceTest {
         SECOND_ID);
     assertDraftShows(clicks(sessions, "visitor_id", true), SECOND_ID);
     assertDraftShows(clicks(sessions, "visitor_id", false), SECOND_ID);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void itsLinkIsDraftedAsAGuessAndAnswersTheWarning(boolean twoTypes) {
+    List<Event> events = clicks(300, "visitor_id", twoTypes);
+    String draft = suggest(events);
+
+    assertThat(draft).contains("also_known_as: [{id: $.visitor_id}]");
+    assertThat(Policy.parse(draft).unsure()).anyMatch(guess -> guess.contains("also_known_as"));
+    assertThat(check(draft, events).idWarnings()).as(draft).isEmpty();
   }
 
   @Test

@@ -49,6 +49,7 @@ public final class ErasureHandler {
   private final PurposeKeys keys;
   private final Workers workers;
   private final ListJobs jobs;
+  private final DeclaredLinks links = new DeclaredLinks();
 
   public ErasureHandler(
       NodeContext node, LedgerClient ledger, People people, Notices notices, KeyInspector keys) {
@@ -116,6 +117,10 @@ public final class ErasureHandler {
     ErasureRoutes.checkRef(request.ref());
     ErasureState until =
         checkGoal(Objects.requireNonNullElse(request.until(), ErasureState.ACCEPTED));
+    Previews previews = previews();
+    if (request.links() == null && !previews.linksDeclaredIn().isEmpty()) {
+      throw DeclaredLinks.unsettled(previews.linksDeclaredIn());
+    }
     long deadline = node.env().clock().nanos() + LONGEST_WAIT.toNanos();
     var asker = new Holds.Asker(request.ref(), principal, AskedTerms.of(request, node));
     var terms =
@@ -125,7 +130,7 @@ public final class ErasureHandler {
         request.ids(),
         () -> CompletableFuture.completedFuture(terms),
         job -> {
-          var choice = new FormChoice(request, new Previews(node, people, keys), job);
+          var choice = new FormChoice(request, previews, job);
           return choice
               .choose()
               .thenCompose(
@@ -297,7 +302,11 @@ public final class ErasureHandler {
 
   private CompletableFuture<Preview> preview(List<String> ids) {
     return show(ids.stream().distinct().toList())
-        .thenCompose(shown -> new Previews(node, people, keys).of(shown.people()));
+        .thenCompose(shown -> previews().of(shown.people()));
+  }
+
+  private Previews previews() {
+    return new Previews(node, people, keys, links.streamsIn(node.metadata().image()));
   }
 
   private ErasureRoutes.Shown shown(

@@ -78,6 +78,14 @@ public final class ErasureRoutes {
     }
   }
 
+  /** What a request says about its people's other ids. The audit trail records it. */
+  public enum Links {
+    /** The caller has searched, and they are among its ids. */
+    LISTED,
+    /** They are to stay. */
+    SKIP
+  }
+
   public record Ids(@PeoplesIds List<String> ids) {}
 
   /**
@@ -88,6 +96,7 @@ public final class ErasureRoutes {
    * @param purpose erase that alone
    * @param overrideKeep erase that purpose though it is kept
    * @param keepUntil a date or a time in ISO 8601, in place of each kept purpose's own
+   * @param links needed once any policy declares links
    */
   public record Erase(
       @PeoplesIds List<String> ids,
@@ -97,7 +106,42 @@ public final class ErasureRoutes {
       @Nullable Boolean includeOtherForms,
       @Nullable String purpose,
       @Nullable Boolean overrideKeep,
-      @Nullable String keepUntil) {
+      @Nullable String keepUntil,
+      @Nullable Links links) {
+    public Erase(
+        List<String> ids,
+        @Nullable String ref,
+        @Nullable ErasureState until,
+        @Nullable Boolean skipOtherForms,
+        @Nullable Boolean includeOtherForms,
+        @Nullable String purpose,
+        @Nullable Boolean overrideKeep,
+        @Nullable String keepUntil) {
+      this(
+          ids,
+          ref,
+          until,
+          skipOtherForms,
+          includeOtherForms,
+          purpose,
+          overrideKeep,
+          keepUntil,
+          null);
+    }
+
+    public Erase with(@Nullable Links said) {
+      return new Erase(
+          ids,
+          ref,
+          until,
+          skipOtherForms,
+          includeOtherForms,
+          purpose,
+          overrideKeep,
+          keepUntil,
+          said);
+    }
+
     public Erase(
         List<String> ids,
         @Nullable String ref,
@@ -173,6 +217,7 @@ public final class ErasureRoutes {
    * @param keysUnknown a key shard did not answer, so people count as known, and only some other
    *     forms were looked for
    * @param keeps the purposes that an erasure would keep, if any
+   * @param linksDeclaredIn the streams whose policies link people to other ids, if any
    */
   public record Preview(
       int known,
@@ -184,7 +229,8 @@ public final class ErasureRoutes {
       List<OtherCase> otherCase,
       List<String> neverSeenIds,
       boolean keysUnknown,
-      @Nullable List<PurposeHandler.Row> keeps) {}
+      @Nullable List<PurposeHandler.Row> keeps,
+      @Nullable List<String> linksDeclaredIn) {}
 
   /**
    * An id's other form.

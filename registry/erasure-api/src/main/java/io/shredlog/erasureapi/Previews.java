@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Says what erasing some people would do, and which of their ids may be misspelt. */
-record Previews(NodeContext node, People people, PurposeKeys keys) {
+record Previews(NodeContext node, People people, PurposeKeys keys, List<String> linksDeclaredIn) {
 
   private record Counts(int known, int held, int erased, int unfinished) {}
 
@@ -50,7 +50,8 @@ record Previews(NodeContext node, People people, PurposeKeys keys) {
                     others.found(),
                     unseen.stream().limit(ErasureRoutes.MOST_NAMED).toList(),
                     unknown || others.partial(),
-                    kept.isEmpty() ? null : kept.stream().map(PurposeHandler::rowOf).toList()));
+                    kept.isEmpty() ? null : kept.stream().map(PurposeHandler::rowOf).toList(),
+                    linksDeclaredIn.isEmpty() ? null : linksDeclaredIn));
   }
 
   FormSearch search() {

@@ -24,7 +24,7 @@ import tools.jackson.databind.json.JsonMapper;
  * @param signature Ed25519, in hexadecimal, over the statement as compact JSON with sorted members
  */
 public record Receipt(Statement statement, String publicKey, String signature) {
-  private static final int LATEST_VERSION = 8;
+  private static final int LATEST_VERSION = 10;
 
   private static final ObjectMapper CANONICAL =
       JsonMapper.builder()
@@ -54,6 +54,8 @@ public record Receipt(Statement statement, String publicKey, String signature) {
    * @param keptEarlier what stayed, and has gone since
    * @param anonymousEvents the types whose events that name nobody were not waited for, and expire
    * @param declaredNoPersonalData the streams and rules that no erasure looks at; absent if none
+   * @param linksDeclaredIn the streams that link people to other ids, if any. The receipt covers
+   *     only the ids that its request gave.
    */
   public record Statement(
       int version,
@@ -82,15 +84,21 @@ public record Receipt(Statement statement, String publicKey, String signature) {
       @Nullable List<Kept> kept,
       @Nullable List<Kept> keptEarlier,
       @Nullable List<String> anonymousEvents,
-      @Nullable List<String> declaredNoPersonalData) {}
+      @Nullable List<String> declaredNoPersonalData,
+      @Nullable List<String> linksDeclaredIn) {}
 
   /**
    * The lowest that fits, so that older checkers read what they can. Unless a receipt is final, it
    * is even, so a checker that knows only final ones refuses it, and can't mistake it.
    */
   static int versionOf(
-      boolean isFinal, boolean namesNotified, boolean hasLaterMembers, boolean namesIds) {
-    return (namesIds ? 7 : hasLaterMembers ? 5 : namesNotified ? 3 : 1) + (isFinal ? 0 : 1);
+      boolean isFinal,
+      boolean namesNotified,
+      boolean hasLaterMembers,
+      boolean namesIds,
+      boolean namesLinks) {
+    return (namesLinks ? 9 : namesIds ? 7 : hasLaterMembers ? 5 : namesNotified ? 3 : 1)
+        + (isFinal ? 0 : 1);
   }
 
   /** Reads one receipt or a list. Any member that isn't signed, or is repeated, is an error. */

@@ -93,6 +93,7 @@ public final class ReceiptHandler {
       Purges purges,
       Standing copies,
       List<String> anonymous,
+      List<String> linking,
       DestroyedKeys keys) {}
 
   /** What lists the plaintext copies, read after the requests were seen to be key-destroyed. */
@@ -101,6 +102,7 @@ public final class ReceiptHandler {
   private final NodeContext node;
   private final LedgerClient ledger;
   private final KeyInspector keys;
+  private final DeclaredLinks links = new DeclaredLinks();
 
   public ReceiptHandler(NodeContext node, LedgerClient ledger, KeyInspector keys) {
     this.node = node;
@@ -192,6 +194,7 @@ public final class ReceiptHandler {
                     purges.resultNow(),
                     copies.resultNow(),
                     anonymousIn(copies.resultNow().image, days.resultNow()),
+                    links.streamsIn(copies.resultNow().image),
                     counter.resultNow()));
   }
 
@@ -268,7 +271,8 @@ public final class ReceiptHandler {
                 || !story.sequels().isEmpty()
                 || !issuer.anonymous.isEmpty()
                 || !declared.isEmpty(),
-            sequels.stream().anyMatch(one -> one.ids() != null)),
+            sequels.stream().anyMatch(one -> one.ids() != null),
+            !issuer.linking.isEmpty()),
         issuer.registry,
         run.ref(),
         run.principal(),
@@ -296,7 +300,8 @@ public final class ReceiptHandler {
         Kept.listOf(sequels, false),
         Kept.listOf(sequels, true),
         issuer.anonymous.isEmpty() ? null : issuer.anonymous,
-        declared.isEmpty() ? null : declared);
+        declared.isEmpty() ? null : declared,
+        issuer.linking.isEmpty() ? null : issuer.linking);
   }
 
   private static List<String> declaredNoPersonalData(Image image) {

@@ -93,6 +93,7 @@ class ErasureTest {
                 List.of(new ErasureRoutes.OtherCase("courier:cy", "courier:Cy")),
                 List.of("courier:cy", "eve"),
                 false,
+                null,
                 null));
     assertThat(registry.stateOf("ada")).isEqualTo(NONE);
   }
@@ -260,7 +261,8 @@ class ErasureTest {
         .allMatch(s -> s.matches(".*'orders'.*no policy.*"));
     assertThat(registry.call(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(List.of("ada"))))
         .isEqualTo(
-            new ErasureRoutes.Preview(0, 0, 0, 0, 1, true, List.of(), List.of(), false, null));
+            new ErasureRoutes.Preview(
+                0, 0, 0, 0, 1, true, List.of(), List.of(), false, null, null));
     assertThat(registry.alarms()).contains("erasure-blocked");
     String disk = registry.call(CopyHandler.LIST, new CopyHandler.Filter(null))[0].id();
     assertThatThrownBy(

@@ -165,7 +165,7 @@ class ReceiptTest {
     Receipt receipt = Receipt.parse(stored.getBytes(UTF_8)).getFirst();
     assertThat(receipt.signedBy(receipt.publicKey())).isTrue();
 
-    String later = stored.replace("\"version\" : 1", "\"version\" : 9, \"more\" : 0");
+    String later = stored.replace("\"version\" : 1", "\"version\" : 11, \"more\" : 0");
     assertThatThrownBy(() -> Receipt.parse(later.getBytes(UTF_8)))
         .hasMessageContaining("later format");
   }

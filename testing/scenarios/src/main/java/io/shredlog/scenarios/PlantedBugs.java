@@ -26,7 +26,7 @@ import javax.tools.ToolProvider;
 final class PlantedBugs {
   private static final Path LIST = Path.of("testing", "scenarios", "planted-bugs.txt");
   private static final Pattern HEADING =
-      Pattern.compile("(raft|system|kafka|table|lives|transfer|recovery) (\\d+): (.+)");
+      Pattern.compile("(raft|system|kafka|table|lives|people|transfer|recovery) (\\d+): (.+)");
   private static final String CLASS_PATH = System.getProperty("java.class.path");
 
   private record Bug(

@@ -4,6 +4,7 @@ import io.shredlog.envsim.SimWorld;
 import io.shredlog.scenarios.raft.RaftScenario;
 import io.shredlog.scenarios.system.KafkaScenario;
 import io.shredlog.scenarios.system.LivesScenario;
+import io.shredlog.scenarios.system.PeopleScenario;
 import io.shredlog.scenarios.system.PurposeScenario;
 import io.shredlog.scenarios.system.RecoveryScenario;
 import io.shredlog.scenarios.system.SystemScenario;
@@ -25,6 +26,7 @@ enum Scenario {
   PAUSES,
   PURPOSE,
   LIVES,
+  PEOPLE,
   RECOVERY;
 
   static Optional<Scenario> named(String word) {
@@ -44,6 +46,7 @@ enum Scenario {
       case TRANSFER, PAUSES -> TransferScenario.run(world, coverage, this == PAUSES);
       case PURPOSE -> PurposeScenario.run(world, coverage);
       case LIVES -> LivesScenario.run(world, coverage);
+      case PEOPLE -> PeopleScenario.run(world, coverage);
       case RECOVERY -> RecoveryScenario.run(world, coverage);
     }
   }
@@ -59,6 +62,7 @@ enum Scenario {
       case TRANSFER, PAUSES -> TransferScenario.required().toList();
       case PURPOSE -> PurposeScenario.required().toList();
       case LIVES -> LivesScenario.required().toList();
+      case PEOPLE -> PeopleScenario.required().toList();
       case RECOVERY -> RecoveryScenario.required().toList();
     };
   }

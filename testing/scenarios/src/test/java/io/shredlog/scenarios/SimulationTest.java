@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.scenarios.system.KafkaScenario;
 import io.shredlog.scenarios.system.LivesScenario;
+import io.shredlog.scenarios.system.PeopleScenario;
 import io.shredlog.scenarios.system.PurposeScenario;
 import io.shredlog.scenarios.system.TableScenario;
 import io.shredlog.scenarios.system.TransferScenario;
@@ -69,6 +70,12 @@ class SimulationTest {
   void noReadShowsAnEndedLifeOrLacksAPresentOne() {
     assertThat(Main.run(Scenario.LIVES, 0, 3, coverage)).isEmpty();
     assertThat(coverage.counts().keySet()).containsAll(LivesScenario.required().toList());
+  }
+
+  @Test
+  void aPersonGoesUnderAllHerIdsAndNoBystanderDoes() {
+    assertThat(Main.run(Scenario.PEOPLE, 0, 3, coverage)).isEmpty();
+    assertThat(coverage.counts().keySet()).containsAll(PeopleScenario.required().toList());
   }
 
   @Test

@@ -3,9 +3,12 @@ package io.shredlog.cli.erasure;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Waiting;
+import io.shredlog.cli.links.PeopleOptions;
+import io.shredlog.cli.links.Selection;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.erasureapi.DeclaredLinks;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.ErasureRoutes.Accepted;
 import io.shredlog.erasureapi.ErasureRoutes.OtherCase;
@@ -40,6 +43,8 @@ final class EraseCommand extends ClusterCommand {
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(15);
+  private static final Preview NOBODY =
+      new Preview(0, 0, 0, 0, 0, false, List.of(), List.of(), false, null, null);
   private static final String NO_SEARCH =
       "A key shard is not answering, so the ids' other forms can't be looked for. To go on without them, add --other-forms skip.";
 
@@ -56,7 +61,10 @@ final class EraseCommand extends ClusterCommand {
       List<String> readableIn,
       List<String> neverSeenIds,
       @Nullable String purpose,
-      @Nullable List<Kept> kept) {}
+      @Nullable List<Kept> kept,
+      @Nullable Integer skippedInDoubt,
+      @Nullable List<String> leftActive,
+      @Nullable List<String> leftHeld) {}
 
   enum OtherForms {
     INCLUDE,
@@ -76,7 +84,7 @@ final class EraseCommand extends ClusterCommand {
   }
 
   @Mixin private IdOptions people = new IdOptions();
-
+  @Mixin private PeopleOptions found = new PeopleOptions();
   @Mixin private PurposeOptions purposes = new PurposeOptions();
   @Mixin Confirmation confirmation = new Confirmation();
 
@@ -112,13 +120,48 @@ final class EraseCommand extends ClusterCommand {
   @Option(names = "--exact-case", description = "The same as --other-forms skip.")
   private boolean exactCase;
 
+  @Option(
+      names = "--links",
+      paramLabel = "skip",
+      description = "Erase only the ids given, though a policy links people to other ids.")
+  private ErasureRoutes.@Nullable Links links;
+
+  private @Nullable WholePeople whole;
   private long startedAtNanos;
   private long toldAtNanos;
   private String toldReason = "";
 
   @Override
   protected void run() throws IOException {
-    List<String> ids = people.read(this::say, this::client);
+    if (found.givenInPlaceOf(people.anyGiven())) {
+      eraseWholePeople();
+    } else {
+      erase(people.read(this::say, this::client));
+    }
+  }
+
+  private void eraseWholePeople() throws IOException {
+    if (links != null) {
+      throw Refusal.invalid("--people follows links, so it can't go with --links.");
+    }
+    links = ErasureRoutes.Links.LISTED;
+    var chosen = new WholePeople(found, client()::callPatiently, ref, this::progress);
+    whole = chosen;
+    say(PeopleOptions.describe(chosen.chosen()));
+    if (chosen.ids().isEmpty()) {
+      reportNobody();
+    } else {
+      erase(chosen.ids());
+    }
+    if (!dryRun) {
+      chosen.requireNoneHeld();
+    } else if (!chosen.chosen().held().isEmpty()) {
+      say("Left out for a legal hold: " + count(chosen.chosen().held().size()) + ".");
+    }
+  }
+
+  private void erase(List<String> given) throws IOException {
+    List<String> ids = given;
     startedAtNanos = System.nanoTime();
     purposes.check(() -> inTime(PurposeHandler.LIST, Nothing.NOTHING, "Nobody was erased."));
     Preview preview = wholePreview(ids);
@@ -136,16 +179,22 @@ final class EraseCommand extends ClusterCommand {
     String counts = describe(preview) + purposes.wouldKeep(preview);
     if (dryRun) {
       print(preview, () -> counts);
-      refuseUnsettled(others);
+      refuseUnsettled(preview, others);
       return;
     }
     say(counts);
-    refuseUnsettled(others);
-    List<List<String>> batches = IdOptions.batches(ids);
+    refuseUnsettled(preview, others);
     long askedAtNanos = System.nanoTime();
-    confirmation.require("Erasing " + purposes.what(ids.size()) + " can't be undone.");
+    confirmation.require(
+        "Erasing " + purposes.what(count(ids.size(), whole)) + " can't be undone.");
+    ids = whole == null ? ids : whole.stillDue(ids);
+    if (ids.isEmpty()) {
+      reportNobody();
+      return;
+    }
     startedAtNanos += System.nanoTime() - askedAtNanos;
 
+    List<List<String>> batches = IdOptions.batches(ids);
     List<List<String>> requests = IdOptions.requests(ids);
     Accepted accepted = submit(requests);
     // A hold may last for months, so it is waited for only within a time limit.
@@ -241,8 +290,9 @@ final class EraseCommand extends ClusterCommand {
   }
 
   private Preview preview(List<List<String>> batches, String otherwise) {
-    var sum = new Preview(0, 0, 0, 0, 0, false, List.of(), List.of(), false, null);
+    Preview sum = NOBODY;
     Set<String> listed = batches.stream().flatMap(List::stream).collect(Collectors.toSet());
+    Set<String> reviewed = whole == null ? Set.of() : whole.chosen().settled();
     int done = 0;
     for (List<String> batch : batches) {
       if (done > 0
@@ -262,18 +312,24 @@ final class EraseCommand extends ClusterCommand {
               sum.historyUnsealed() || one.historyUnsealed(),
               Stream.concat(
                       sum.otherCase().stream(),
-                      one.otherCase().stream().filter(form -> !listed.contains(form.knownAs())))
+                      one.otherCase().stream()
+                          .filter(form -> !listed.contains(form.knownAs()))
+                          .filter(form -> !reviewed.contains(form.knownAs())))
                   .toList(),
               Stream.concat(sum.neverSeenIds().stream(), one.neverSeenIds().stream())
                   .limit(ErasureRoutes.MOST_NAMED)
                   .toList(),
               sum.keysUnknown() || one.keysUnknown(),
-              one.keeps());
+              one.keeps(),
+              one.linksDeclaredIn());
     }
     return sum;
   }
 
-  private void refuseUnsettled(List<OtherCase> others) {
+  private void refuseUnsettled(Preview preview, List<OtherCase> others) {
+    if (links == null && preview.linksDeclaredIn() != null) {
+      throw DeclaredLinks.unsettled(preview.linksDeclaredIn());
+    }
     if (!exactCase && otherForms == null && !others.isEmpty()) {
       others.forEach(id -> say("'%s' has another form, '%s'.".formatted(id.id(), id.knownAs())));
       throw Refusal.invalid(
@@ -287,7 +343,7 @@ final class EraseCommand extends ClusterCommand {
       Accepted one =
           inTime(
               ErasureRoutes.ERASE,
-              purposes.request(batch, ref),
+              purposes.request(batch, ref, links),
               "The request may or may not have been accepted: run it again.");
       sum =
           Accepted.of(
@@ -339,24 +395,53 @@ final class EraseCommand extends ClusterCommand {
     return reached;
   }
 
+  private void reportNobody() {
+    var result = result(ErasureState.NONE, 0, 0, 0, NOBODY, List.of(), List.of(), null);
+    print(result, () -> "Nobody is to be erased.");
+  }
+
+  private Result result(
+      ErasureState state,
+      long position,
+      int accepted,
+      int held,
+      Preview before,
+      List<String> waitingFor,
+      List<String> readableIn,
+      @Nullable List<Kept> kept) {
+    Selection chosen = whole == null ? null : whole.chosen();
+    return new Result(
+        state,
+        position,
+        accepted,
+        held,
+        before.known(),
+        before.neverSeen(),
+        before.alreadyErased(),
+        waitingFor,
+        readableIn,
+        before.neverSeenIds(),
+        purposes.purpose,
+        kept,
+        chosen == null ? null : chosen.skipped(),
+        chosen == null ? null : chosen.active(),
+        chosen == null ? null : chosen.held());
+  }
+
   private void report(Preview before, Accepted accepted, Reached reached) {
     var waitingFor = new ArrayList<>(reached.waitingFor());
     if (accepted.held() > 0) {
       waitingFor.addFirst("a legal hold");
     }
     var result =
-        new Result(
+        result(
             accepted.held() > 0 ? ErasureState.HELD : reached.state(),
             accepted.position(),
             accepted.accepted(),
             accepted.held(),
-            before.known(),
-            before.neverSeen(),
-            before.alreadyErased(),
+            before,
             waitingFor,
             reached.readableIn(),
-            before.neverSeenIds(),
-            purposes.purpose,
             accepted.kept());
     print(
         result,
@@ -365,7 +450,7 @@ final class EraseCommand extends ClusterCommand {
                 ? "Held: " + count(accepted.held()) + "."
                 : reached.state().word()
                     + ": "
-                    + purposes.what(accepted.accepted())
+                    + purposes.what(count(accepted.accepted(), whole))
                     + "."
                     + Stream.ofNullable(accepted.kept())
                         .flatMap(List::stream)
@@ -376,7 +461,8 @@ final class EraseCommand extends ClusterCommand {
           "Still readable in streams with no policy: %s. See `shredlog migrate run`."
               .formatted(String.join(", ", reached.readableIn())));
     }
-    if (before.neverSeen() > 0) {
+    // A linked id need have no events of its own.
+    if (before.neverSeen() > 0 && whole == null) {
       say(unmatched(before.neverSeen(), before.neverSeenIds(), before.historyUnsealed()));
     }
     if (before.historyUnsealed()
@@ -464,6 +550,12 @@ final class EraseCommand extends ClusterCommand {
             preview.keysUnknown()
                 ? " A key shard is not answering, so misspelt ids and other forms go unnoticed."
                 : "");
+  }
+
+  private static String count(int ids, @Nullable WholePeople of) {
+    return of == null
+        ? count(ids)
+        : "%,d ids of %s".formatted(ids, count(of.chosen().people().size()));
   }
 
   static String count(long people) {

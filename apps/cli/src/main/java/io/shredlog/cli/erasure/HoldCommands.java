@@ -3,6 +3,7 @@ package io.shredlog.cli.erasure;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Text;
+import io.shredlog.cli.links.PeopleOptions;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.ErasureRoutes.HoldsChanged;
@@ -28,6 +29,7 @@ final class HoldCommands {
           "Hold people. Their events outlive retention, and a request to erase them waits.")
   static final class Add extends ClusterCommand {
     @Mixin private IdOptions people = new IdOptions();
+    @Mixin private PeopleOptions found = new PeopleOptions();
 
     @Option(
         names = "--ref",
@@ -40,7 +42,11 @@ final class HoldCommands {
 
     @Override
     protected void run() throws IOException {
-      List<String> all = people.read(this::say, this::client);
+      boolean isWhole = found.givenInPlaceOf(people.anyGiven());
+      List<String> all =
+          isWhole
+              ? found.withDoubtful(client()::call).requireSomeone().ids()
+              : people.read(this::say, this::client);
       if (!people.passedOver().isEmpty() && preview(all.subList(0, 1)).historyUnsealed()) {
         throw Refusal.invalid(
             "The file's ids are padded, and may be in unsealed history either way, so nobody was held. "
@@ -52,7 +58,14 @@ final class HoldCommands {
               ids ->
                   client()
                       .callPatiently(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(ids, ref)));
-      print(changed, () -> "Held: " + EraseCommand.count(changed.held()) + ".");
+      print(
+          changed,
+          () ->
+              "Held: "
+                  + (isWhole
+                      ? "%,d ids".formatted(changed.held())
+                      : EraseCommand.count(changed.held()))
+                  + ".");
       Integer inPart = changed.inPart();
       if (inPart != null) {
         say(
@@ -64,7 +77,7 @@ final class HoldCommands {
             "Stream '%s' has no policy, so nobody can tell whose its events are, and its retention waits for the release of every hold. See `shredlog migrate run %<s`."
                 .formatted(stream));
       }
-      nameDoubtfulIds(all);
+      nameDoubtfulIds(all, isWhole);
       if (changed.erasing() > 0) {
         throw Refusal.conflict(
             "It is too late for %s, whose erasure was already accepted. See `shredlog erasure show ID`."
@@ -73,10 +86,15 @@ final class HoldCommands {
     }
 
     /** The holds are placed by now, so a search that fails doesn't fail the command. */
-    private void nameDoubtfulIds(List<String> all) {
+    private void nameDoubtfulIds(List<String> all, boolean isWhole) {
+      boolean warnsOfLinks = !isWhole;
       try {
         for (List<String> ids : IdOptions.batches(all)) {
           Preview preview = preview(ids);
+          if (warnsOfLinks && preview.linksDeclaredIn() != null) {
+            warnsOfLinks = false;
+            say(PeopleOptions.warning(preview.linksDeclaredIn()));
+          }
           preview.otherCase().stream()
               .filter(form -> Boolean.TRUE.equals(form.heldApart()))
               .forEach(
@@ -87,7 +105,9 @@ final class HoldCommands {
           if (preview.keysUnknown()) {
             throw Refusal.unavailable("A key shard is not answering. Run this again once it does.");
           }
-          nameUnseen(ids, preview.historyUnsealed());
+          if (!isWhole) {
+            nameUnseen(ids, preview.historyUnsealed());
+          }
         }
       } catch (Refusal refusal) {
         say("The ids were not searched for other forms. " + refusal.getMessage());
@@ -115,6 +135,7 @@ final class HoldCommands {
   @Command(name = "release", description = "Release holds. Erasures that were waiting then run.")
   static final class Release extends ClusterCommand {
     @Mixin private IdOptions people = new IdOptions();
+    @Mixin private PeopleOptions found = new PeopleOptions();
 
     @Option(names = "--ref", paramLabel = "CASE", description = "Only the holds for this matter.")
     private @Nullable String ref;
@@ -123,7 +144,14 @@ final class HoldCommands {
 
     @Override
     protected void run() throws IOException {
-      List<String> all = people.read(this::say, this::client);
+      boolean isWhole = found.givenInPlaceOf(people.anyGiven());
+      if (isWhole && ref == null) {
+        throw Refusal.invalid("Give --ref CASE, since some of those ids may be others' too.");
+      }
+      List<String> all =
+          isWhole
+              ? found.withDoubtful(client()::call).requireSomeone().ids()
+              : people.read(this::say, this::client);
       List<ErasureRoutes.Shown> shown =
           IdOptions.batches(all).stream()
               .map(ids -> client().call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(ids)))

@@ -71,6 +71,11 @@ public final class IdOptions {
     return file != null || !typed.isEmpty();
   }
 
+  /** Whether there are ids, or anything about how to read them. */
+  public boolean anyGiven() {
+    return given() || column != null || header != null || delimiter != null || kind != null;
+  }
+
   /** Whether the user typed just one id. */
   public boolean single() {
     return typed.size() == 1;

@@ -30,7 +30,8 @@ final class PurposeOptions {
       description = "When the kept purposes go: after this day (UTC), or at this time in ISO 8601.")
   private @Nullable String keepUntil;
 
-  ErasureRoutes.Erase request(List<String> ids, @Nullable String ref) {
+  ErasureRoutes.Erase request(
+      List<String> ids, @Nullable String ref, ErasureRoutes.@Nullable Links links) {
     return new ErasureRoutes.Erase(
         ids,
         ref,
@@ -39,7 +40,8 @@ final class PurposeOptions {
         null,
         purpose,
         overrideKeep ? true : null,
-        keepUntil);
+        keepUntil,
+        links);
   }
 
   /** A node of an earlier release can't list purposes, so it is never sent these options. */
@@ -53,8 +55,8 @@ final class PurposeOptions {
   }
 
   /** Such as "2 people" or "the purpose marketing of 2 people". */
-  String what(long people) {
-    return (purpose == null ? "" : "the purpose " + purpose + " of ") + EraseCommand.count(people);
+  String what(String people) {
+    return (purpose == null ? "" : "the purpose " + purpose + " of ") + people;
   }
 
   /** A line for each purpose that would stay, each after a line break. */

@@ -17,7 +17,7 @@ import org.apache.commons.csv.CSVParser;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a spreadsheet's text export into rows of cells, whatever its encoding and delimiter. */
-final class Sheet {
+public final class Sheet {
   private static final List<Character> DELIMITERS = List.of('\t', ';', ',');
   private static final List<String> UTF_16_MARKS = List.of("feff", "fffe");
   private static final Pattern EXCEL_HINT = Pattern.compile("sep=(.)\\r?\\n");
@@ -32,25 +32,25 @@ final class Sheet {
    * @param written the same cells with their padding
    * @param raw its lines as the file has them
    */
-  record Row(long line, List<String> cells, List<String> written, String raw) {
+  public record Row(long line, List<String> cells, List<String> written, String raw) {
     /** A quotation mark that is meant is doubled, in a cell that is quoted. */
     boolean hasStrayQuote(int column) {
       String cell = cell(column);
       return cell.contains("\"") && !raw.contains(cell.replace("\"", "\"\""));
     }
 
-    String cell(int column) {
+    public String cell(int column) {
       return column < cells.size() ? cells.get(column) : "";
     }
 
-    long filled() {
+    public long filled() {
       return cells.stream().filter(cell -> !cell.isEmpty()).count();
     }
   }
 
   private Sheet() {}
 
-  static List<Row> read(byte[] bytes, @Nullable Character delimiter) {
+  public static List<Row> read(byte[] bytes, @Nullable Character delimiter) {
     String text = decode(bytes);
     Matcher hint = EXCEL_HINT.matcher(text);
     if (hint.lookingAt()) {

@@ -2,8 +2,14 @@ package io.shredlog.cli.person;
 
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.erasure.IdOptions;
+import io.shredlog.cli.links.PeopleOptions;
+import io.shredlog.cli.links.Selection;
+import io.shredlog.cli.search.Gaps;
+import io.shredlog.cli.search.SearchPass;
 import io.shredlog.env.Refusal;
 import io.shredlog.migration.api.ExportRoutes.Exported;
+import io.shredlog.migration.api.ExportRoutes.Found;
+import io.shredlog.migration.api.ExportRoutes.Place;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,6 +41,7 @@ public final class ExportCommand extends ClusterCommand {
       @Nullable Boolean formsUnknown) {}
 
   @Mixin IdOptions people = new IdOptions();
+  @Mixin PeopleOptions found = new PeopleOptions();
 
   @Option(
       names = "--out",
@@ -54,48 +61,72 @@ public final class ExportCommand extends ClusterCommand {
       description = "Read at most this many events a second, over all streams.")
   @Nullable Long maxRate;
 
+  private boolean warnsOfLinks = true;
+
   @Override
   protected void run() throws IOException {
     if (maxRate != null && maxRate < 1) {
       throw Refusal.invalid("--max-rate must be 1 or more. Leave it out for no limit.");
     }
-    if (out == null && people.given() && !people.single()) {
+    boolean isWhole = found.givenInPlaceOf(people.anyGiven());
+    if (out == null && (isWhole || (people.given() && !people.single()))) {
       throw Refusal.invalid("Each person of a list gets a file. Add --out DIR.");
+    }
+    if (out != null && isWhole) {
+      warnsOfLinks = false;
+      Selection chosen = found.upToDate(client()::callPatiently, ref, this::progress);
+      say(PeopleOptions.describe(chosen));
+      writeAll(chosen.requireSomeone().ids(), chosen.people(), out);
+      return;
     }
     List<String> ids = people.read(this::say, this::client);
     if (out == null) {
       printOne(ids.getFirst());
     } else {
-      writeAll(ids, out);
+      writeAll(ids, null, out);
     }
   }
 
-  private ExportPass begin(List<String> ids) {
-    return new ExportPass(client()::callPatiently, ids, ref, maxRate);
+  private SearchPass begin(List<String> ids) {
+    var pass = new SearchPass(client()::callPatiently, ids, ref, maxRate);
+    List<String> links = pass.first().declaredLinks();
+    if (links != null && warnsOfLinks) {
+      warnsOfLinks = false;
+      say(
+          PeopleOptions.warning(
+              links.stream().map(link -> link.split(" ", 2)[0]).distinct().toList()));
+    }
+    return pass;
   }
 
-  private void progress(ExportPass pass) {
-    progress(
-        "%,d events read; %,d partitions left to search".formatted(pass.read(), pass.placesLeft()));
+  private void progress(SearchPass pass) {
+    progress(pass.describe());
   }
 
-  private void writeAll(List<String> ids, Path folder) throws IOException {
+  private void writeAll(List<String> ids, @Nullable List<Selection.Person> askedFor, Path folder)
+      throws IOException {
     ExportFolder.Index index =
         new ExportFolder(folder, ids, this::begin, this::progress, this::say, SAVE_EVERY)
-            .export(ref);
+            .export(ref, askedFor);
     long events = index.people().stream().mapToLong(ExportFolder.Person::events).sum();
     long unseen = index.people().stream().filter(person -> person.events() == 0).count();
     print(
         index,
         () ->
-            "Wrote %,d events into the files of %,d people, of whom %,d have none. %s lists them.\n"
-                    .formatted(events, ids.size(), unseen, folder.resolve(ExportFolder.INDEX))
+            "Wrote %,d events into the files of %,d %s, of %s %,d have none. %s lists them.\n"
+                    .formatted(
+                        events,
+                        ids.size(),
+                        askedFor == null ? "people" : "ids",
+                        askedFor == null ? "whom" : "which",
+                        unseen,
+                        folder.resolve(ExportFolder.INDEX))
                 + index.notSearched().describe(ids));
   }
 
   private void printOne(String id) throws IOException {
     var events = new ArrayList<Exported>();
-    ExportPass pass;
+    SearchPass pass;
     do {
       events.clear();
       pass = begin(List.of(id));
@@ -118,11 +149,11 @@ public final class ExportCommand extends ClusterCommand {
     print(export, () -> describe(id, events) + gaps.describe(List.of(id)));
   }
 
-  private ExportPass.Sink collecting(ExportPass pass, List<Exported> events) {
-    return new ExportPass.Sink() {
+  private SearchPass.Sink collecting(SearchPass pass, List<Exported> events) {
+    return new SearchPass.Sink() {
       @Override
-      public void add(int person, Exported event) {
-        events.add(event);
+      public void add(Place place, Found answer) {
+        events.addAll(answer.events());
       }
 
       @Override

@@ -4,11 +4,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.shredlog.cli.links.Selection;
+import io.shredlog.cli.search.Gaps;
+import io.shredlog.cli.search.SearchPass;
 import io.shredlog.env.Refusal;
 import io.shredlog.envos.PrivateFiles;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.migration.api.ExportRoutes;
-import io.shredlog.migration.api.ExportRoutes.Exported;
+import io.shredlog.migration.api.ExportRoutes.Found;
+import io.shredlog.migration.api.ExportRoutes.Place;
 import io.shredlog.node.Documents;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -42,7 +46,16 @@ final class ExportFolder {
 
   record Person(String id, String file, int events) {}
 
-  record Index(@Nullable String ref, List<Person> people, Gaps notSearched) {}
+  /**
+   * What the folder has.
+   *
+   * @param askedFor after a search for links, which of the ids are each requester's
+   */
+  record Index(
+      @Nullable String ref,
+      List<Person> people,
+      Gaps notSearched,
+      @Nullable List<Selection.Person> askedFor) {}
 
   /**
    * What a later run needs.
@@ -53,7 +66,7 @@ final class ExportFolder {
    * @param spooled the lengths of its spool
    */
   private record State(
-      String list, int[] events, Gaps gaps, ExportPass.@Nullable Progress pass, long[] spooled) {
+      String list, int[] events, Gaps gaps, SearchPass.@Nullable Progress pass, long[] spooled) {
     static State betweenPasses(String list, int[] events, Gaps gaps) {
       return new State(list, events, gaps, null, new long[FindSpool.PARTS]);
     }
@@ -62,16 +75,16 @@ final class ExportFolder {
   private final Path folder;
   private final Path work;
   private final List<String> ids;
-  private final Function<List<String>, ExportPass> begin;
-  private final Consumer<ExportPass> progress;
+  private final Function<List<String>, SearchPass> begin;
+  private final Consumer<SearchPass> progress;
   private final Consumer<String> tell;
   private final Duration saveEvery;
 
   ExportFolder(
       Path folder,
       List<String> ids,
-      Function<List<String>, ExportPass> begin,
-      Consumer<ExportPass> progress,
+      Function<List<String>, SearchPass> begin,
+      Consumer<SearchPass> progress,
       Consumer<String> tell,
       Duration saveEvery) {
     this.folder = folder;
@@ -83,7 +96,7 @@ final class ExportFolder {
     this.saveEvery = saveEvery;
   }
 
-  Index export(@Nullable String ref) throws IOException {
+  Index export(@Nullable String ref, @Nullable List<Selection.Person> askedFor) throws IOException {
     if (!Files.isDirectory(work) && Files.exists(folder) && !isEmptyFolder()) {
       throw Refusal.conflict(
           Files.exists(folder.resolve(INDEX))
@@ -100,7 +113,7 @@ final class ExportFolder {
         state = pass(state, due);
         save(state);
       }
-      return finish(state, ref);
+      return finish(state, ref, askedFor);
     }
   }
 
@@ -155,7 +168,7 @@ final class ExportFolder {
   }
 
   private State pass(State saved, List<Integer> people) throws IOException {
-    ExportPass pass = begin.apply(people.stream().map(ids::get).toList());
+    SearchPass pass = begin.apply(people.stream().map(ids::get).toList());
     State state = saved;
     if (saved.pass() != null && pass.resume(saved.pass())) {
       tell.accept("Going on from where the last run stopped.");
@@ -195,12 +208,13 @@ final class ExportFolder {
     return folder.resolve(FileNames.of(ids.get(person)));
   }
 
-  private Index finish(State state, @Nullable String ref) throws IOException {
+  private Index finish(State state, @Nullable String ref, @Nullable List<Selection.Person> askedFor)
+      throws IOException {
     List<Person> people =
         IntStream.range(0, ids.size())
             .mapToObj(n -> new Person(ids.get(n), FileNames.of(ids.get(n)), state.events()[n]))
             .toList();
-    var index = new Index(ref, people, state.gaps());
+    var index = new Index(ref, people, state.gaps(), askedFor);
     for (Path file : filesIn(work)) {
       if (!file.equals(stateFile())) {
         Files.delete(file);
@@ -213,21 +227,23 @@ final class ExportFolder {
   }
 
   /** Spools the finds, and now and then saves the place that goes with them. */
-  private final class Saver implements ExportPass.Sink {
+  private final class Saver implements SearchPass.Sink {
     private final State before;
-    private final ExportPass pass;
+    private final SearchPass pass;
     private final FindSpool spool;
     private long savedNanos = System.nanoTime();
 
-    Saver(State before, ExportPass pass, FindSpool spool) {
+    Saver(State before, SearchPass pass, FindSpool spool) {
       this.before = before;
       this.pass = pass;
       this.spool = spool;
     }
 
     @Override
-    public void add(int person, Exported event) throws IOException {
-      spool.add(person, event);
+    public void add(Place place, Found found) throws IOException {
+      for (int nth = 0; nth < found.events().size(); nth++) {
+        spool.add(found.people() == null ? 0 : found.people().get(nth), found.events().get(nth));
+      }
     }
 
     @Override

@@ -10,7 +10,7 @@ public final class PersonCommands {
   public static void addTo(CommandTree tree) {
     tree.add(
         "person",
-        "Answer access requests, and let erased people return.",
-        List.of(ExportCommand.class, ReadmitCommand.class));
+        "Find people's other ids, answer access requests, and let erased people return.",
+        List.of(FindCommand.class, ExportCommand.class, ReadmitCommand.class));
   }
 }

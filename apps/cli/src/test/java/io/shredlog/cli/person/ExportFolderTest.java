@@ -3,6 +3,7 @@ package io.shredlog.cli.person;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cli.search.SearchPass;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Refusal;
 import io.shredlog.migration.api.ExportRoutes.Erased;
@@ -40,7 +41,7 @@ class ExportFolderTest {
   private final Log log = new Log();
 
   /** Each event is the person's whose id is its offset, modulo 5. */
-  private static final class Log implements ExportPass.Cluster {
+  private static final class Log implements SearchPass.Cluster {
     final Map<String, List<String>> lists = new HashMap<>();
     final Set<Integer> leadersWithList = new HashSet<>();
     final Map<String, Long> erasedAt = new HashMap<>();
@@ -109,8 +110,8 @@ class ExportFolderTest {
 
   private ExportFolder.Index export(List<String> ids, Duration saveEvery) throws IOException {
     return new ExportFolder(
-            folder, ids, some -> new ExportPass(log, some, "T", null), _ -> {}, _ -> {}, saveEvery)
-        .export("T");
+            folder, ids, some -> new SearchPass(log, some, "T", null), _ -> {}, _ -> {}, saveEvery)
+        .export("T", null);
   }
 
   private void assertWhole(ExportFolder.Index index) throws IOException {

@@ -3,6 +3,7 @@ package io.shredlog.sealing.policy;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.schema.Counting;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param keysUnsaid the lines of the people whose record key is decoded if it looks framed, though
  *     they don't say that keys are
  * @param saysKeysAreFramed whether any person has {@code as: schema}
+ * @param links by entity, for those that declare any
  * @param unsure the guesses that a draft's author has yet to settle, or null if it has no such list
  */
 public record CompiledPolicy(
@@ -36,6 +38,7 @@ public record CompiledPolicy(
     Counting counting,
     List<Integer> keysUnsaid,
     boolean saysKeysAreFramed,
+    SortedMap<String, List<LinkRule>> links,
     @Nullable List<String> unsure) {
 
   /** What becomes of an event that is damaged or names nobody. */

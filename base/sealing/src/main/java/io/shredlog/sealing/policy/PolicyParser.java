@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a policy's YAML, and refuses one that is wrong or that contradicts itself. */
@@ -33,6 +35,7 @@ public final class PolicyParser {
   private final Set<FieldPath> headersNamed = new LinkedHashSet<>();
   private final Map<FieldPath, Integer> typeLines = new LinkedHashMap<>();
   private final List<Integer> keysUnsaid = new ArrayList<>();
+  private final SortedMap<String, List<LinkRule>> links = new TreeMap<>();
   private boolean saysKeysAreFramed;
   private int version;
 
@@ -97,6 +100,7 @@ public final class PolicyParser {
         counting(fields.get("message_indexes")),
         List.copyOf(keysUnsaid),
         saysKeysAreFramed,
+        Collections.unmodifiableSortedMap(links),
         fields.containsKey("unsure")
             ? items(fields.get("unsure")).stream().map(Yaml::flowText).toList()
             : null);
@@ -148,8 +152,51 @@ public final class PolicyParser {
         .map(Claim::path)
         .filter(path -> path.area() == Area.HEADER)
         .forEach(headersNamed::add);
-    return EntityCompiler.compile(
-        version, name, roles, claims, anonymousFor(fields.get("anonymous")));
+    Entity compiled =
+        EntityCompiler.compile(version, name, roles, claims, anonymousFor(fields.get("anonymous")));
+    readLinks(compiled, items(fields.get("people")));
+    return compiled;
+  }
+
+  private void readLinks(Entity entity, List<Yaml> people) {
+    var declared = new ArrayList<LinkRule>();
+    for (int role = 0; role < people.size(); role++) {
+      for (Yaml entry : items(people.get(role).entries().get("also_known_as"))) {
+        Map<String, Yaml> fields = entry.fields("id", "kind", "within");
+        var link =
+            new LinkRule(
+                entity.roles().get(role),
+                idPrefix(fields.get("kind")),
+                path(required(entry, fields, "id")),
+                within(fields.get("within")));
+        String flaw = link.flawIn(entity);
+        if (flaw != null) {
+          throw entry.error(flaw);
+        }
+        declared.add(link);
+      }
+    }
+    if (!declared.isEmpty()) {
+      links.put(entity.name(), List.copyOf(declared));
+    }
+  }
+
+  private static @Nullable Lifetime within(@Nullable Yaml setting) {
+    if (setting == null) {
+      return LinkRule.USUALLY_WITHIN;
+    }
+    return setting.text().equals("forever")
+        ? null
+        : Lifetime.parse(setting.text())
+            .orElseThrow(
+                () -> setting.error("Write 'within' as forever, or as " + Lifetime.FORMS + "."));
+  }
+
+  private static String idPrefix(@Nullable Yaml kind) {
+    if (kind != null && !kind.text().matches("[a-z][a-z0-9_-]*")) {
+      throw kind.error("A kind is a word in lower case, such as courier.");
+    }
+    return kind == null ? "" : kind.text() + ":";
   }
 
   private static @Nullable Lifetime anonymousFor(@Nullable Yaml setting) {
@@ -174,11 +221,9 @@ public final class PolicyParser {
   }
 
   private PersonRule role(Yaml person, int number, List<Claim> claims) {
-    Map<String, Yaml> fields = person.fields("id", "kind", "purpose", "as", "drop_last", "owns");
-    Yaml kind = fields.get("kind");
-    if (kind != null && !kind.text().matches("[a-z][a-z0-9_-]*")) {
-      throw kind.error("A kind is a word in lower case, such as courier.");
-    }
+    Map<String, Yaml> fields =
+        person.fields("id", "kind", "purpose", "as", "drop_last", "owns", "also_known_as");
+    String idPrefix = idPrefix(fields.get("kind"));
     List<Yaml> ids = required(person, fields, "id").items();
     if (ids.isEmpty()) {
       throw person.error("'id' is empty. Say where this person's id is.");
@@ -187,7 +232,7 @@ public final class PolicyParser {
     PersonRule.Binary as = as(person, fields.get("as"), paths);
     var role =
         new PersonRule(
-            kind == null ? "" : kind.text() + ":",
+            idPrefix,
             paths,
             as,
             dropLast(fields.get("drop_last"), paths, as),

@@ -60,6 +60,7 @@ public final class AuditedCall {
           "keep_until",
           "keeper",
           "keys_url",
+          "links",
           "match",
           "name",
           "node",

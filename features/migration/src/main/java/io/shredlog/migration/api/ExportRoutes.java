@@ -39,6 +39,7 @@ public final class ExportRoutes {
    * @param ref for the audit trail
    * @param pass from the first answer. A call without it gets an audit record of its own.
    * @param mostEvents about how many events to read before answering
+   * @param rivals for {@code person/find}: whether to open everyone's links, for those to the list
    */
   public record Search(
       @PeoplesIds @Nullable String id,
@@ -46,8 +47,19 @@ public final class ExportRoutes {
       @Nullable String ref,
       @Nullable String pass,
       @Nullable Place from,
-      @Nullable Long mostEvents)
+      @Nullable Long mostEvents,
+      @Nullable Boolean rivals)
       implements AuditedCall.Sequel {
+    public Search(
+        @Nullable String id,
+        @Nullable List<String> ids,
+        @Nullable String ref,
+        @Nullable String pass,
+        @Nullable Place from,
+        @Nullable Long mostEvents) {
+      this(id, ids, ref, pass, from, mostEvents, null);
+    }
+
     public Search(String id, @Nullable Place from) {
       this(id, null, null, null, from, null);
     }
@@ -105,6 +117,8 @@ public final class ExportRoutes {
    * @param read how many events were read
    * @param position the events show every erasure up to this place in the ledger
    * @param needsIds true if nothing was searched, because the partition's leader lacks the list
+   * @param declaredLinks in the first answer, each link that a policy declares, if any does
+   * @param traces in the answers of {@code person/find}
    */
   public record Found(
       List<Exported> events,
@@ -119,7 +133,45 @@ public final class ExportRoutes {
       @Nullable List<Integer> people,
       @Nullable Long read,
       @Nullable Long position,
-      @Nullable Boolean needsIds) {
+      @Nullable Boolean needsIds,
+      @Nullable List<String> declaredLinks,
+      FindRoutes.@Nullable Traces traces) {
+    /** This answer, with some events and their people. */
+    public Found with(List<Exported> found, List<Integer> whose) {
+      return with(found, whose, declaredLinks, traces);
+    }
+
+    public Found with(FindRoutes.Traces found) {
+      return with(events, people, declaredLinks, found);
+    }
+
+    public Found declaring(List<String> links) {
+      return with(events, people, links.isEmpty() ? null : links, traces);
+    }
+
+    private Found with(
+        List<Exported> found,
+        @Nullable List<Integer> whose,
+        @Nullable List<String> links,
+        FindRoutes.@Nullable Traces traced) {
+      return new Found(
+          found,
+          next,
+          unsearchable,
+          unattributed,
+          lost,
+          otherForms,
+          formsUnknown,
+          pass,
+          streams,
+          whose,
+          read,
+          position,
+          needsIds,
+          links,
+          traced);
+    }
+
     /** The answer for no place. */
     public static Found first(
         List<Place> places,
@@ -138,6 +190,8 @@ public final class ExportRoutes {
           formsUnknown ? true : null,
           pass,
           pass == null ? null : streams,
+          null,
+          null,
           null,
           null,
           null,
@@ -166,6 +220,8 @@ public final class ExportRoutes {
           people,
           read,
           position,
+          null,
+          null,
           null);
     }
 
@@ -184,7 +240,9 @@ public final class ExportRoutes {
           null,
           null,
           null,
-          true);
+          true,
+          null,
+          null);
     }
   }
 

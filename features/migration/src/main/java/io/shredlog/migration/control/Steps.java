@@ -14,6 +14,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.placement.Placements;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.env.Refusal;
+import io.shredlog.erasureapi.DeclaredLinks;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Deed;
@@ -539,6 +540,7 @@ final class Steps {
     // A restore has its policies before it has the purposes' names.
     if (Restoring.find(tx) == null) {
       PurposeNames.require(tx, policy.purposeNames());
+      DeclaredLinks.requireReadable(tx, policy);
     }
     // A drill masks by whatever its original has, which may be compacted no longer.
     if (changed.compacted() && Restoring.find(tx) == null) {

@@ -26,13 +26,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A leader's part in an export: it searches one place at a time, as bulk work. */
+/**
+ * A leader's part in an export or a search for links: it searches one place at a time, as bulk
+ * work.
+ */
 final class LeaderSearch {
   /**
    * One person is given as release 0.5.0 gives them, and a list by its name.
    *
    * @param other an id such as 17.0 has another form
    * @param listed the list itself, if the caller has it
+   * @param tracing if traces are wanted, and not events
    */
   record Request(
       GroupId group,
@@ -41,7 +45,17 @@ final class LeaderSearch {
       Place place,
       @Nullable String list,
       WantedIds.@Nullable Listed listed,
-      @Nullable Long mostEvents) {}
+      @Nullable Long mostEvents,
+      @Nullable Tracing tracing) {}
+
+  /**
+   * What a search for links adds.
+   *
+   * @param links those that the stream's policy declares
+   * @param claimed the name of the list in any letter case, if rivals are wanted
+   * @param listed that list, if the caller has it
+   */
+  record Tracing(List<String> links, @Nullable String claimed, WantedIds.@Nullable Listed listed) {}
 
   static final Method<Request, Found> SEARCH =
       new Method<>(
@@ -84,19 +98,24 @@ final class LeaderSearch {
 
   private CompletableFuture<Found> serve(Request request) {
     WantedIds wanted = wantedBy(request);
-    if (wanted == null) {
+    Tracing tracing = request.tracing();
+    String rivals = tracing == null ? null : tracing.claimed();
+    WantedIds claimed = tracing == null || rivals == null ? null : named(rivals, tracing.listed());
+    if (wanted == null || (rivals != null && claimed == null)) {
       // Only the leader's lack counts.
       led(request.group());
       return CompletableFuture.completedFuture(Found.needingIds(request.place()));
     }
     long mostEvents = Objects.requireNonNullElse(request.mostEvents(), Long.MAX_VALUE);
-    var order = new PartitionSearch.Order(wanted, request.place(), mostEvents);
+    var order = new PartitionScan.Order(wanted, claimed, request.place(), mostEvents);
     GroupId group = request.group();
     return memory.run(
         SEARCH_BYTES,
         () -> {
           Partition partition = led(group);
-          return partition.cut().thenComposeAsync(cut -> search(partition, order, cut), bulk);
+          return partition
+              .cut()
+              .thenComposeAsync(cut -> search(partition, order, cut, tracing), bulk);
         });
   }
 
@@ -106,10 +125,12 @@ final class LeaderSearch {
           Stream.of(request.person(), request.other()).filter(Objects::nonNull).toList();
       return new WantedIds(new WantedIds.Listed(KeyIds.of(forms), new int[forms.size()]));
     }
-    WantedIds known = lists.find(request.list());
-    return known != null || request.listed() == null
-        ? known
-        : lists.keep(request.list(), new WantedIds(request.listed()));
+    return named(request.list(), request.listed());
+  }
+
+  private @Nullable WantedIds named(String list, WantedIds.@Nullable Listed listed) {
+    WantedIds known = lists.find(list);
+    return known != null || listed == null ? known : lists.keep(list, new WantedIds(listed));
   }
 
   private Partition led(GroupId group) {
@@ -121,13 +142,17 @@ final class LeaderSearch {
   }
 
   private CompletableFuture<Found> search(
-      Partition partition, PartitionSearch.Order order, LogCut cut) {
+      Partition partition, PartitionScan.Order order, LogCut cut, @Nullable Tracing tracing) {
     return partition
         .largeEvents()
         .run(
             bulk,
-            limit ->
-                new PartitionSearch(node.env(), keys, schemas, partition, order, cut, limit).run())
+            limit -> {
+              var job = new PartitionScan.Job(node.env(), keys, partition, order, cut, limit);
+              return tracing == null
+                  ? new PartitionSearch(job, schemas).run()
+                  : new PartitionTraces(job, tracing.links()).run();
+            })
         .exceptionallyCompose(
             error ->
                 CompletableFuture.failedFuture(

@@ -1,11 +1,14 @@
 package io.shredlog.migration.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.env.Sha256;
 import io.shredlog.env.Workers;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.FormSearch;
@@ -16,18 +19,25 @@ import io.shredlog.migration.api.ExportRoutes.Found;
 import io.shredlog.migration.api.ExportRoutes.Place;
 import io.shredlog.migration.api.ExportRoutes.Recheck;
 import io.shredlog.migration.api.ExportRoutes.Search;
+import io.shredlog.migration.api.FindRoutes;
+import io.shredlog.migration.api.FindRoutes.Readmitted;
+import io.shredlog.migration.api.FindRoutes.Traces;
 import io.shredlog.migration.export.LeaderSearch.Request;
+import io.shredlog.migration.export.LeaderSearch.Tracing;
 import io.shredlog.migration.export.WantedIds.Listed;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.raft.GroupId;
 import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.Life;
 import io.shredlog.sealing.PersonId;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.Purpose;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -38,8 +48,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves {@link ExportRoutes}. There is no index by person, so each leader reads its partition,
- * once for a whole list. The caller keeps the places, so this node keeps nothing between calls.
+ * Serves {@link ExportRoutes} and {@link FindRoutes}. There is no index by person, so each leader
+ * reads its partition, once for a whole list. The caller keeps the places, so this node keeps
+ * nothing between calls.
  */
 public final class PersonSearch {
   private static final Duration PER_TRY = Duration.ofSeconds(12);
@@ -62,7 +73,14 @@ public final class PersonSearch {
   public void start() {
     leader.start();
     node.admin()
-        .serve(ExportRoutes.EXPORT, (user, search) -> withRows(rows -> answer(rows, user, search)));
+        .serve(
+            ExportRoutes.EXPORT,
+            (user, search) -> withRows(rows -> answer(rows, user, search, false)));
+    // A pass is good only for the operation that the audit trail has.
+    node.admin()
+        .serve(
+            FindRoutes.FIND,
+            (user, search) -> withRows(rows -> answer(rows, "find\n" + user, search, true)));
     node.admin()
         .serve(
             ExportRoutes.RECHECK,
@@ -74,7 +92,12 @@ public final class PersonSearch {
     return node.metadata().latest().thenComposeAsync(work, bulk);
   }
 
-  private CompletableFuture<Found> answer(Rows rows, String user, Search search) {
+  private CompletableFuture<Found> answer(Rows rows, String user, Search search, boolean traces) {
+    if (traces) {
+      Releases.require(rows, Release.V0_6, "Finding people's other ids");
+    } else if (search.rivals() != null) {
+      throw Refusal.invalid("`rivals` is for `person/find`.");
+    }
     List<String> ids = idsOf(rows, search);
     Pass pass = search.pass() == null ? null : passOf(user, search.pass());
     if (pass != null && ids != null) {
@@ -82,14 +105,14 @@ public final class PersonSearch {
     }
     Place place = search.from();
     if (place != null && pass != null) {
-      return search(rows, search, place, pass.list(), ids);
+      return search(rows, search, place, pass.list(), ids, traces);
     }
     if (ids == null || pass != null) {
       throw Refusal.invalid("Begin with `id` or `ids`, and then give the pass with each place.");
     }
     return place == null
-        ? begin(rows, user, ids)
-        : search(rows, search, place, ExportRoutes.digestOf(ids), ids);
+        ? begin(rows, user, ids, traces)
+        : search(rows, search, place, ExportRoutes.digestOf(ids), ids, traces);
   }
 
   private static @Nullable List<String> idsOf(Rows rows, Search search) {
@@ -109,7 +132,7 @@ public final class PersonSearch {
     return Pass.read(text, user, keys.hasher(), node.time().bestGuess());
   }
 
-  private CompletableFuture<Found> begin(Rows rows, String user, List<String> ids) {
+  private CompletableFuture<Found> begin(Rows rows, String user, List<String> ids, boolean traces) {
     ids.forEach(PersonId::parse);
     String pass =
         Releases.allows(rows, Release.V0_6)
@@ -120,29 +143,71 @@ public final class PersonSearch {
         ids.size() > ExportRoutes.MOST_IDS_WITH_FORMS
             ? CompletableFuture.completedFuture(new FormSearch.Forms(List.of(), true))
             : forms.otherForms(ids);
-    return others.thenApply(found -> everyPlace(rows, found, pass));
+    return others.thenApplyAsync(
+        found -> {
+          Found first = everyPlace(rows, found, pass, traces);
+          return traces
+              ? first.with(new Traces(List.of(), List.of(), null, found.found(), readmitted(ids)))
+              : first;
+        },
+        bulk);
   }
 
-  private Found everyPlace(Rows rows, FormSearch.Forms others, @Nullable String pass) {
+  private List<Readmitted> readmitted(List<String> ids) {
+    requireLease();
+    var times = new TreeMap<Integer, Integer>();
+    if (Life.anyIn(keys.erasureEntries())) {
+      for (boolean ignoresCase : List.of(false, true)) {
+        Listed later = Listed.of(ids, keys.hasher(), ignoresCase).laterLives(keys.erasureEntries());
+        var lives = new TreeMap<Integer, Integer>();
+        Arrays.stream(later.people()).forEach(person -> lives.merge(person, 1, Integer::sum));
+        lives.forEach((person, count) -> times.merge(person, count, Math::max));
+      }
+    }
+    return times.entrySet().stream().map(e -> new Readmitted(e.getKey(), e.getValue())).toList();
+  }
+
+  /** Under a lease, this node knows of every erasure that has reached {@code key-destroyed}. */
+  private void requireLease() {
+    if (!keys.leased()) {
+      throw Refusal.unavailable("This node can't reach the keepers. Try again.");
+    }
+  }
+
+  private Found everyPlace(
+      Rows rows, FormSearch.Forms others, @Nullable String pass, boolean traces) {
+    var links = new ArrayList<String>();
+    var parsed = new HashMap<String, Policy>();
     var places = new ArrayList<Place>();
     var unsearchable = new ArrayList<String>();
     var marks = new TreeMap<String, String>();
     for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
-      if (stream.policy() != null) {
+      String policy = stream.policy();
+      if (policy != null) {
         for (int partition = 0; partition < stream.partitions(); partition++) {
           places.add(new Place(stream.name(), partition, 0, null));
         }
-        marks.put(stream.name(), stream.id() + "." + stream.partitions() + "." + keys.epoch());
+        // Another policy may find other links, and other people, in the events that were read.
+        String read = traces ? "." + Sha256.hex(policy.getBytes(UTF_8)) : "";
+        marks.put(
+            stream.name(), stream.id() + "." + stream.partitions() + "." + keys.epoch() + read);
+        links.addAll(
+            PartitionTraces.linksOf(stream.name(), parsed.computeIfAbsent(policy, Policy::parse)));
       } else if (stream.contents() == StreamInfo.Contents.PLAINTEXT) {
         unsearchable.add(stream.name());
       }
     }
     List<String> named = others.found().stream().map(ErasureRoutes.OtherCase::knownAs).toList();
-    return Found.first(places, unsearchable, named, others.partial(), pass, marks);
+    return Found.first(places, unsearchable, named, others.partial(), pass, marks).declaring(links);
   }
 
   private CompletableFuture<Found> search(
-      Rows rows, Search search, Place place, String digest, @Nullable List<String> ids) {
+      Rows rows,
+      Search search,
+      Place place,
+      String digest,
+      @Nullable List<String> ids,
+      boolean traces) {
     StreamInfo stream = StreamInfo.require(rows, place.stream());
     String policy = stream.policy();
     if (policy == null || place.partition() < 0 || place.partition() >= stream.partitions()) {
@@ -152,26 +217,32 @@ public final class PersonSearch {
     if (most != null && most < 1) {
       throw Refusal.invalid("`most_events` must be 1 or more.");
     }
-    boolean ignoresCase = Policy.parse(policy).ignoresCase();
+    Policy rules = Policy.parse(policy);
+    boolean ignoresCase = rules.ignoresCase();
     Listed listed = ids == null ? null : Listed.of(ids, keys.hasher(), ignoresCase);
     GroupId group = stream.group(place.partition());
+    Tracing tracing = null;
+    if (traces) {
+      List<String> links = PartitionTraces.linksOf(stream.name(), rules);
+      boolean rivals = Boolean.TRUE.equals(search.rivals()) && !links.isEmpty();
+      Listed folded = rivals && ids != null ? Listed.of(ids, keys.hasher(), true) : null;
+      tracing = new Tracing(links, rivals ? digest + " " + true : null, folded);
+    }
     Request request;
-    if (listed != null && search.id() != null) {
+    if (listed != null && search.id() != null && !traces) {
       List<KeyId> both = listed.ids().toList();
       KeyId other = both.size() > 1 ? both.getFirst() : null;
-      request = new Request(group, both.getLast(), other, place, null, null, most);
+      request = new Request(group, both.getLast(), other, place, null, null, most, null);
     } else {
-      request = new Request(group, null, null, place, digest + " " + ignoresCase, listed, most);
+      request =
+          new Request(group, null, null, place, digest + " " + ignoresCase, listed, most, tracing);
     }
     return node.leaders().call(group, LeaderSearch.SEARCH, request, PER_TRY, LIMIT);
   }
 
   private Erased recheck(Rows rows, String user, Recheck list) {
     passOf(user, list.pass()).requireCovers(list.ids());
-    // Under a lease, this node knows of every erasure that has reached `key-destroyed`.
-    if (!keys.leased()) {
-      throw Refusal.unavailable("This node can't reach the keepers. Try again.");
-    }
+    requireLease();
     var people = new TreeSet<Integer>();
     if (keys.ledgerPosition() > list.position()) {
       List<Purpose> purposes =

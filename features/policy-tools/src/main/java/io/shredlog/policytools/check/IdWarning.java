@@ -1,6 +1,9 @@
 package io.shredlog.policytools.check;
 
+import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A sign that erasing someone by the id that a request names would miss some of their values.
@@ -8,8 +11,35 @@ import java.util.Locale;
  * @param id the path of the id that it is about
  * @param beside the other paths that show it, as the message ends, and never a value
  * @param otherStream the stream with which the checked one was compared to find it, or nothing
+ * @param links those that would answer it, if the checked stream's events show any
  */
-public record IdWarning(String type, Sign sign, String id, String beside, String otherStream) {
+public record IdWarning(
+    String type,
+    Sign sign,
+    String id,
+    String beside,
+    String otherStream,
+    @Nullable List<Link> links) {
+  /**
+   * An entry for {@code also_known_as}.
+   *
+   * @param person the path of their id, in that entity
+   * @param forever whether the other id is one that they had before, as after a merge
+   */
+  public record Link(String type, String person, String id, boolean forever) {}
+
+  IdWarning(String type, Sign sign, String id, String beside, String otherStream) {
+    this(type, sign, id, beside, otherStream, null);
+  }
+
+  IdWarning with(Link link) {
+    List<Link> all =
+        Stream.concat(Stream.ofNullable(links).flatMap(List::stream), Stream.of(link))
+            .distinct()
+            .toList();
+    return new IdWarning(type, sign, id, beside, otherStream, all);
+  }
+
   /** What the events show. */
   public enum Sign {
     TWO_IDS(

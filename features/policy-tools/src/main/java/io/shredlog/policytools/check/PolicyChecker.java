@@ -30,7 +30,7 @@ public final class PolicyChecker {
 
   private static CheckReport check(
       String stream, Policy policy, Survey survey, List<StreamPeople> others, List<Role> roles) {
-    var origin = new Role.Origin(stream, policy.ignoresCase());
+    var origin = new Role.Origin(stream, policy.ignoresCase(), policy.links());
     CompiledPolicy compiled = policy.compiled();
     var misread = new ArrayList<CheckReport.MisreadKeys>();
     var entities = new ArrayList<EntityReport>();

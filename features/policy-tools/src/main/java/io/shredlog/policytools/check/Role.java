@@ -4,6 +4,7 @@ import io.shredlog.policytools.evidence.Evidence;
 import io.shredlog.policytools.evidence.Field;
 import io.shredlog.policytools.evidence.Tie;
 import io.shredlog.policytools.survey.Row;
+import io.shredlog.sealing.policy.LinkRule;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -45,7 +46,7 @@ final class Role {
   }
 
   /** The stream that has a role, which has no name if it is the one being checked. */
-  record Origin(String stream, boolean ignoresCase) {}
+  record Origin(String stream, boolean ignoresCase, Map<String, List<LinkRule>> links) {}
 
   final Origin origin;
   final String type;
@@ -101,6 +102,18 @@ final class Role {
   /** How many different people the sample has in this role. */
   int people() {
     return series.stream().mapToInt(one -> one.ids.size()).sum();
+  }
+
+  /** Whether its policy says that a field is another id of theirs. */
+  boolean isLinkedTo(Field field) {
+    return origin.links.getOrDefault(type, List.of()).stream()
+        .filter(link -> link.idPrefix().equals(kind))
+        .filter(
+            link ->
+                link.person().ids().stream()
+                    .anyMatch(own -> own.toString().equals(id().toString())))
+        .map(link -> link.id().toString())
+        .anyMatch(path -> field.toString().equals(path) || field.toString().equals(path + "[*]"));
   }
 
   Tie tie(Field field) {

@@ -108,10 +108,27 @@ final class SecondIds {
     warn(series.role, series.place, sign, other.role, other.equals(series) ? "" : ", and " + other);
   }
 
-  private void warn(Role role, Field place, Sign sign, Role other, String others) {
+  /** Returns the warning's key. */
+  private String warn(Role role, Field place, Sign sign, Role other, String others) {
     var warning =
         new IdWarning(role.entity(), sign, place.toString(), others, otherStream(role, other));
-    warnings.putIfAbsent(warning.name() + " " + role.entity(), warning);
+    String key = warning.name() + " " + role.entity();
+    warnings.putIfAbsent(key, warning);
+    return key;
+  }
+
+  /** Unless the policy links them already. */
+  private void warnBeside(Role role, Field field, Series series, Sign sign) {
+    if (role.isLinkedTo(field)) {
+      return;
+    }
+    String key = warn(series.role, series.place, sign, role, ", as " + field + " beside " + role);
+    if (role.origin.stream().isEmpty()) {
+      var link =
+          new IdWarning.Link(
+              role.type, role.id().toString(), field.toString(), sign == Sign.SUCCEEDED);
+      warnings.computeIfPresent(key, (_, warning) -> warning.with(link));
+    }
   }
 
   /** Of two roles' streams, the one that isn't being checked, or nothing if they share one. */
@@ -324,21 +341,11 @@ final class SecondIds {
             warn(series.role, series.place, Sign.NOT_THEIR_KEY, role, ", beside " + role);
           } else if (mayBeTheirs(role, field, series)
               && isAnotherSeries(role, field, series, byValue)) {
-            warn(
-                series.role,
-                series.place,
-                Sign.SECOND_ID,
-                role,
-                ", as " + field + " beside " + role);
+            warnBeside(role, field, series, Sign.SECOND_ID);
           } else if (keepsToOnePerson(byValue)
               && lifetimes.handOver(
                   links.stream().filter(link -> byValue.containsKey(link.other())).toList())) {
-            warn(
-                series.role,
-                series.place,
-                Sign.SUCCEEDED,
-                role,
-                ", as " + field + " beside " + role);
+            warnBeside(role, field, series, Sign.SUCCEEDED);
           }
         });
   }

@@ -36,7 +36,11 @@ final class DraftText {
 
   private final StringBuilder yaml = new StringBuilder(PREFACE);
 
-  private DraftText() {}
+  private final List<DraftLink> links;
+
+  private DraftText(List<DraftLink> links) {
+    this.links = links;
+  }
 
   /** Takes the events that have no type and got no rules, if there are any. */
   static String of(
@@ -44,8 +48,9 @@ final class DraftText {
       List<EntityDraft> drafts,
       @Nullable Sample untyped,
       List<String> unknownSchemas,
-      DryRun tried) {
-    var text = new DraftText();
+      DryRun tried,
+      List<DraftLink> links) {
+    var text = new DraftText(links);
     text.unsure(drafts, untyped, unknownSchemas, tried);
     if (!typePaths.isEmpty()) {
       text.line("type: " + oneOrList(typePaths));
@@ -86,6 +91,7 @@ final class DraftText {
       lines.addAll(doubts.lines(Policy.UNKNOWN_TYPE));
     }
     lines.addAll(tried.guesses());
+    links.forEach(link -> lines.add(link.guess()));
     yaml.append(lines.isEmpty() ? "" : UNSURE);
     lines.forEach(line -> line("  - " + scalar(line)));
   }
@@ -98,13 +104,30 @@ final class DraftText {
     if (notJson > 0 && events.isJson()) {
       line("    # Not JSON: " + count(notJson));
     }
-    line("    clear: " + list(draft.clear));
+    var clear = new ArrayList<>(draft.clear);
+    for (Person person : draft.people) {
+      if (links.stream().anyMatch(link -> link.isOf(events.type(), person) && link.sealsId())) {
+        person.ids.stream().filter(id -> !id.isInKey()).forEach(id -> clear.remove(id.toString()));
+      }
+    }
+    line("    clear: " + list(clear));
     yaml.append(draft.people.isEmpty() ? "" : "    people:\n");
     for (Person person : draft.people) {
       line("      - id: " + oneOrList(person.ids.stream().map(Field::toString).toList()));
       person.binaryForm(typedBySchema).ifPresent(form -> line("        as: " + form));
       if (!person.owns.isEmpty()) {
         line("        owns: " + list(person.owns));
+      }
+      List<String> others =
+          links.stream()
+              .filter(link -> link.isOf(events.type(), person))
+              .map(DraftLink::link)
+              .map(
+                  link ->
+                      "{id: " + scalar(link.id()) + (link.forever() ? ", within: forever}" : "}"))
+              .toList();
+      if (!others.isEmpty()) {
+        line("        also_known_as: [" + String.join(", ", others) + "]");
       }
     }
   }

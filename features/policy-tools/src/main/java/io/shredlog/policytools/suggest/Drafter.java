@@ -3,6 +3,7 @@ package io.shredlog.policytools.suggest;
 import static io.shredlog.sealing.Policy.ANY_TYPE;
 
 import io.shredlog.env.Refusal;
+import io.shredlog.policytools.check.CheckReport;
 import io.shredlog.policytools.check.PolicyChecker;
 import io.shredlog.policytools.check.StreamPeople;
 import io.shredlog.policytools.check.TableCheck;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
@@ -95,13 +97,13 @@ public final class Drafter {
                         compacted))
             .toList();
     IdSpaces.compare(drafts);
-    Policy first =
-        Policy.parse(DraftText.of(typePaths, drafts, untyped, unknownSchemas, DryRun.NOT_YET));
-    DryRun tried =
-        DryRun.of(
-            PolicyChecker.check(first, dryRun.apply(first), others),
-            compacted ? TableCheck.breach(first) : Optional.empty());
-    return DraftText.of(typePaths, drafts, untyped, unknownSchemas, tried);
+    Sample unruled = untyped;
+    BiFunction<DryRun, List<DraftLink>, String> text =
+        (tried, links) -> DraftText.of(typePaths, drafts, unruled, unknownSchemas, tried, links);
+    Policy first = Policy.parse(text.apply(DryRun.NOT_YET, List.of()));
+    CheckReport report = PolicyChecker.check(first, dryRun.apply(first), others);
+    DryRun tried = DryRun.of(report, compacted ? TableCheck.breach(first) : Optional.empty());
+    return text.apply(tried, DraftLink.of(report, links -> text.apply(tried, links)));
   }
 
   /**

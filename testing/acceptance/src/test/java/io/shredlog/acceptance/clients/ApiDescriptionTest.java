@@ -99,6 +99,9 @@ class ApiDescriptionTest extends SharedCluster {
     String pass = lastAnswer.get("pass").asString();
     call("person/export", Map.of("ids", ids, "pass", pass, "from", lastAnswer.get("next").get(0)));
     call("person/export/recheck", Map.of("ids", ids, "pass", pass, "position", 0));
+    call("person/find", Map.of("ids", ids));
+    pass = lastAnswer.get("pass").asString();
+    call("person/find", Map.of("ids", ids, "pass", pass, "from", lastAnswer.get("next").get(0)));
     call("person/readmit/dry-run", Map.of("ids", Set.of("ada")));
     call("hold/release", Map.of("ids", Set.of("cat")));
     call("stream/delete", Map.of("name", "orders"));

@@ -1,4 +1,4 @@
-package io.shredlog.cli.person;
+package io.shredlog.cli.search;
 
 import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.ExportRoutes.Found;
@@ -7,13 +7,13 @@ import java.util.Objects;
 import java.util.stream.Stream;
 
 /** What an export could not search. The members mean what they do in {@link Found}. */
-record Gaps(
+public record Gaps(
     List<String> unsearchable,
     long unattributed,
     long lost,
     List<String> otherForms,
     boolean formsUnknown) {
-  static final Gaps NONE = new Gaps(List.of(), 0, 0, List.of(), false);
+  public static final Gaps NONE = new Gaps(List.of(), 0, 0, List.of(), false);
 
   private static final int MOST_FORMS_SHOWN = 20;
 
@@ -28,7 +28,7 @@ record Gaps(
   }
 
   /** With those of another pass, which has counted the same events. */
-  Gaps and(Gaps other) {
+  public Gaps and(Gaps other) {
     return new Gaps(
         Stream.concat(unsearchable.stream(), other.unsearchable.stream()).distinct().toList(),
         Math.max(unattributed, other.unattributed),
@@ -37,7 +37,31 @@ record Gaps(
         formsUnknown || other.formsUnknown);
   }
 
-  String describe(List<String> ids) {
+  /** What it means for a search for links, which lists other forms by itself. */
+  public String describeForLinks() {
+    var text = new StringBuilder();
+    if (!unsearchable.isEmpty()) {
+      text.append(
+          "Not searched, for want of a policy: %s. So every link is unchecked.\n"
+              .formatted(String.join(", ", unsearchable)));
+    }
+    if (lost > 0) {
+      text.append(
+          "%,d events have values that can't be read, and may hide a rival's claim. So every link is unchecked.\n"
+              .formatted(lost));
+    }
+    if (unattributed > 0) {
+      text.append(
+          "No link is followed from %,d events that are quarantined or can't be attributed.\n"
+              .formatted(unattributed));
+    }
+    if (formsUnknown) {
+      text.append("Other forms of the ids were not all looked for. `shredlog erase` does that.\n");
+    }
+    return text.toString();
+  }
+
+  public String describe(List<String> ids) {
     var text = new StringBuilder();
     if (!unsearchable.isEmpty()) {
       text.append(

@@ -1,13 +1,13 @@
-package io.shredlog.cli.person;
+package io.shredlog.cli.search;
 
 import io.shredlog.cli.Waiting;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.migration.api.ExportRoutes;
-import io.shredlog.migration.api.ExportRoutes.Exported;
 import io.shredlog.migration.api.ExportRoutes.Found;
 import io.shredlog.migration.api.ExportRoutes.Place;
 import io.shredlog.migration.api.ExportRoutes.Recheck;
 import io.shredlog.migration.api.ExportRoutes.Search;
+import io.shredlog.migration.api.FindRoutes;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -19,13 +19,14 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One reading of every stream, for one list of people. */
-final class ExportPass {
+public final class SearchPass {
   private static final int PLACES_AT_ONCE = 64;
   private static final int LARGE_EVENTS_AT_ONCE = 2;
 
@@ -35,13 +36,13 @@ final class ExportPass {
   private static final int CALLS_A_SECOND_AT_A_RATE = 10;
 
   /** The admin API, riding out outages. Thread-safe. */
-  interface Cluster {
+  public interface Cluster {
     <Q, R> R call(Route<Q, R> route, Q request);
   }
 
   /** Takes what is found, on the thread that runs the pass. */
-  interface Sink {
-    void add(int person, Exported event) throws IOException;
+  public interface Sink {
+    void add(Place place, Found found) throws IOException;
 
     /** Follows each answer, when {@link #progress} accounts for just what has been added. */
     void settled() throws IOException;
@@ -53,12 +54,20 @@ final class ExportPass {
    * @param streams the marks of the streams that it covers
    * @param position the ledger's, from which erasures may have overtaken what it has found
    */
-  record Progress(
-      Map<String, String> streams, List<Place> left, Gaps gaps, long read, long position) {}
+  public record Progress(
+      Map<String, String> streams, List<Place> left, Gaps gaps, long read, long position) {
+    /** For a pass that has ended, and is to read on from these places. */
+    public Progress goingOnFrom(List<Place> places) {
+      return new Progress(streams, places, gaps, 0, position);
+    }
+  }
 
   private record Asked(Place place, CompletableFuture<Found> answer) {}
 
   private final Cluster cluster;
+  private final Route<Search, Found> route;
+  private final @Nullable Boolean rivals;
+  private final Executor calls;
   private final List<String> ids;
   private final @Nullable Long maxRate;
   private final Found first;
@@ -72,12 +81,38 @@ final class ExportPass {
   private long read;
   private long position = Long.MAX_VALUE;
 
-  /** Begins it, which the audit trail records. */
-  ExportPass(Cluster cluster, List<String> ids, @Nullable String ref, @Nullable Long maxRate) {
+  /** Begins an export, which the audit trail records. */
+  public SearchPass(
+      Cluster cluster, List<String> ids, @Nullable String ref, @Nullable Long maxRate) {
+    this(cluster, ExportRoutes.EXPORT, ids, null, ref, maxRate, Thread::startVirtualThread);
+  }
+
+  /** Likewise begins a search for links. Its calls block, each on that executor. */
+  public static SearchPass ofTraces(
+      Cluster cluster,
+      List<String> ids,
+      boolean rivals,
+      @Nullable String ref,
+      @Nullable Long maxRate,
+      Executor calls) {
+    return new SearchPass(cluster, FindRoutes.FIND, ids, rivals, ref, maxRate, calls);
+  }
+
+  private SearchPass(
+      Cluster cluster,
+      Route<Search, Found> route,
+      List<String> ids,
+      @Nullable Boolean rivals,
+      @Nullable String ref,
+      @Nullable Long maxRate,
+      Executor calls) {
+    this.route = route;
+    this.rivals = rivals;
+    this.calls = calls;
     this.cluster = cluster;
     this.ids = ids;
     this.maxRate = maxRate;
-    first = cluster.call(ExportRoutes.EXPORT, new Search(onlyId(), list(), ref, null, null, null));
+    first = cluster.call(route, new Search(onlyId(), list(), ref, null, null, null, rivals));
     streams = Objects.requireNonNullElse(first.streams(), Map.of());
     gaps = Gaps.of(first);
     first.next().forEach(this::leave);
@@ -93,7 +128,7 @@ final class ExportPass {
   }
 
   /** Goes on from an earlier run. Returns false if its places may mean something else by now. */
-  boolean resume(Progress earlier) {
+  public boolean resume(Progress earlier) {
     if (first.pass() == null || !streams.entrySet().containsAll(earlier.streams().entrySet())) {
       return false;
     }
@@ -106,20 +141,26 @@ final class ExportPass {
     return true;
   }
 
-  Progress progress() {
+  /** The answer that began it. */
+  public Found first() {
+    return first;
+  }
+
+  public Progress progress() {
     List<Place> left = Stream.of(underWay, waiting, waitingLarge).flatMap(c -> c.stream()).toList();
     return new Progress(streams, left, gaps, read, position);
   }
 
-  int placesLeft() {
+  private int placesLeft() {
     return underWay.size() + waiting.size() + waitingLarge.size();
   }
 
-  long read() {
-    return read;
+  /** How far it has got, for a user. */
+  public String describe() {
+    return "%,d events read; %,d partitions left to search".formatted(read, placesLeft());
   }
 
-  void run(Sink sink) throws IOException {
+  public void run(Sink sink) throws IOException {
     long startNanos = System.nanoTime();
     long readBefore = read;
     while (placesLeft() > 0) {
@@ -158,8 +199,7 @@ final class ExportPass {
 
   private void ask(Place place) {
     underWay.add(place);
-    CompletableFuture<Found> answer =
-        CompletableFuture.supplyAsync(() -> search(place), Thread::startVirtualThread);
+    CompletableFuture<Found> answer = CompletableFuture.supplyAsync(() -> search(place), calls);
     answer.whenComplete((_, _) -> answered.add(new Asked(place, answer)));
   }
 
@@ -186,8 +226,9 @@ final class ExportPass {
 
   private Found search(Place place, boolean withIds, @Nullable Long mostEvents) {
     var search =
-        new Search(onlyId(), withIds ? list() : null, null, first.pass(), place, mostEvents);
-    return cluster.call(ExportRoutes.EXPORT, search);
+        new Search(
+            onlyId(), withIds ? list() : null, null, first.pass(), place, mostEvents, rivals);
+    return cluster.call(route, search);
   }
 
   private void take(@Nullable Asked asked, Sink sink) throws IOException {
@@ -200,8 +241,8 @@ final class ExportPass {
     } catch (CompletionException failed) {
       throw failed.getCause() instanceof RuntimeException cause ? cause : failed;
     }
-    for (int nth = 0; nth < found.events().size(); nth++) {
-      sink.add(found.people() == null ? 0 : found.people().get(nth), found.events().get(nth));
+    if (found.needsIds() == null) {
+      sink.add(asked.place(), found);
     }
     underWay.remove(asked.place());
     found.next().forEach(this::leave);
@@ -218,7 +259,7 @@ final class ExportPass {
   }
 
   /** For a pass that has ended: those who were erased during it, and must be searched for again. */
-  Set<Integer> overtaken() {
+  public Set<Integer> overtaken() {
     String pass = first.pass();
     return pass == null || position == Long.MAX_VALUE
         ? Set.of()

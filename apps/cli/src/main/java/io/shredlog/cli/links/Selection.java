@@ -1,0 +1,75 @@
+package io.shredlog.cli.links;
+
+import io.shredlog.cli.search.SearchPass;
+import io.shredlog.env.Refusal;
+import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.erasureapi.IdParts;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * The people that a command is to act on, each with their ids.
+ *
+ * @param settled every id that the review covers, whatever its verdict
+ * @param skipped how many doubtful ids are left out
+ * @param active those who are left out for having been seen lately
+ * @param held those who are left out for a legal hold on one of their ids
+ */
+public record Selection(
+    List<Person> people, Set<String> settled, int skipped, List<String> active, List<String> held) {
+  /** Someone who was asked for. Their first id is that one. */
+  public record Person(String person, List<String> ids) {}
+
+  public List<String> ids() {
+    return people.stream().flatMap(one -> one.ids.stream()).distinct().toList();
+  }
+
+  /** Returns this, or refuses if it has nobody. */
+  public Selection requireSomeone() {
+    if (people.isEmpty()) {
+      throw Refusal.invalid("The folder's people.csv has nobody whose verdict is yes.");
+    }
+    return this;
+  }
+
+  /** A person is erased or kept whole, and so is anyone who shares an id with one who is kept. */
+  public Selection withoutTheHeld(SearchPass.Cluster cluster) {
+    var kept = new HashSet<String>();
+    for (List<String> some :
+        people.isEmpty() ? List.<List<String>>of() : IdParts.of(ids(), IdParts.A_COMMAND)) {
+      cluster.call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(some)).people().stream()
+          .filter(ErasureRoutes.Person::held)
+          .forEach(one -> kept.add(one.id()));
+    }
+    for (int before = 0; before < kept.size(); ) {
+      before = kept.size();
+      people.stream()
+          .filter(one -> one.ids.stream().anyMatch(kept::contains))
+          .forEach(one -> kept.addAll(one.ids));
+    }
+    return new Selection(
+        people.stream().filter(one -> !kept.contains(one.person)).toList(),
+        settled,
+        skipped,
+        active,
+        people.stream().map(Person::person).filter(kept::contains).toList());
+  }
+
+  /**
+   * Those that were asked for come last, so an erasure that stops halfway leaves the links. Both
+   * halves are shuffled, or their positions in the ledger would show which ids went together.
+   */
+  public List<String> inOrderOfErasure(RandomGenerator random) {
+    var own = new ArrayList<>(people.stream().map(Person::person).toList());
+    var others = new ArrayList<>(ids());
+    others.removeAll(new HashSet<>(own));
+    Collections.shuffle(own, random);
+    Collections.shuffle(others, random);
+    return Stream.concat(others.stream(), own.stream()).toList();
+  }
+}
