@@ -81,6 +81,7 @@ class SitesRun(Run):
             self.say(f"    the storm ended after {stormed[0] - began:.1f}s")
         time.sleep(max(0, began + length - now()))
         self.record("minority-out", began)
+        self.record("site-out", began)
         for name in names if how == "burnt" else ():
             c.replace_folder(name, None)
             self.record("empty", name)
@@ -95,7 +96,7 @@ class SitesRun(Run):
         brief = iter(rng.sample(BRIEF, 4))
         self.step("readers", policy=POLICY)
         self.step("writers", next(brief))
-        self.step("backfill", max_rate=o.history // 500)
+        self.step("backfill", max_rate=o.nodes * 107)  # A range then takes a node about 50 s.
         # One loss is the home's, and one outlasts the 90 s after which replicas are rebuilt.
         for whom, length, storm in zip(rng.sample(["home", rng.choice(["home", "site"])], 2), rng.sample([40, 100], 2), (False, True)):
             self.lose(whom, length, storm)

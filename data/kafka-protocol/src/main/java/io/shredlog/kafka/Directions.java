@@ -34,7 +34,10 @@ public final class Directions {
   }
 
   /** Whether this node reaches neither the controller nor any leader that a client could want. */
-  static CompletableFuture<Boolean> isCutOff(NodeContext node) {
+  static CompletableFuture<Boolean> isCutOff(NodeContext node, boolean thorough) {
+    if (!thorough && node.metadata().isInformed()) {
+      return CompletableFuture.completedFuture(false);
+    }
     return reachesController(node)
         .thenCompose(
             near ->

@@ -175,7 +175,7 @@ public final class KafkaService implements AutoCloseable {
         new Reception(
             Limits.standard(node.memory()),
             count -> filesAllow(node, partitions, count),
-            () -> Directions.isCutOff(node),
+            thorough -> Directions.isCutOff(node, thorough),
             new IdleAdministrators(node),
             forOneConnection);
     try {

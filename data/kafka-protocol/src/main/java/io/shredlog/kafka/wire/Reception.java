@@ -21,9 +21,15 @@ import org.jspecify.annotations.Nullable;
  * unchanged in the simulator. Thread-safe.
  */
 public final class Reception {
+  /** Finds out whether this node can direct a client nowhere. */
+  public interface CutOff {
+    /** Unless {@code thorough}, it says no at once until that has been so for some seconds. */
+    CompletableFuture<Boolean> check(boolean thorough);
+  }
+
   private final Limits limits;
   private final IntPredicate filesAllow;
-  private final Supplier<CompletableFuture<Boolean>> cutOff;
+  private final CutOff cutOff;
   private final IdleRule closedWhenIdle;
   private final Function<ReplyMemory, List<Api<?>>> apis;
   private final ListenerResources resources;
@@ -34,14 +40,13 @@ public final class Reception {
    * Has no clients yet.
    *
    * @param filesAllow whether the process has the files to spare for so many connections
-   * @param cutOff whether this node can direct a client nowhere
    * @param closedWhenIdle whose connections may not fall silent, unless they produce or consume
    * @param apis asked for each new connection
    */
   public Reception(
       Limits limits,
       IntPredicate filesAllow,
-      Supplier<CompletableFuture<Boolean>> cutOff,
+      CutOff cutOff,
       IdleRule closedWhenIdle,
       Function<ReplyMemory, List<Api<?>>> apis) {
     this.limits = limits;

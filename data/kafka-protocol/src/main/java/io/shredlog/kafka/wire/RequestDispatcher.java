@@ -72,7 +72,7 @@ final class RequestDispatcher {
 
   private final Map<ApiKeys, Api<?>> apis = new EnumMap<>(ApiKeys.class);
   private final InetAddress address;
-  private final Supplier<CompletableFuture<Boolean>> cutOff;
+  private final Reception.CutOff cutOff;
   private final IdleRule closedWhenIdle;
   private final @Nullable LoginState login;
   private @Nullable String clientId;
@@ -85,7 +85,7 @@ final class RequestDispatcher {
       List<Api<?>> served,
       InetAddress address,
       @Nullable LoginState login,
-      Supplier<CompletableFuture<Boolean>> cutOff,
+      Reception.CutOff cutOff,
       IdleRule closedWhenIdle) {
     this.cutOff = cutOff;
     this.closedWhenIdle = closedWhenIdle;
@@ -267,12 +267,20 @@ final class RequestDispatcher {
     for (Api<?> api : apis.values()) {
       response.apiKeys().add(range(api.key(), api.minVersion(), api.maxVersion()));
     }
-    // kafkajs goes on to its next address only if this first exchange breaks.
-    return header.apiVersion() == API_VERSIONS_OF_KAFKAJS
-        ? new Call(
-            header,
-            _ -> cutOff.get().thenApply(lost -> lost ? new Reply.Reset() : Reply.of(response)))
-        : new Call(header, reply);
+    // kafkajs goes on to its next address only if this first exchange breaks. The others ask any
+    // node that has greeted them, so two that are cut off together would keep them between them.
+    return switch (header.apiVersion()) {
+      case API_VERSIONS_OF_KAFKAJS -> unlessCutOff(header, response, true, new Reply.Reset());
+      case API_VERSIONS_MAX -> unlessCutOff(header, response, false, new Reply.HangUp());
+      default -> new Call(header, reply);
+    };
+  }
+
+  private Call unlessCutOff(
+      RequestHeader header, ApiMessage response, boolean thorough, Reply otherwise) {
+    return new Call(
+        header,
+        _ -> cutOff.check(thorough).thenApply(lost -> lost ? otherwise : Reply.of(response)));
   }
 
   private static ApiVersion range(ApiKeys key, int min, int max) {

@@ -526,7 +526,7 @@ class KafkaServerTest {
     return new FetchResponseData().setResponses(List.of(topic));
   }
 
-  private static CompletableFuture<Boolean> neverCutOff() {
+  private static CompletableFuture<Boolean> neverCutOff(boolean thorough) {
     return CompletableFuture.completedFuture(false);
   }
 }

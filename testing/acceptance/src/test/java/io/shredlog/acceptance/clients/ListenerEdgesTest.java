@@ -283,6 +283,12 @@ class ListenerEdgesTest extends SharedCluster {
       try (var python = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "python")) {
         assertThat(python.call(requests.sample(ApiKeys.METADATA, 1), 1)).isEmpty();
       }
+      try (var python = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "python")) {
+        assertThat(python.call(requests.sample(ApiKeys.FIND_COORDINATOR, 1), 1)).isEmpty();
+      }
+      var greeting =
+          new ApiVersionsRequestData().setClientSoftwareName("bare").setClientSoftwareVersion("1");
+      Program.await(() -> ask(0, "bare", greeting, 3).isEmpty(), () -> "no greeting");
       try (var unnamed = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "kafkajs")) {
         assertThat(unnamed.call(requests.sample(ApiKeys.FIND_COORDINATOR, 2), 2)).isPresent();
         assertThatThrownBy(
