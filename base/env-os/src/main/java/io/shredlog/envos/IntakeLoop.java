@@ -102,6 +102,7 @@ public final class IntakeLoop extends TurnLoop {
       raft.crowding().countRequests(patientRequests, otherRequests);
       patientRequests = 0;
       otherRequests = 0;
+      rounds.allowFor(raft.travelNanos);
     }
     super.pass(other, tasks);
   }

@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import java.util.HashMap;
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -95,6 +96,93 @@ class PausedMachineTest {
     confirmations.forEach(log.world::await);
 
     assertThat(log.world.network().messages() - before).isLessThan(3000);
+  }
+
+  @Test
+  void aQuestionToDistantWitnessesDoesNotWaitForTheOneBefore() {
+    var log = amongDistantWitnesses();
+    var _ = log.partitions(1).confirmAwake();
+    log.world.runFor(Duration.ofMillis(5));
+
+    CompletableFuture<Void> second = log.partitions(1).confirmAwake();
+    log.world.runFor(Duration.ofMillis(39));
+    assertThat(second).isNotDone();
+    log.world.runFor(Duration.ofMillis(6));
+    assertThat(second).isCompleted();
+  }
+
+  @Test
+  void roundsThatOverlapStillTurnToOtherWitnessesWhenTheirsFallSilent() {
+    var log = amongDistantWitnesses();
+    var asked = new ArrayList<NodeId>();
+    for (int turn = 0; turn < 8; turn++) {
+      asked.clear();
+      log.world
+          .network()
+          .intercept(
+              (from, to, method, reply) -> {
+                if (from.value() == 1 && method.equals("clock.steady") && !reply) {
+                  asked.add(to);
+                }
+                return Duration.ZERO;
+              });
+      log.world.await(log.partitions(1).confirmAwake());
+      NodeId silent = asked.getLast();
+      log.world.network().intercept((from, _, _, _) -> from.equals(silent) ? null : Duration.ZERO);
+
+      CompletableFuture<Void> first = log.partitions(1).confirmAwake();
+      keepAsking(log, 70);
+
+      assertThat(first).isCompleted();
+    }
+  }
+
+  /** The answers to 18 rounds are each a little later than the last, and all within the slack. */
+  @Test
+  void aPauseCannotHideAmongRoundsThatOverlap() {
+    var log = amongDistantWitnesses();
+    var questions = new HashMap<NodeId, Integer>();
+    var delayMillis = new AtomicInteger(45);
+    log.world
+        .network()
+        .intercept(
+            (from, to, method, reply) -> {
+              if (from.value() != 1 || !method.equals("clock.steady") || reply) {
+                return Duration.ZERO;
+              }
+              // Any other witness would show the pause at once.
+              return questions.size() < 2 || questions.containsKey(to)
+                  ? Duration.ofMillis(delayMillis.longValue() * questions.merge(to, 1, Integer::sum))
+                  : null;
+            });
+    keepAsking(log, 18);
+    SimMachine machine = log.cluster.machine(1);
+    machine.pause();
+    machine.driftClock(1e-6);
+    delayMillis.set(0);
+    log.world.runFor(Duration.ofMillis(830));
+    machine.driftClock(1);
+    machine.resume();
+
+    assertThatThrownBy(() -> log.world.await(log.partitions(1).confirmAwake()))
+        .hasMessageContaining("paused");
+  }
+
+  private static LogWorld amongDistantWitnesses() {
+    var log = LogWorld.sealed(1);
+    log.world.runFor(Duration.ofSeconds(3));
+    log.world.network().stretch(Duration.ofMillis(20));
+    for (int round = 0; round < 50; round++) {
+      log.world.await(log.partitions(1).confirmAwake());
+    }
+    return log;
+  }
+
+  private static void keepAsking(LogWorld log, int times) {
+    for (int i = 0; i < times; i++) {
+      var _ = log.partitions(1).confirmAwake();
+      log.world.runFor(Duration.ofMillis(4));
+    }
   }
 
   @Test

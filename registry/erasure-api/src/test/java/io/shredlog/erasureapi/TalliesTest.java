@@ -55,6 +55,23 @@ class TalliesTest {
   }
 
   @Test
+  void aRecordAmongDistantKeepersDoesNotWaitForTheOneBefore() {
+    learnOfTheBook();
+    registry.world.network().stretch(ofMillis(30));
+    IntStream.range(0, 50).forEach(_ -> registry.world.await(record(next())));
+    ShardExtent earlier = next();
+    CompletableFuture<ShardExtent> first = record(earlier);
+    registry.world.runFor(ofMillis(5));
+
+    CompletableFuture<ShardExtent> second = record(next());
+    registry.world.runFor(ofMillis(90));
+
+    assertThat(first).isCompletedWithValue(earlier);
+    assertThat(second).isCompletedWithValue(last());
+    assertNothingIsForgotten();
+  }
+
+  @Test
   void theLedgerAnswersWithWhatItHasYetToCopy() {
     tallyPast(List.of(104));
     assertNothingIsForgotten();

@@ -50,6 +50,7 @@ public final class SimNetwork {
   private double repeats;
   private double reordering;
   private long longestDetourNanos = 1;
+  private long distanceNanos;
   private long messages;
   private long bytes;
 
@@ -71,6 +72,11 @@ public final class SimNetwork {
    */
   public void slow(NodeId node, Duration delay, double lostPackets) {
     slow.put(node, new Slow(delay.toNanos(), lostPackets));
+  }
+
+  /** Puts all machines that far apart, each way. It is no fault, so healing leaves it. */
+  public void stretch(Duration distance) {
+    distanceNanos = distance.toNanos();
   }
 
   /** Loses what one node sends to another, but not what comes back. */
@@ -183,6 +189,7 @@ public final class SimNetwork {
     messages++;
     bytes += frame.body().length;
     long due = world.nanos() + LEAST_DELAY_NANOS + world.random().nextLong(JITTER_NANOS);
+    due += remote ? distanceNanos : 0;
     Slow way = remote ? slow.get(link.from()) : null;
     if (way != null) {
       due += way.delayNanos() + (chance(way.loss()) ? RESEND_NANOS : 0);

@@ -1,5 +1,6 @@
 package io.shredlog.keeper.tally;
 
+import io.shredlog.env.RoundOverlap;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
@@ -28,7 +29,7 @@ public final class TallyClient {
 
   private static final long SOONEST_ASK_ALL_NANOS = Duration.ofMillis(10).toNanos();
 
-  /** Distant or slow keepers hold no record back for longer. */
+  /** Slow keepers hold no record back for longer. */
   private static final Duration LONGEST_GAP = Duration.ofMillis(16);
 
   private static final Duration TIMEOUT = Duration.ofMillis(400);
@@ -39,6 +40,7 @@ public final class TallyClient {
   private final Env env;
   private final Loop loop;
   private final String cluster;
+  private final RoundOverlap overlap = new RoundOverlap();
   private volatile TallyBook book = TallyBook.NONE;
   private List<NodeId> quickest = List.of();
   private long usualRoundNanos;
@@ -103,7 +105,7 @@ public final class TallyClient {
     void begin() {
       in = book;
       beganNanos = env.clock().nanos();
-      slow = loop.after(LONGEST_GAP, this::makeWay);
+      slow = loop.after(overlap.pays() ? RoundOverlap.GAP : LONGEST_GAP, this::makeWay);
       if (!isUsable(in)) {
         end(false);
       } else if (quickest.size() == in.quorum() && in.keepers().containsAll(quickest)) {
@@ -134,6 +136,7 @@ public final class TallyClient {
         if (synced.size() == in.quorum()) {
           quickest = synced;
           usualRoundNanos += (env.clock().nanos() - beganNanos - usualRoundNanos) / 8;
+          overlap.took(env.clock().nanos() - beganNanos);
           end(true);
         }
       }
