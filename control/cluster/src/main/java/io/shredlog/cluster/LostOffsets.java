@@ -44,7 +44,7 @@ public record LostOffsets(String streamId, long era) {
             .mapToLong(group -> RecoveryCount.of(rows, group))
             .reduce(rollbacksMet, Math::max);
     long began = Math.max(end, UsedOffsets.firstIn(rows, stream.name(), stream.id()));
-    return Math.ceilDiv(began, SKIP)
+    return Math.max(Math.ceilDiv(began, SKIP), RestoredPartition.eraOf(rows, stream.id()))
         + skipsFrom(rows, stream.id(), 0)
         + SLACK
         + (recovery == 0 ? 0 : recovery + 1);
@@ -65,6 +65,11 @@ public record LostOffsets(String streamId, long era) {
   /** How many offsets lie between two that were not skipped, less those that were. */
   public static long between(long from, long to) {
     return Math.max(0, to - from) % SKIP;
+  }
+
+  /** Whether a partition's log may have been loaded, with the whole stream or by itself. */
+  public static boolean marked(Rows rows, String streamId, int partition) {
+    return marked(rows, streamId) || RestoredPartition.find(rows, streamId, partition) != null;
   }
 
   public static boolean marked(Rows rows, String streamId) {

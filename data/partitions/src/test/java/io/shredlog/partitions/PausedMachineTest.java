@@ -1,6 +1,5 @@
 package io.shredlog.partitions;
 
-import java.util.HashMap;
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -152,7 +152,8 @@ class PausedMachineTest {
               }
               // Any other witness would show the pause at once.
               return questions.size() < 2 || questions.containsKey(to)
-                  ? Duration.ofMillis(delayMillis.longValue() * questions.merge(to, 1, Integer::sum))
+                  ? Duration.ofMillis(
+                      delayMillis.longValue() * questions.merge(to, 1, Integer::sum))
                   : null;
             });
     keepAsking(log, 18);

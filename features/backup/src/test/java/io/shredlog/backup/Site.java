@@ -163,6 +163,25 @@ final class Site implements AdminCalls, JobHost {
     return new Site(world, ClusterSettings.local("owner", 3, 4, 9092, false), segmentBytes);
   }
 
+  /** A cluster whose log nodes have no other role, so that their loss costs only partitions. */
+  static Site withBareLogNodes(long seed, int logNodes) {
+    List<NodeInfo> founders =
+        ClusterSettings.local("", logNodes + 3, 4, 9092, false).founders().stream()
+            .map(
+                n ->
+                    n.has(Role.KEEPER)
+                        ? n
+                        : changed(
+                            n,
+                            n.id().value(),
+                            n.id().value() > logNodes
+                                ? List.of(Role.CONTROLLER, Role.KEY_SHARD)
+                                : List.of(Role.LOG)))
+            .toList();
+    return new Site(
+        new SimWorld(seed), new ClusterSettings("owner", 3, 3, false, founders), SEGMENT_BYTES);
+  }
+
   /** A cluster whose controller is a fourth node, with no other role. */
   static Site withOwnController(long seed) {
     List<NodeInfo> founders =
@@ -254,6 +273,9 @@ final class Site implements AdminCalls, JobHost {
       return Optional.empty();
     }
     if (!node.self().has(Role.LOG)) {
+      if (node.self().has(Role.KEY_SHARD)) {
+        KeyService.start(node);
+      }
       ErasureService.watch(node);
       MigrationService.coordinate(node);
       return Optional.empty();

@@ -51,7 +51,7 @@ class WholeTransactionsTest {
 
   private final MemoryStore store = new MemoryStore();
 
-  private static final class Writer {
+  static final class Writer {
     private final Site site;
     private final String id;
     private final Caller caller;

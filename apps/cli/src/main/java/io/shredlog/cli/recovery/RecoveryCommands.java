@@ -5,6 +5,7 @@ import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Text;
 import io.shredlog.cli.backup.KeyShardRecoverCommand;
+import io.shredlog.cli.backup.PartitionRestoreCommand;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.PartitionRecovery.Survey;
 import io.shredlog.cluster.recovery.PartitionRecovery.Target;
@@ -27,8 +28,8 @@ public final class RecoveryCommands {
   public static void addTo(CommandTree tree) {
     tree.add(
         "partition",
-        "Look at a partition's replicas, or recover it.",
-        List.of(Show.class, Recover.class, RecoverAll.class));
+        "Look at a partition's replicas, or recover or restore it.",
+        List.of(Show.class, Recover.class, RecoverAll.class, PartitionRestoreCommand.class));
     tree.add("key-shard", "Recover the key shards.", List.of(KeyShardRecoverCommand.class));
   }
 

@@ -200,11 +200,15 @@ public final class PartitionRecovery {
   }
 
   private CompletableFuture<Survey> recover(Target target) {
+    return surveyOnceStarted(target).thenCompose(this::recover);
+  }
+
+  /** Asks a partition's replicas. If it seems lost, it waits a while for its starting nodes. */
+  public CompletableFuture<Survey> surveyOnceStarted(Target target) {
     return context
         .metadata()
         .latest()
-        .thenCompose(image -> surveyOnceStarted(image, placement(image, target)))
-        .thenCompose(this::recover);
+        .thenCompose(image -> surveyOnceStarted(image, placement(image, target)));
   }
 
   private CompletableFuture<Survey> survey(Target target) {
@@ -391,17 +395,7 @@ public final class PartitionRecovery {
     }
     Optional<String> loss = lossOfEmptyShard(survey);
     if (loss.isPresent()) {
-      NodeId first = views.getFirst().id();
-      return Tears.around(
-              context,
-              survey.group(),
-              first,
-              () ->
-                  context
-                      .env()
-                      .rpc()
-                      .call(first, GO_EMPTY, survey.group(), TIMEOUT)
-                      .thenApply(_ -> List.of()))
+      return goEmpty(survey)
           .thenApply(
               doubts ->
                   new Survey(
@@ -409,7 +403,7 @@ public final class PartitionRecovery {
     }
     if (survey.best() == null) {
       throw Refusal.conflict(
-          "No replica that answered has any of %s. Start a node that has, or restore a backup."
+          "No replica that answered has any of %s. Start a node that has, or restore a backup: for one partition, with `shredlog partition restore`."
               .formatted(survey.group()));
     }
     NodeId best = ranked(views).getFirst().id();
@@ -426,13 +420,52 @@ public final class PartitionRecovery {
         .thenApply(doubts -> new Survey(survey.group(), views, survey.best(), doubts));
   }
 
-  /** Only if every replica says that it is empty, since one that is down may have everything. */
+  /**
+   * Restarts a partition with nothing in it. Gives sentences on the transactions that this tears.
+   */
+  public CompletableFuture<List<String>> restartEmpty(Survey survey) {
+    requireAllEmpty(survey);
+    return doubtStarts(survey).thenCompose(_ -> goEmpty(survey));
+  }
+
+  private CompletableFuture<List<String>> goEmpty(Survey survey) {
+    NodeId first = survey.replicas().getFirst().id();
+    return Tears.around(
+        context,
+        survey.group(),
+        first,
+        () ->
+            context
+                .env()
+                .rpc()
+                .call(first, GO_EMPTY, survey.group(), TIMEOUT)
+                .thenApply(_ -> List.of()));
+  }
+
+  /** Refuses to give up on a group of which some replica has anything, or may have. */
+  public static void requireAllEmpty(Survey survey) {
+    if (survey.best() != null) {
+      throw Refusal.conflict(
+          "%s still has a replica of the partition. Run `shredlog partition recover`, which loses less."
+              .formatted(survey.best()));
+    }
+    List<String> others =
+        survey.replicas().stream().filter(view -> !isEmpty(view)).map(ReplicaView::node).toList();
+    if (!others.isEmpty()) {
+      throw Refusal.conflict(
+          "These nodes may still have the partition: %s. Start them, on empty folders if their disks are lost."
+              .formatted(String.join(", ", others)));
+    }
+  }
+
+  /** Only if it says so, since one that is down may have everything. */
+  private static boolean isEmpty(ReplicaView view) {
+    return view.standing() != null && view.lastIndex() == 0;
+  }
+
   private Optional<String> lossOfEmptyShard(Survey survey) {
-    boolean empty =
-        survey.replicas().stream()
-            .allMatch(view -> view.standing() != null && view.lastIndex() == 0);
     return Optional.ofNullable(Placement.find(context.metadata().image(), survey.group()))
-        .filter(_ -> empty)
+        .filter(_ -> survey.replicas().stream().allMatch(PartitionRecovery::isEmpty))
         .map(placement -> MAY_START_EMPTY.get(placement.kind()));
   }
 

@@ -8,6 +8,7 @@ import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Recipients;
+import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
@@ -119,6 +120,7 @@ record StreamDeletion(
     StreamInfo.remove(tx, stream.name());
     StreamOnDisk.forget(tx, stream);
     SavedOffset.forget(tx, stream.id());
+    RestoredPartition.forget(tx, stream.id());
     UnclaimedGroup.forget(tx, stream.id());
     KeptInPlace.set(tx, stream.id(), false);
     HoldStamp.forgetOverride(tx, stream.id());

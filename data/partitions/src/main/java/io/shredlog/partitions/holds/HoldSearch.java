@@ -185,7 +185,8 @@ public final class HoldSearch {
     /** Whether its policy is, or in the cluster that it was restored from was, an amended one. */
     private boolean mayHaveOutgrownItsStorage(PartitionState state) {
       return state.versionsOf(question.generation).size() > 1
-          || LostOffsets.marked(node.metadata().image(), partition.streamId());
+          || LostOffsets.marked(
+              node.metadata().image(), partition.streamId(), partition.id().index());
     }
 
     /** The event that was attributed may since have been erased or deleted. */

@@ -33,6 +33,8 @@ final class Admission {
   private static final Result LEASE_IS_LATE = Result.NOT_LEADER.because(RefusalCause.LEADER_LEASE);
   private static final Result CLOSING =
       Result.failed(Outcome.TRY_AGAIN, "The stream is about to be deleted or promoted.");
+  private static final Result RESTORING =
+      Result.failed(Outcome.TRY_AGAIN, "The partition is being restored from a backup.");
   private static final Result UNREGISTERED =
       Result.failed(
               Outcome.TRY_AGAIN, "The keepers have yet to register the partition's new leader.")
@@ -111,6 +113,9 @@ final class Admission {
     }
     if (partition.orders().closing()) {
       return new Refuse(CLOSING);
+    }
+    if (partition.orders().restoring()) {
+      return new Refuse(RESTORING);
     }
     Result outOfOrder = order.check(sequence, window, sender);
     return switch (content) {

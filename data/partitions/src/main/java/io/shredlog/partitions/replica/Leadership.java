@@ -48,7 +48,7 @@ final class Leadership {
     sequencer.begin();
 
     PartitionState state = partition.state();
-    if (sequencer.hasBegun() && !state.migrating() && partition.lacksTrim()) {
+    if (partition.hasBegun() && !state.migrating() && partition.lacksTrim()) {
       trimmer.repeat(partition.orders().trimOf(state));
     }
     if (partition.serves()) {

@@ -2,6 +2,7 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.UsedOffsets;
@@ -35,8 +36,10 @@ final class OffsetFloor {
 
   /** How many times a log that ends there must skip {@link LostOffsets#SKIP} offsets. */
   long skipsFrom(long endOffset) {
+    RestoredPartition restored = RestoredPartition.find(image, streamId, id.index());
+    long ownSkips = restored == null ? 0 : restored.era() - endOffset / LostOffsets.SKIP;
     return Math.max(
-        LostOffsets.skipsFrom(image, streamId, endOffset),
+        Math.max(ownSkips, LostOffsets.skipsFrom(image, streamId, endOffset)),
         UsedOffsets.skipsPastLostNames(image, streamId, id.index(), endOffset));
   }
 
@@ -45,7 +48,7 @@ final class OffsetFloor {
     return id.stream().startsWith(StreamInfo.OWN_PREFIX)
         || streams.isMirror(image, id.stream())
         || Restoring.find(image) != null
-        || LostOffsets.marked(image, streamId);
+        || LostOffsets.marked(image, streamId, id.index());
   }
 
   /** Whether producers may have written to an earlier stream of this name. */

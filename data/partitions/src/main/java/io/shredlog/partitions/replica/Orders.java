@@ -2,6 +2,7 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param stream null once it has been deleted
  * @param closing whether the stream is about to be deleted or promoted
+ * @param restoring whether a backup is being loaded into it alone
  * @param policyVersion see {@link PartitionHistory#orderedVersion}
  * @param trimmedTo see {@link SavedOffset#TRIMMED}
  * @param expiredTo see {@link SavedOffset#EXPIRED}
@@ -25,6 +27,7 @@ record Orders(
     Image image,
     @Nullable StreamInfo stream,
     boolean closing,
+    boolean restoring,
     int policyVersion,
     long trimmedTo,
     long expiredTo,
@@ -39,6 +42,7 @@ record Orders(
         image,
         stream,
         image.get(Closing.TABLE, streamId) != null,
+        RestoredPartition.loadingInto(image, streamId, id.index()) != null,
         partition.history().orderedVersion(image),
         SavedOffset.TRIMMED.of(image, streamId, id.index()),
         SavedOffset.EXPIRED.of(image, streamId, id.index()),

@@ -3,11 +3,8 @@ package io.shredlog.backup.client;
 import static io.shredlog.env.Nothing.NOTHING;
 
 import io.shredlog.backup.api.BackupRoutes;
-import io.shredlog.backup.api.BackupRoutes.Events;
-import io.shredlog.backup.api.BackupRoutes.Place;
 import io.shredlog.backup.api.BackupRoutes.Standing;
 import io.shredlog.backup.api.Manifest;
-import io.shredlog.backup.api.Manifest.Chunk;
 import io.shredlog.backup.api.Manifest.Run;
 import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.backup.api.RestoreRoutes;
@@ -20,34 +17,27 @@ import io.shredlog.env.Refusal;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.Step;
-import io.shredlog.partitions.Deletions;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Fills a new cluster from a backup, and leaves it a read-only drill. It can be run again. */
 public final class RestoreJob {
   private static final Duration POLL = Duration.ofMillis(200);
-  private static final int ASSIGNMENTS_AT_ONCE = 200;
   private static final int MAX_POLLS = 600;
   private static final int OFFSETS_BYTES = 4 << 20;
-  private static final int LARGE_BYTES_AT_ONCE = 16 << 20;
 
   private final AdminCalls admin;
   private final Repository repository;
   private final Stored backup;
   private final Manifest manifest;
   private final JobHost host;
-  private final Semaphore largeBytes = new Semaphore(LARGE_BYTES_AT_ONCE);
   private boolean acceptsUnknownQuarantine;
   private boolean acceptsDeletedRows;
   private KeySource.Found keys;
@@ -157,11 +147,13 @@ public final class RestoreJob {
     if (begun.loading()) {
       KeyLoader.load(admin, repository, keys, host);
       SchemaChunks.load(admin, repository, KeySource.Found.whole(backup));
-      loadEvents(
+      List<SavedStream> lacking =
           wanted.stream()
               .filter(s -> here.contains(s.info()))
               .filter(s -> !begun.loaded().contains(s.info().id()))
-              .toList());
+              .toList();
+      new EventLoader(admin, repository, manifest, host)
+          .load(BackupJob.placesOf(manifest.id(), lacking));
       restoreOffsets(
           here.stream()
               .filter(stream -> !begun.settled().contains(stream.id()))
@@ -248,60 +240,6 @@ public final class RestoreJob {
       admin.call(OffsetRoutes.SET, page);
       from += page.offsets().size();
     }
-  }
-
-  private void loadEvents(List<SavedStream> streams) {
-    List<Place> places = BackupJob.placesOf(manifest.id(), streams);
-    host.stage(
-        "Loading events",
-        places.stream().map(manifest::eventsOf).mapToLong(run -> run.end() - run.start()).sum());
-    host.all(places.stream().<Supplier<Run>>map(place -> () -> loadPartition(place)).toList());
-  }
-
-  private Run loadPartition(Place place) {
-    Run run = manifest.eventsOf(place);
-    if (run.chunks().isEmpty()) {
-      load(place, new Events(run.start(), run.start(), new byte[0]));
-    }
-    for (Chunk chunk : run.chunks()) {
-      loadInTurn(place, chunk);
-      host.advance(chunk.to() - chunk.from());
-    }
-    Stream.ofNullable(run.assigned())
-        .flatMap(List::stream)
-        .filter(
-            one ->
-                one.offset() >= run.start() && one.offset() < run.end() && !one.owners().isEmpty())
-        .gather(Gatherers.windowFixed(ASSIGNMENTS_AT_ONCE))
-        .forEach(
-            some ->
-                admin.call(
-                    RestoreRoutes.ASSIGNMENTS, new RestoreRoutes.LoadAssignments(place, some)));
-    Deletions deletions = Objects.requireNonNullElse(run.deletions(), Deletions.NONE);
-    if (!deletions.equals(Deletions.NONE)) {
-      admin.call(RestoreRoutes.DELETIONS, new RestoreRoutes.LoadDeletions(place, deletions));
-    }
-    return run;
-  }
-
-  /** Its relay, its leader and each follower hold several copies, so few large ones go at once. */
-  private void loadInTurn(Place place, Chunk chunk) {
-    int share = Math.min(chunk.bytes(), LARGE_BYTES_AT_ONCE);
-    int taken = share > BackupRoutes.EventsFrom.USUAL_ROOM_BYTES ? share : 0;
-    largeBytes.acquireUninterruptibly(taken);
-    try {
-      load(place, repository.events(chunk));
-    } finally {
-      largeBytes.release(taken);
-    }
-  }
-
-  private void load(Place place, Events events) {
-    Run run = manifest.eventsOf(place);
-    boolean findAssigned = place.stream().needsSearch() && run.assigned() == null;
-    admin.call(
-        RestoreRoutes.EVENTS,
-        new RestoreRoutes.LoadEvents(place, events, run.start(), findAssigned));
   }
 
   /** Events from before a policy are masked by it here too, before anyone can read them. */

@@ -38,6 +38,7 @@ public final class BackupService {
     new OffsetEras(node, keys, partitions).start();
     new OrphanedSecrets(node, keys, imports).start();
     chunks.serve();
+    new PartitionRestores(node, tables).serve();
 
     AdminApi admin = node.admin();
     admin.serve(

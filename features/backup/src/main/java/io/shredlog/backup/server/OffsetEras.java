@@ -53,11 +53,15 @@ final class OffsetEras {
         Math.max(used + LostOffsets.SLACK, identity.epoch() * LostOffsets.SLACK), identity.epoch());
   }
 
+  static boolean worthNoting(long era) {
+    return era <= LAST_ERA;
+  }
+
   private void look() {
     long reached =
         partitions.hosted().stream()
             .mapToLong(partition -> partition.state().appendedEnd() / LostOffsets.SKIP)
-            .filter(era -> era <= LAST_ERA)
+            .filter(OffsetEras::worthNoting)
             .max()
             .orElse(0);
     if (reached > noted && !noting && keys.leased() && !keys.readOnly()) {

@@ -13,6 +13,7 @@ import io.shredlog.backup.api.RestoreRoutes.LoadAssignments;
 import io.shredlog.backup.api.RestoreRoutes.LoadDeletions;
 import io.shredlog.backup.api.RestoreRoutes.LoadEvents;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
@@ -31,6 +32,7 @@ import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.partitions.PageInspection;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.partitions.StoredPage;
@@ -87,7 +89,7 @@ final class PartitionCalls {
     rpc.serve(
         BOUNDS,
         (_, place) ->
-            leading(place)
+            whole(place)
                 .thenCompose(
                     found ->
                         stilled(found, place)
@@ -113,7 +115,7 @@ final class PartitionCalls {
   }
 
   private CompletableFuture<Events> makeChunk(EventsFrom read) {
-    return leading(read.place())
+    return whole(read.place())
         .thenCompose(found -> anonymous.read(found, read, reader))
         .thenCompose(batches -> cipher.encrypt(read.place(), batches));
   }
@@ -226,7 +228,7 @@ final class PartitionCalls {
   }
 
   private CompletableFuture<Nothing> load(Partition partition, LoadEvents load) {
-    requireRestoring();
+    requireRestoring(partition, load.place());
     Events events = load.events();
     long from = Math.max(events.from(), Math.min(load.start(), events.to()));
     CompletableFuture<byte[]> batches =
@@ -250,7 +252,8 @@ final class PartitionCalls {
                         from,
                         BatchHeader.split(ByteBuffer.wrap(bytes)),
                         events.to(),
-                        true))
+                        true),
+                    () -> isRestoring(load.place()))
                 .thenApply(PartitionCalls::requireLoaded)
                 .thenCompose(
                     loaded ->
@@ -348,7 +351,7 @@ final class PartitionCalls {
 
   /** The events are stored under their owners' keys, or will be, so none is read in their place. */
   private CompletableFuture<Nothing> assign(Partition partition, LoadAssignments load) {
-    requireRestoring();
+    requireRestoring(partition, load.place());
 
     if (!load.assigned().stream()
         .flatMap(one -> one.owners().stream())
@@ -377,7 +380,7 @@ final class PartitionCalls {
   }
 
   private CompletableFuture<Nothing> inherit(Partition partition, LoadDeletions load) {
-    requireRestoring();
+    requireRestoring(partition, load.place());
 
     if (load.deletions().firstOffset() > partition.state().appendedEnd()) {
       throw Refusal.invalid("The first offset is past the partition's end.");
@@ -398,10 +401,43 @@ final class PartitionCalls {
             .update(tx -> kind.raise(tx, partition.streamId(), partition.id().index(), offset));
   }
 
-  private void requireRestoring() {
-    if (!Restoring.isLoading(node.metadata().image())) {
+  private void requireRestoring(Partition partition, Place place) {
+    if (!isRestoring(place)) {
       throw Refusal.conflict("Events are loaded only into a cluster that is being restored.");
     }
+    Rows rows = node.metadata().image();
+    if (!Restoring.isLoading(rows) && !isUpToDate(partition.state(), rows, place)) {
+      throw Refusal.unavailable(
+          "The partition is catching up with its stream's policy. Try again.");
+    }
+  }
+
+  /** Whether the whole cluster is being loaded, or that partition from that backup. */
+  private boolean isRestoring(Place place) {
+    Rows rows = node.metadata().image();
+    return Restoring.isLoading(rows)
+        || place
+            .backup()
+            .equals(
+                RestoredPartition.loadingInto(rows, place.stream().info().id(), place.partition()));
+  }
+
+  /** An empty log begins as its stream did, and takes every migration and amendment in turn. */
+  private static boolean isUpToDate(PartitionState state, Rows rows, Place place) {
+    StreamInfo stream = requireIn(rows, place.stream().info());
+    AttachedPolicy policy = state.policy();
+    return state.oldestGeneration() == stream.newestGeneration()
+        && (policy == null ? 0 : policy.version()) == OrderedPolicy.versionOf(rows, stream);
+  }
+
+  /** The leader, unless a backup of it would have only part of another. */
+  private CompletableFuture<Partition> whole(Place place) {
+    return leading(place)
+        .thenApply(
+            partition -> {
+              RestoredPartition.requireNoneLoading(node.metadata().image(), place.stream().info());
+              return partition;
+            });
   }
 
   private static Nothing requireLoaded(Appender.Result result) {

@@ -211,7 +211,8 @@ public final class MisplacedSearch {
         && now.movedOffset() == 0
         && !partition.files().hasAbortedEvents()
         && now.appendedEnd() < LostOffsets.SKIP
-        && !LostOffsets.marked(node.metadata().image(), partition.streamId());
+        && !LostOffsets.marked(
+            node.metadata().image(), partition.streamId(), partition.id().index());
   }
 
   private CompletableFuture<Void> step() {

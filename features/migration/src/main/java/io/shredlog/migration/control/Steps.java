@@ -8,6 +8,7 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.PurposeNames;
 import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.RestoreGuard;
+import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.ScrubTurn;
 import io.shredlog.cluster.StreamInfo;
@@ -536,6 +537,7 @@ final class Steps {
 
   private void order(StreamInfo changed, OrderedPolicy ordered) {
     Policy policy = Policy.parse(ordered.policy().text());
+    RestoredPartition.requireNoneLoading(tx, stream);
 
     // A restore has its policies before it has the purposes' names.
     if (Restoring.find(tx) == null) {

@@ -135,7 +135,7 @@ final class LeaderSearch {
 
   private Partition led(GroupId group) {
     Partition partition = histories.require(group).partition();
-    if (!partition.replica().hasLeaderLease()) {
+    if (!partition.replica().hasLeaderLease() || !partition.hasBegun()) {
       throw Refusal.notLeader(partition.replica().status().leader());
     }
     return partition;

@@ -1,10 +1,10 @@
 package io.shredlog.keeper.tally;
 
-import io.shredlog.env.RoundOverlap;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.RequestScope;
+import io.shredlog.env.RoundOverlap;
 import io.shredlog.env.Timer;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ledger.TallyBook;

@@ -5,6 +5,7 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimWorld;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,29 +32,42 @@ final class Layouts {
    * four in three zones, which is a mistake. Some clusters have controllers of their own, and a few
    * have so many key shard nodes that the log nodes hear everything through relays. In every fourth
    * seed, the last one or two log nodes are stores. In every fifth, one log node's zone is the
-   * leaders' home.
+   * leaders' home, and in half of those the machines are so far apart that rounds overlap.
    */
   static ClusterSettings draw(SimWorld world) {
-    return draw(world, true);
+    return draw(world, true, false);
   }
 
   /** The same, but never with that mistake. */
   static ClusterSettings drawSound(SimWorld world) {
-    return draw(world, false);
+    return draw(world, false, false);
   }
 
-  private static ClusterSettings draw(SimWorld world, boolean mayErr) {
+  /** A sound one whose log nodes have no other role, so that their loss costs only partitions. */
+  static ClusterSettings drawWithBareLogNodes(SimWorld world) {
+    return draw(world, false, true);
+  }
+
+  private static ClusterSettings draw(SimWorld world, boolean mayErr, boolean bare) {
     RandomGenerator random = world.random();
     boolean relayed = random.nextInt(150) == 0;
     boolean dedicated = relayed || random.nextInt(12) == 0;
     var roles = new ArrayList<List<Role>>();
     roles.addAll(Collections.nCopies(dedicated ? CONTROLLERS : 0, List.of(Role.CONTROLLER)));
     roles.addAll(Collections.nCopies(relayed ? RELAYS : 0, List.of(Role.KEY_SHARD)));
-    for (int left = random.nextInt(3) == 0 ? 4 : 3; left > 0; left--) {
+    if (bare) {
+      roles.addAll(
+          Collections.nCopies(
+              CONTROLLERS,
+              dedicated ? List.of(Role.KEY_SHARD) : List.of(Role.KEY_SHARD, Role.CONTROLLER)));
+    }
+    for (int left = random.nextInt(3) == 0 ? (bare ? 6 : 4) : 3; left > 0; left--) {
       roles.add(
-          roles.size() < CONTROLLERS
-              ? List.of(Role.LOG, Role.KEY_SHARD, Role.CONTROLLER)
-              : List.of(Role.LOG, Role.KEY_SHARD));
+          bare
+              ? List.of(Role.LOG)
+              : roles.size() < CONTROLLERS
+                  ? List.of(Role.LOG, Role.KEY_SHARD, Role.CONTROLLER)
+                  : List.of(Role.LOG, Role.KEY_SHARD));
     }
     var nodes = new ArrayList<NodeInfo>();
     for (int id = 1; id <= roles.size(); id++) {
@@ -71,6 +85,9 @@ final class Layouts {
               ClusterSettings.FIRST_KEEPER + i,
               List.of(Role.KEEPER),
               "zone-" + (zoned ? i % ZONES : i)));
+    }
+    if (world.seed() % 10 == 9) {
+      world.network().stretch(Duration.ofMillis(12));
     }
     return new ClusterSettings("simulated", KEY_SHARDS, NO_GROUP_SHARDS, false, nodes)
         .atHomeIn(world.seed() % 5 == 4 ? "rack-" + (roles.size() - world.seed() / 5 % 3) : null);

@@ -25,12 +25,19 @@ public final class RecoveryScenario implements Nemesis.Target {
   private final Business business;
   private final Timeline timeline;
   private final Catastrophes catastrophes;
+  private final boolean losesPartition;
 
   private RecoveryScenario(SimWorld world, Coverage coverage) {
     this.world = world;
     this.random = world.random();
     this.coverage = coverage;
-    site = new Site(world, Layouts.drawSound(world), coverage);
+    // By the seed's number, so that the other seeds draw as they did.
+    losesPartition = world.seed() % 7 == 6;
+    site =
+        new Site(
+            world,
+            losesPartition ? Layouts.drawWithBareLogNodes(world) : Layouts.drawSound(world),
+            coverage);
     world.runUntil("the nodes start", site::allStarted);
     var truth = new Truth(random.nextInt(1, 4), Plan.PLAIN, site.violations(), coverage);
     int migrations = random.nextInt(5) == 0 ? 2 : 1;
@@ -49,7 +56,7 @@ public final class RecoveryScenario implements Nemesis.Target {
   public static Stream<String> required() {
     return Stream.concat(
         Arrays.stream(Catastrophes.Kind.values()).flatMap(Catastrophes.Kind::required),
-        Stream.of(Catastrophes.ROOT_BEFORE));
+        Stream.concat(Stream.of(Catastrophes.ROOT_BEFORE), LostPartition.required()));
   }
 
   @Override
@@ -71,7 +78,8 @@ public final class RecoveryScenario implements Nemesis.Target {
     if (random.nextBoolean()) {
       site.repeat(600, site::snapshotSomething);
     }
-    List<String> reached = catastrophes.strike();
+    List<String> reached =
+        losesPartition ? new LostPartition(business, timeline).strike() : catastrophes.strike();
     business.migrator().hold(random.nextBoolean());
     var faults = EnumSet.allOf(Fault.class);
     faults.removeIf(Fault::losesData);

@@ -29,6 +29,16 @@ final class Timeline {
     last = migrations * STAGES;
   }
 
+  /** The moment at which the last migration has ended. */
+  int last() {
+    return last;
+  }
+
+  /** Any moment from the last migration's beginning on. */
+  int drawInLastMigration() {
+    return last - random.nextInt(STAGES);
+  }
+
   /** Every moment's name. */
   static Stream<String> names() {
     return Stream.concat(Stream.of(BEFORE), Arrays.stream(Stage.values()).map(Timeline::nameOf));

@@ -1,0 +1,68 @@
+package io.shredlog.cluster;
+
+import io.shredlog.env.Refusal;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition that lost every replica, and began again from a backup.
+ *
+ * <p>Invariant: while it is loading, it has no readers or producers, and its stream's policy does
+ * not change. So the loaded events are of the generation and the version that its log says.
+ *
+ * @param loading the backup's id, until all of it is loaded
+ * @param era no lost log of it reached that multiple of {@link LostOffsets#SKIP}
+ */
+public record RestoredPartition(
+    String streamId, int partition, @Nullable String loading, long era) {
+  /** By stream id and partition. */
+  private static final Table<RestoredPartition> TABLE =
+      new Table<>("restored-partitions", RestoredPartition.class);
+
+  public static @Nullable RestoredPartition find(Rows rows, String streamId, int partition) {
+    return rows.get(TABLE, streamId + "/" + partition);
+  }
+
+  /** The backup that a partition is being loaded from, if any. */
+  public static @Nullable String loadingInto(Rows rows, String streamId, int partition) {
+    RestoredPartition row = find(rows, streamId, partition);
+    return row == null ? null : row.loading;
+  }
+
+  /** Refuses while any of the stream's partitions is being loaded. */
+  public static void requireNoneLoading(Rows rows, StreamInfo stream) {
+    for (RestoredPartition row : of(rows, stream.id())) {
+      if (row.loading != null) {
+        throw Refusal.conflict(
+            "Partition %d of '%s' is being restored from backup %s. Finish `shredlog partition restore` first."
+                .formatted(row.partition, stream.name(), row.loading));
+      }
+    }
+  }
+
+  /** The highest era of a stream's restored partitions, or 0. */
+  static long eraOf(Rows rows, String streamId) {
+    return of(rows, streamId).stream().mapToLong(RestoredPartition::era).max().orElse(0);
+  }
+
+  /** For a stream that is deleted. */
+  public static void forget(MetadataEdit tx, String streamId) {
+    of(tx, streamId).forEach(row -> tx.delete(TABLE, row.key()));
+  }
+
+  private static List<RestoredPartition> of(Rows rows, String streamId) {
+    return rows.withPrefix(TABLE, streamId + "/");
+  }
+
+  public void save(MetadataEdit tx) {
+    tx.put(TABLE, key(), this);
+  }
+
+  public RestoredPartition loaded() {
+    return new RestoredPartition(streamId, partition, null, era);
+  }
+
+  private String key() {
+    return streamId + "/" + partition;
+  }
+}

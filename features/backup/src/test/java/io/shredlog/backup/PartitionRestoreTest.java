@@ -1,0 +1,400 @@
+package io.shredlog.backup;
+
+import static io.shredlog.backup.Site.PARTITION;
+import static io.shredlog.backup.Site.POLICY;
+import static io.shredlog.backup.Site.STREAM;
+import static io.shredlog.backup.Site.STRICTER;
+import static io.shredlog.env.Nothing.NOTHING;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.backup.WholeTransactionsTest.Writer;
+import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.backup.api.PartitionRestoreRoutes;
+import io.shredlog.backup.api.PartitionRestoreRoutes.Target;
+import io.shredlog.backup.client.PartitionRestoreJob;
+import io.shredlog.backup.client.Repository;
+import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.NodeId;
+import io.shredlog.envsim.SimDisk;
+import io.shredlog.erasureapi.CopyHandler;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.QuarantineRoutes;
+import io.shredlog.migration.api.Step;
+import io.shredlog.partitions.Fetch;
+import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.compaction.CompactionRoutes;
+import io.shredlog.partitions.holds.EventDeletion;
+import io.shredlog.records.BatchHeader;
+import io.shredlog.records.Event;
+import io.shredlog.records.EventBatch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PartitionRestoreTest {
+  private static final Target FIRST = new Target(STREAM, 0);
+  private static final String QUARANTINING = "version: 2\nunattributed: quarantine\n" + POLICY;
+  private static final String CALL = "{\"type\":\"call\",\"name\":\"%s\"}";
+
+  private final MemoryStore store = new MemoryStore();
+
+  private static Site site(String policy) {
+    return Site.withBareLogNodes(1, 3).withStream(policy);
+  }
+
+  private static List<NodeId> hosts(Site site) {
+    return Placement.find(site.rows(), StreamInfo.require(site.rows(), STREAM).group(0)).hosts();
+  }
+
+  /** Starts the first partition's nodes on empty folders, and recovers what has a survivor. */
+  private static void loseEveryReplica(Site site) {
+    hosts(site).forEach(node -> site.world.machine(node).replaceDisk(new SimDisk()));
+    site.cluster.startAll();
+    site.cluster.awaitJoined();
+    site.sleep(ofSeconds(5));
+    site.call(PartitionRecovery.RECOVER_ALL, NOTHING);
+  }
+
+  private static PartitionRestoreJob job(Site site, MemoryStore from, int partition) {
+    var repository = new Repository(from);
+    var target = new Target(STREAM, partition);
+    return new PartitionRestoreJob(site, repository, repository.newest(), site, target);
+  }
+
+  private static List<String> restore(Site site, MemoryStore from, int partition) {
+    PartitionRestoreJob job = job(site, from, partition);
+    job.check();
+    List<String> doubts = job.begin();
+    site.sleep(ofSeconds(10));
+    job.finish();
+    return doubts;
+  }
+
+  private void loseAndRestore(Site site) {
+    loseEveryReplica(site);
+    restore(site, store, 0);
+    restore(site, store, 1);
+  }
+
+  private void expectRefusal(Site site, String why) {
+    loseEveryReplica(site);
+    assertThatThrownBy(job(site, store, 0)::check).hasMessageContaining(why);
+    assertThatThrownBy(job(site, store, 0)::begin).hasMessageContaining(why);
+    assertThat(site.call(PartitionRecovery.SHOW, new PartitionRecovery.Target(STREAM, 0)).best())
+        .isNull();
+  }
+
+  private static List<Event> eventsFrom(Site site, long offset) {
+    var events = new ArrayList<Event>();
+    var next = new AtomicLong(offset);
+    site.eventually(
+        "the consumer reaches the end",
+        () -> {
+          Fetch.Part part = site.fetch(site.leader(), next.get());
+          for (ByteBuffer batch : part.batches()) {
+            events.addAll(new EventBatch().read(batch.duplicate()).events());
+            next.set(BatchHeader.lastOffset(batch) + 1);
+          }
+          return part.outcome() == Outcome.OK && next.get() >= part.highWatermark();
+        });
+    return events;
+  }
+
+  private static List<String> names(Site site) {
+    return eventsFrom(site, 0).stream().map(Site::nameIn).toList();
+  }
+
+  private static long lastOffset(Site site) {
+    return eventsFrom(site, 0).getLast().offset();
+  }
+
+  @Test
+  void theLivingComeBackAndAConsumerThatHadReadFurtherMissesNoNewEvent() {
+    Site site = site(POLICY).visit("ada", "ben");
+    site.backUp(store);
+    site.visit("cy").erase("ben", ErasureState.ERASED);
+
+    loseAndRestore(site);
+
+    assertThat(names(site)).containsExactly("ADA", "null");
+    assertThat(site.fetch(site.leader(), 3).outcome()).isEqualTo(Outcome.OK);
+    assertThat(eventsFrom(site.visit("di"), 3)).map(Site::nameIn).containsExactly("DI");
+    site.erase("ada", ErasureState.ERASED);
+    assertThat(names(site)).containsExactly("null", "null", "DI");
+  }
+
+  @Test
+  void anotherPartitionKeepsWhatItTookAfterTheBackup() {
+    Site site = Site.withBareLogNodes(1, 6).withStream(POLICY).visit("ada");
+    var other = new PartitionId(STREAM, 1);
+    site.backUp(store);
+    new Writer(site).write(other, "{\"type\":\"visit\",\"id\":\"cy\",\"name\":\"CY\"}").end(true);
+    loseEveryReplica(site);
+
+    restore(site, store, 0);
+
+    assertThat(names(site)).containsExactly("ADA");
+    assertThat(site.services(site.leader(other)).partitions().find(other).orElseThrow().state())
+        .satisfies(state -> assertThat(state.stableEnd()).isEqualTo(1));
+    assertThatThrownBy(job(site, store, 1)::check).hasMessageContaining("needs no restore");
+  }
+
+  @Test
+  void aSecondRestoreFromAnOlderBackupUsesNoOffsetOfTheFirstOnes() {
+    Site site = site(POLICY).visit("ada");
+    var later = new MemoryStore();
+    site.backUp(store);
+    loseAndRestore(site);
+    site.visit("ben").backUp(later);
+    loseEveryReplica(site);
+    restore(site, later, 0);
+    long used = lastOffset(site.visit("cy"));
+
+    loseAndRestore(site);
+
+    assertThat(lastOffset(site.visit("di"))).isGreaterThan(used + LostOffsets.SKIP / 2);
+    assertThat(names(site)).containsExactly("ADA", "DI");
+  }
+
+  @Test
+  void norDoesATakeover() {
+    Site site = site(POLICY).visit("ada");
+    site.backUp(store);
+    loseAndRestore(site);
+    long used = lastOffset(site.visit("ben"));
+    site.loseLogNodes();
+
+    Site heir = site.attached().restoreAndTakeOver(store).visit("cy");
+
+    assertThat(lastOffset(heir)).isGreaterThan(used + LostOffsets.SKIP / 2);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"READERS", "BACKFILL", "RETIRE"})
+  void aMigratedStreamComesBackSealedFromABackupOfAnyStep(Step backedUpAfter) {
+    Site site = site(null).visit("ada", "ben");
+    site.migrate(POLICY, Step.READERS, backedUpAfter);
+    site.backUp(store);
+    site.migrate(POLICY, backedUpAfter, Step.RETIRE);
+    site.erase("ben", ErasureState.ERASED);
+
+    loseAndRestore(site);
+
+    assertThat(names(site.visit("cy"))).containsExactly("ADA", "null", "CY");
+    assertThat(site.readSealed()).noneMatch(event -> event.valueText().contains("ADA"));
+    site.erase("ada", ErasureState.ERASED);
+    site.migrate(STRICTER, Step.READERS, Step.CUTOVER);
+    Stream.of(site.call(CopyHandler.LIST, new CopyHandler.Filter(null)))
+        .filter(copy -> copy.kind().equals("lost-disk"))
+        .forEach(copy -> site.writeOff(copy.id()));
+    site.migrate(STRICTER, Step.RETIRE, Step.RETIRE);
+    assertThat(names(site)).containsExactly("null", "null", "CY");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void plaintextIsRefused(boolean migratedSince) {
+    Site site = site(null).visit("ada");
+    site.backUp(store);
+    if (migratedSince) {
+      site.migrate(POLICY, Step.READERS, Step.RETIRE);
+    }
+
+    expectRefusal(site, "an erasure can't reach");
+  }
+
+  @Test
+  void soIsWhatALaterMigrationHasSealedMoreOf() {
+    Site site = site(POLICY).visit("ada");
+    site.backUp(store);
+    site.migrate(STRICTER, Step.READERS, Step.RETIRE);
+
+    expectRefusal(site, "an erasure can't reach");
+  }
+
+  @Test
+  void andAStreamInMidMigration() {
+    Site site = site(null).visit("ada");
+    site.migrate(POLICY, Step.READERS, Step.BACKFILL);
+    site.backUp(store);
+
+    expectRefusal(site, "being migrated");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anAmendmentMustComeBeforeTheBackup(boolean before) {
+    Site site = site(POLICY).visit("ada");
+    site.backUp(store);
+    String amended = POLICY + "  ping: {clear: [key, $.type]}\n";
+    site.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, amended));
+    site.sleep(ofSeconds(3));
+    if (before) {
+      site.backUp(store);
+      loseAndRestore(site);
+      assertThat(names(site.visit("ben"))).containsExactly("ADA", "BEN");
+    } else {
+      expectRefusal(site, "before an amendment");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soMustAnAssignment(boolean before) {
+    Site site = site(QUARANTINING).visit("ada");
+    site.tryAppend(List.of(CALL.formatted("BEN"), CALL.formatted("CY")));
+    site.backUp(store);
+    site.call(
+        QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 1, List.of("ben")));
+    site.call(
+        QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 2, List.of("cy")));
+    if (before) {
+      site.backUp(store);
+      site.erase("ben", ErasureState.KEY_DESTROYED);
+      loseAndRestore(site);
+      assertThat(names(site)).containsExactly("ADA", "gone", "CY");
+    } else {
+      expectRefusal(site, "since been assigned");
+    }
+  }
+
+  @Test
+  void aRevokedBackupIsRefused() {
+    Site site = site(POLICY).visit("ada");
+    site.call(BackupRoutes.REVOKE, new BackupRoutes.Of(site.backUp(store).backup().id()));
+
+    expectRefusal(site, "revoked");
+  }
+
+  @Test
+  void aTrimSinceTheBackupStands() {
+    Site site = site(POLICY).visit("ada").visit("ben");
+    site.backUp(store);
+    site.call(EventDeletion.TRIM, new EventDeletion.Trim(STREAM, 0, 1, null));
+
+    loseAndRestore(site);
+
+    assertThat(eventsFrom(site, 1)).map(Site::nameIn).containsExactly("BEN");
+    assertThat(site.fetch(site.leader(), 0).batches()).isEmpty();
+  }
+
+  @Test
+  void aTableComesBackAsItWasAndIsCompactedAgain() {
+    Site site = site(POLICY);
+    var settings = Map.of("cleanup.policy", "compact", "delete.retention.ms", "0");
+    site.call(StreamRoutes.ALTER, new Streams.Alteration(STREAM, null, null, null, settings, null));
+    put(site, "ada", "A1");
+    put(site, "ben", "B1");
+    put(site, "ada", "A2");
+    compact(site);
+    site.backUp(store);
+    put(site, "ben", "LOST");
+
+    loseAndRestore(site);
+
+    assertThat(names(site)).containsExactly("B1", "A2");
+    put(site, "ben", "B2");
+    compact(site);
+    assertThat(names(site)).containsExactly("A2", "B2");
+  }
+
+  private static void put(Site site, String person, String name) {
+    String value = "{\"type\":\"visit\",\"id\":\"%s\",\"name\":\"%s\"}".formatted(person, name);
+    site.eventually(
+        "it is written", () -> site.tryAppend(Event.of(0, person, value)) == Outcome.OK);
+  }
+
+  private static void compact(Site site) {
+    site.call(CompactionRoutes.COMPACT, new CompactionRoutes.OfStream(STREAM));
+    site.sleep(ofSeconds(15));
+  }
+
+  @Test
+  void onlyTransactionsThatTheBackupHasWholeComeBackAndNoneStaysOpen() {
+    Site site = site(POLICY).visit("ada");
+    new Writer(site).visit("aborted").end(false).visit("bea").end(true).visit("open");
+    site.visit("cy").backUp(store);
+
+    loseAndRestore(site);
+
+    new Writer(site).visit("di").end(true);
+    site.sleep(ofSeconds(2));
+    assertThat(names(site)).containsExactly("ADA", "BEA", "CY", "DI");
+  }
+
+  @Test
+  void aReplicaThatHasOrMayHaveAnythingComesFirst() {
+    Site site = site(POLICY).visit("ada");
+    site.backUp(store);
+    site.cluster.machine(1).replaceDisk(new SimDisk());
+    site.cluster.machine(2).replaceDisk(new SimDisk());
+    site.cluster.startAll();
+    site.cluster.awaitJoined();
+    site.sleep(ofSeconds(5));
+    assertThatThrownBy(job(site, store, 0)::begin).hasMessageContaining("partition recover");
+
+    site.cluster.machine(3).kill();
+
+    assertThatThrownBy(job(site, store, 0)::begin).hasMessageContaining("may still have");
+  }
+
+  @Test
+  void untilItIsLoadedNothingTakesItForWholeAndASecondRunFinishes() {
+    Site site = site(POLICY).visit("ada");
+    var other = new MemoryStore();
+    site.backUp(store);
+    site.backUp(other);
+    loseEveryReplica(site);
+    restore(site, store, 1);
+    job(site, store, 0).begin();
+    site.sleep(ofSeconds(1));
+    site.logNodes().forEach(node -> site.cluster.machine(node).cutPower());
+    site.cluster.startAll();
+    site.cluster.awaitJoined();
+    site.sleep(ofSeconds(15));
+
+    assertThat(site.tryVisit("early")).isEqualTo(Outcome.TRY_AGAIN);
+    assertThat(site.fetch(site.leader(PARTITION), 0).outcome()).isEqualTo(Outcome.NOT_LEADER);
+    assertThat(site.hasAlarm("partition-restoring")).isTrue();
+    assertThatThrownBy(() -> site.backUp(new MemoryStore())).hasMessageContaining("being restored");
+    var readers = new MigrationRoutes.Readers(STREAM, STRICTER, ConsumerInfo.Reads.OPEN);
+    assertThatThrownBy(() -> site.call(MigrationRoutes.READERS, readers))
+        .hasMessageContaining("being restored");
+    assertThatThrownBy(job(site, other, 0)::check).hasMessageContaining("can't load another");
+
+    restore(site, store, 0);
+    assertThat(names(site.visit("ben"))).containsExactly("ADA", "BEN");
+  }
+
+  @Test
+  void oneThatIsGivenUpGoesOnPastTheLostOffsetsAndLoadsNoMore() {
+    Site site = site(POLICY).visit("ada");
+    site.backUp(store);
+    loseEveryReplica(site);
+    PartitionRestoreJob job = job(site, store, 0);
+    job.begin();
+
+    site.call(PartitionRestoreRoutes.OPEN, FIRST);
+
+    assertThatThrownBy(job::finish).hasMessageContaining("being restored");
+    assertThat(lastOffset(site.visit("ben"))).isGreaterThan(LostOffsets.SKIP);
+    assertThat(names(site)).containsExactly("BEN");
+  }
+}
