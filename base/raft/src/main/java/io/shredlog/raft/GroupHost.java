@@ -119,6 +119,10 @@ public interface GroupHost {
   /** Every open replica, by name. */
   List<Replica<?>> replicas();
 
+  default boolean leadsAny() {
+    return replicas().stream().anyMatch(replica -> replica.status().leading());
+  }
+
   /** The groups that have a folder on this disk, open or not. Blocks on the disk. */
   List<GroupId> stored();
 

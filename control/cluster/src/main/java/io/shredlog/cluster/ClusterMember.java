@@ -115,7 +115,7 @@ public final class ClusterMember {
             node -> isOutsider(node, setup, cache.image()));
     this.storedAtStart = groups.stored();
     this.leaders = new LeaderFinder(env, groups, settings, cache, keepers);
-    this.metadata = new MetadataClient(env, settings, cache, leaders, groups);
+    this.metadata = new MetadataClient(env, setup.self(), settings, cache, leaders, groups);
     Releases.answer(env.rpc());
     StartingNodes.answer(
         env.rpc(), () -> !Enrolment.complete(cache.image(), env.self(), groups.diskId()));

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.env.NodeId;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -30,6 +32,23 @@ class StoresTest {
         .allMatch(group -> site.replicasOf(group).stream().noneMatch(NodeInfo::isStore));
     site.world.runFor(ofSeconds(30));
     assertThat(site.anyNode().metadata().image().versionOf(Placement.TABLE)).isEqualTo(version);
+  }
+
+  @Test
+  void aStoresPartitionsMostlyHaveOneFrontAndSeldomTheSameOtherStore() {
+    site = new ZonedCluster("abcd" + "ABCD".repeat(18), 72);
+    var links = new HashSet<List<NodeId>>();
+    var pairs = new HashSet<Set<NodeId>>();
+    for (Placement partition : site.partitions()) {
+      List<NodeId> stores = partition.replicas().subList(1, 3);
+      stores.forEach(store -> links.add(List.of(partition.replicas().getFirst(), store)));
+      pairs.add(Set.copyOf(stores));
+    }
+
+    assertThat(led().values()).containsExactly(18L, 18L, 18L, 18L);
+    assertThat(held().values()).filteredOn(count -> count == 2).hasSizeGreaterThan(68);
+    assertThat(links).as("of 144 replicas on 72 stores").hasSizeLessThan(85);
+    assertThat(pairs).hasSizeGreaterThan(64);
   }
 
   @Test

@@ -40,7 +40,8 @@ final class PeerProbes {
   private static final Duration REST_PER_PEER = Duration.ofMillis(25);
 
   /**
-   * No packet is lost on the way to a peer on this machine, so it is asked only for its figures.
+   * No packet is lost on the way to a peer on this machine, so it is asked only for its figures. So
+   * are the peers of a store with nothing to hand over, or dozens would hurry a front that is late.
    */
   private static final Duration NEIGHBOUR_REST = Duration.ofMillis(500);
 
@@ -217,7 +218,7 @@ final class PeerProbes {
     }
 
     private Duration rest(long now) {
-      if (env.rpc().sharesMachine(node)) {
+      if (env.rpc().sharesMachine(node) || (isStore(env.self()) && !groups.leadsAny())) {
         return NEIGHBOUR_REST;
       }
       return now - eagerUntilNanos < 0 ? EAGER_REST : REST_PER_PEER.multipliedBy(peers.size());

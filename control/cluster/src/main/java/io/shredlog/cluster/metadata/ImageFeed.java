@@ -76,6 +76,9 @@ final class ImageFeed {
   // lacks.
   private volatile long informedAtNanos;
 
+  /** The same, by the keepers' word alone. */
+  private volatile long vouchedAtNanos;
+
   private volatile long toldAtNanos;
   private @Nullable NodeId lastRelay;
   private boolean lastWasController;
@@ -100,6 +103,7 @@ final class ImageFeed {
     this.startedAtNanos = env.clock().nanos();
     this.shunnedUntilNanos = startedAtNanos;
     this.informedAtNanos = startedAtNanos - INFORMED_FOR.toNanos();
+    this.vouchedAtNanos = informedAtNanos;
     this.toldAtNanos = informedAtNanos;
     this.below =
         new Watchers(env, cluster, loop, cache.chronicle(), transfer, () -> place.children());
@@ -181,6 +185,10 @@ final class ImageFeed {
 
   boolean isInformed() {
     return leases.holdsOnMetadata(informedAtNanos, INFORMED_FOR);
+  }
+
+  boolean isVouchedFor() {
+    return leases.holdsOnMetadata(vouchedAtNanos, INFORMED_FOR);
   }
 
   /** Whether the controller or a relay still waits for this node before a change has spread. */
@@ -394,6 +402,9 @@ final class ImageFeed {
           reached -> {
             if (reached && agreeing.add(keeper) && 2 * agreeing.size() >= keepers.size()) {
               informedAt(askedAtNanos);
+              if (askedAtNanos - vouchedAtNanos > 0) {
+                vouchedAtNanos = askedAtNanos;
+              }
               told.complete(null);
             }
           },

@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -133,12 +134,15 @@ public record KeeperMetadataQuorum(Env env, String cluster) {
   /** Those of the nodes that have no lease from half of the keepers, and can get no older one. */
   CompletableFuture<List<NodeId>> lapsedAmong(List<NodeId> nodes, StoredImage image) {
     var asked = new ControllerCalls.Absentees(cluster, image.stamp(), nodes);
-    var answers = askKeepers(image, ControllerCalls.LAPSED, asked);
+    var answers =
+        askKeepers(image, ControllerCalls.LAPSED, asked).stream()
+            .map(answer -> answer.thenApply(lapsed -> Set.copyOf(List.of(lapsed))))
+            .toList();
     return Futures.all(
             nodes.stream()
                 .map(
                     node ->
-                        mostAgree(answers, lapsed -> List.of(lapsed).contains(node))
+                        mostAgree(answers, lapsed -> lapsed.contains(node))
                             .thenApply(most -> Optional.of(node).filter(_ -> most)))
                 .toList())
         .thenApply(found -> found.stream().flatMap(Optional::stream).toList());

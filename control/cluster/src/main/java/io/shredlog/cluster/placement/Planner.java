@@ -66,9 +66,13 @@ public final class Planner {
   private final Map<Pool, TreeSet<NodeId>> pools = new HashMap<>();
   private final Map<NodeId, Integer> ranks = new HashMap<>();
   private final Map<NodeId, Integer> replicas = new HashMap<>();
+  private final Map<Pool, Integer> replicasByPool = new HashMap<>();
   private final Map<NodeId, Integer> leaderships = new HashMap<>();
   private final Map<Share, Integer> shares = new HashMap<>();
   private final Map<NodeId, Integer> moves = new HashMap<>();
+
+  /** The nodes that each has shared a group with. */
+  private final Map<NodeId, Set<NodeId>> partners = new HashMap<>();
 
   /** The most that each node may yet be sent by those moves. */
   private final Map<NodeId, Long> movingBytes = new HashMap<>();
@@ -143,8 +147,10 @@ public final class Planner {
     while (first + placed.size() < groups) {
       var chosen = new ArrayList<NodeId>();
       while (chosen.size() < Math.min(REPLICAS, enrolled.size())) {
+        Predicate<NodeId> suits = apartFrom(chosen).and(id -> hasDisk(id, 0));
         chosen.add(
-            best(chosen, emptiestBut(chosen, apartFrom(chosen).and(id -> hasDisk(id, 0))))
+            best(chosen, emptiestBut(chosen, suits))
+                .map(emptiest -> sharingAFront(chosen, emptiest, suits))
                 .orElseGet(() -> makeshift(chosen)));
       }
       placed.add(founded(streamId, first + placed.size(), ledByIdlest(streamId, chosen)));
@@ -153,6 +159,37 @@ public final class Planner {
     evenLeaders(placed)
         .forEach(p -> placed.set(p.number() - first, founded(streamId, p.number(), p.replicas())));
     return placed;
+  }
+
+  /**
+   * A store that is as suitable as this one, and already follows the group's front. The front then
+   * sends one packet for both groups, and the store syncs once. It had better not share another
+   * group with the other store too, since work leaves a slow store through its partners.
+   */
+  private NodeId sharingAFront(List<NodeId> beside, NodeId emptiest, Predicate<NodeId> suits) {
+    if (beside.isEmpty() || isStore(beside.getFirst()) || !isStore(emptiest)) {
+      return emptiest;
+    }
+    Comparator<NodeId> suitability = suitability(beside);
+    Set<NodeId> following = partnersOf(beside.getFirst());
+    return Stream.concat(following.stream(), emptiestBut(beside, suits).stream())
+        .filter(id -> isStore(id) && usable.contains(id) && !beside.contains(id) && suits.test(id))
+        .filter(id -> suitability.compare(id, emptiest) <= 0)
+        .min(
+            Comparator.<NodeId, Boolean>comparing(id -> !following.contains(id))
+                .thenComparingDouble(this::meanOfPool)
+                .thenComparingLong(id -> beside.stream().filter(partnersOf(id)::contains).count()))
+        .orElse(emptiest);
+  }
+
+  /** The emptier zone goes first, or the last groups would find all empty stores in one. */
+  private double meanOfPool(NodeId id) {
+    return (double) replicasByPool.getOrDefault(pool(id), 0)
+        / Objects.requireNonNull(pools.get(pool(id))).size();
+  }
+
+  private Set<NodeId> partnersOf(NodeId id) {
+    return partners.computeIfAbsent(id, _ -> new TreeSet<>());
   }
 
   /** A new group needs a majority, so of those in another zone, any node that runs comes first. */
@@ -442,6 +479,8 @@ public final class Planner {
       Set<NodeId> ranked = pools.get(pool(id));
       boolean wasRanked = ranked != null && ranked.remove(id);
       replicas.merge(id, change, Integer::sum);
+      replicasByPool.merge(pool(id), change, Integer::sum);
+      partnersOf(id).addAll(placement.replicas());
       if (ranked != null && wasRanked) {
         ranked.add(id);
       }
