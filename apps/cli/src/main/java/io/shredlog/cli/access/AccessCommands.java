@@ -1,5 +1,6 @@
 package io.shredlog.cli.access;
 
+import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cli.ClusterCommand;
@@ -45,13 +46,13 @@ public final class AccessCommands {
 
   private static String describe(Shown... users) {
     return Text.table(
-        List.of("USER", "GRANTS", "OTHER GROUPS"),
+        List.of("USER", "GRANTS", "OTHER GROUPS", "EXPIRES"),
         List.of(users),
         user ->
             List.of(
                 user.user(),
                 user.rights().stream().map(r -> Text.word(r.grant()) + ":" + r.stream()).toList(),
-                user.groups()));
+                user.groups(), Objects.requireNonNullElse(user.expires(), "never")));
   }
 
   /** A command about one user. */
@@ -66,6 +67,24 @@ public final class AccessCommands {
         names = "--password-stdin",
         description = "Read the password from standard input, in place of drawing one.")
     boolean passwordGiven;
+
+    @Option(
+        names = "--expires",
+        paramLabel = "TIME",
+        description =
+            "How long the password and token work, such as 90d, or never. By default a new user's never expire, and a reset gives as long as the last one did.")
+    @Nullable String expires;
+
+    private static long lifeMillis(String text) {
+      if (text.equals("never")) {
+        return 0;
+      }
+      Duration life = Durations.parse(text);
+      if (life.isZero()) {
+        throw Refusal.invalid("Give --expires a time that is more than nothing, or never.");
+      }
+      return life.toMillis();
+    }
 
     private static String readPassword() throws IOException {
       try {
@@ -87,15 +106,15 @@ public final class AccessCommands {
                   new Wanted(
                       user,
                       passwordGiven ? readPassword() : null,
-                      overlap == null ? null : overlap.toMillis()));
+                      overlap == null ? null : overlap.toMillis(), expires == null ? null : lifeMillis(expires)));
       print(
           issued,
           () ->
               """
               Kafka password (SCRAM-SHA-256 or -512): %s
               Admin API token:                        %s
-              Keep them now: they can't be shown again."""
-                  .formatted(passwordGiven ? "as given" : issued.password(), issued.token()));
+              Keep them now: they can't be shown again.%s"""
+                  .formatted(passwordGiven ? "as given" : issued.password(), issued.token(), issued.expires() == null ? "" : " They expire at " + issued.expires() + "."));
       if (!issued.enforced()) {
         throw Refusal.timedOut(
             "The keepers are out of reach, so a node that is cut off may still take the old secrets. Start the keepers, and reset the user again.");

@@ -19,7 +19,7 @@ record Tokens(Metadata metadata, GrantLease grants, AgreedTime time) {
   /** The request has no valid token. */
   static final class Unknown extends RuntimeException {
     Unknown() {
-      super("The token is missing or wrong. Use this cluster's profile.", null, false, false);
+      super("The token is missing or wrong, or has expired. Use this cluster's profile.", null, false, false);
     }
   }
 

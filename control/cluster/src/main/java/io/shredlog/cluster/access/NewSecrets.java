@@ -1,5 +1,9 @@
 package io.shredlog.cluster.access;
 
+import io.shredlog.env.Release;
+import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.AgreedTime;
+import java.util.concurrent.CompletableFuture;
 import io.shredlog.cluster.Rows;
 import io.shredlog.env.Env;
 import io.shredlog.env.Refusal;
@@ -12,15 +16,46 @@ import org.jspecify.annotations.Nullable;
 final class NewSecrets {
   private static final int LONGEST_PASSWORD = 1024;
   private static final Duration LONGEST_OVERLAP = Duration.ofDays(90);
+  private static final Duration LONGEST_LIFE = Duration.ofDays(36_500);
   private static final int MOST_OVERLAPPING = 8;
 
   private final Env env;
   private final UserRoutes.Wanted wanted;
   private final Secrets secrets;
   private final @Nullable User before;
+  private final Secrets.@Nullable Expiry expiry;
 
   /** Refuses a request that can't be met. */
-  NewSecrets(Env env, Rows rows, UserRoutes.Wanted wanted) {
+  static CompletableFuture<NewSecrets> draw(
+      Env env, Rows rows, AgreedTime time, UserRoutes.Wanted wanted) {
+    long life = lifeMillis(rows, wanted);
+    return life == 0
+        ? CompletableFuture.completedFuture(new NewSecrets(env, rows, wanted, null))
+        : time.awaitKnown()
+            .thenApply(
+                now -> new NewSecrets(env, rows, wanted, new Secrets.Expiry(now + life, life)));
+  }
+
+  /** A routine reset must not make secrets last for ever. */
+  private static long lifeMillis(Rows rows, UserRoutes.Wanted wanted) {
+    Long asked = wanted.expiresInMillis();
+    if (asked == null) {
+      User present = rows.get(User.TABLE, wanted.user());
+      Secrets.Expiry last = present == null ? null : present.verifiers().expiry();
+      return last == null ? 0 : last.lifeMillis();
+    }
+    if (asked < 0 || asked > LONGEST_LIFE.toMillis()) {
+      throw Refusal.invalid("Secrets expire within 100 years, or never.");
+    }
+    if (asked > 0) {
+      Releases.require(rows, Release.V0_6, "Letting secrets expire");
+    }
+    return asked;
+  }
+
+  private NewSecrets(
+      Env env, Rows rows, UserRoutes.Wanted wanted, Secrets.@Nullable Expiry expiry) {
+    this.expiry = expiry;
     String given = wanted.password();
     Long overlap = wanted.overlapMillis();
 
@@ -45,9 +80,9 @@ final class NewSecrets {
 
   /** Takes some milliseconds. A password that is given again keeps its open connections. */
   Secrets.Verifiers verifiers() {
-    return before == null
+    return (before == null
         ? secrets.verifiers(env.entropy())
-        : secrets.verifiers(before.verifiers().salt());
+        : secrets.verifiers(before.verifiers().salt())).expiring(expiry);
   }
 
   /** What a reset with an overlap stores. */
@@ -71,6 +106,6 @@ final class NewSecrets {
 
   UserRoutes.Issued issued() {
     return new UserRoutes.Issued(
-        wanted.user(), wanted.password() == null ? secrets.password() : "", secrets.token(), true);
+        wanted.user(), wanted.password() == null ? secrets.password() : "", secrets.token(), true, UserRoutes.timeOf(expiry));
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.cluster.access;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -35,10 +36,14 @@ public record Secrets(String password, String token) {
   /** Secrets that were replaced, and still hold until a time. */
   public record Former(Verifiers verifiers, long untilMillis) {}
 
+  /** When secrets stop working, and for how long they were given. */
+  public record Expiry(long atMillis, long lifeMillis) {}
+
   /**
    * What secrets are checked against.
    *
    * @param former all have this salt, since SCRAM names one before it knows which password comes
+   * @param expiry ends the former ones too
    */
   public record Verifiers(
       byte[] salt,
@@ -46,29 +51,44 @@ public record Secrets(String password, String token) {
       Scram sha256,
       Scram sha512,
       String tokenHash,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Former> former) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Former> former,
+      @Nullable Expiry expiry) {
     public Verifiers {
       former = Objects.requireNonNullElse(former, List.of());
     }
 
     public Verifiers(byte[] salt, int iterations, Scram sha256, Scram sha512, String tokenHash) {
-      this(salt, iterations, sha256, sha512, tokenHash, List.of());
+      this(salt, iterations, sha256, sha512, tokenHash, List.of(), null);
     }
 
-    /** Whether these pass a test, or former ones do that still hold. Only those need the time. */
+    /** Whether these or former ones pass a test, and still hold. Only those that end need the time. */
     public boolean anyValid(Predicate<Verifiers> test, LongSupplier nowMillis) {
-      return test.test(this)
-          || former.stream()
-              .anyMatch(one -> test.test(one.verifiers) && nowMillis.getAsLong() < one.untilMillis);
+      boolean passes =
+          test.test(this)
+              || former.stream()
+                  .anyMatch(
+                      one -> test.test(one.verifiers) && nowMillis.getAsLong() < one.untilMillis);
+      return passes && (expiry == null || nowMillis.getAsLong() < expiry.atMillis);
     }
 
     /** These, and then the former ones that hold at that time. */
     public Stream<Verifiers> validAt(long nowMillis) {
-      return Stream.concat(Stream.of(this), formerAt(nowMillis).map(Former::verifiers));
+      return nowMillis < endMillis()
+          ? Stream.concat(Stream.of(this), formerAt(nowMillis).map(Former::verifiers))
+          : Stream.empty();
+    }
+
+    Verifiers expiring(@Nullable Expiry end) {
+      return new Verifiers(salt, iterations, sha256, sha512, tokenHash, former, end);
+    }
+
+    private long endMillis() {
+      return expiry == null ? Long.MAX_VALUE : expiry.atMillis;
     }
 
     /** The same, beside which the replaced ones hold for a while, and none of theirs for longer. */
-    Verifiers overlapping(Verifiers replaced, long nowMillis, long untilMillis) {
+    Verifiers overlapping(Verifiers replaced, long nowMillis, long wantedUntilMillis) {
+      long untilMillis = Math.min(wantedUntilMillis, replaced.endMillis());
       Stream<Former> older =
           replaced
               .formerAt(nowMillis)
@@ -83,7 +103,7 @@ public record Secrets(String password, String token) {
     }
 
     private Verifiers with(List<Former> others) {
-      return new Verifiers(salt, iterations, sha256, sha512, tokenHash, others);
+      return new Verifiers(salt, iterations, sha256, sha512, tokenHash, others, expiry);
     }
   }
 

@@ -82,8 +82,13 @@ public final class UserAdmin {
     if (wanted.overlapMillis() != null) {
       throw Refusal.invalid("A new user has no secrets to overlap with.");
     }
+    return NewSecrets.draw(env, metadata.image(), time, wanted)
+        .thenCompose(secrets -> add(name, secrets));
+  }
+
+  private CompletableFuture<Issued> add(String name, NewSecrets secrets) {
     return issue(
-        new NewSecrets(env, metadata.image(), wanted),
+        secrets,
         (rows, verifiers) -> {
           User present = rows.get(User.TABLE, name);
           // A transaction that is run again finds its own user.
@@ -100,7 +105,11 @@ public final class UserAdmin {
    * The new secrets are given even if the old may linger, or an administrator could be shut out.
    */
   private CompletableFuture<Issued> reset(Wanted wanted) {
-    var secrets = new NewSecrets(env, metadata.image(), wanted);
+    return NewSecrets.draw(env, metadata.image(), time, wanted)
+        .thenCompose(secrets -> reset(wanted, secrets));
+  }
+
+  private CompletableFuture<Issued> reset(Wanted wanted, NewSecrets secrets) {
     return wanted.overlapMillis() == null
         ? reset(wanted.user(), secrets, (_, fresh) -> fresh)
         : time.awaitKnown()
@@ -120,8 +129,10 @@ public final class UserAdmin {
             (tx, verifiers) -> {
               Revocations.record(tx, name, id);
               User user = require(tx, name);
-              return new User(
+              var after = new User(
                   name, replace.apply(user.verifiers(), verifiers), user.rights(), user.groups());
+              keepAnAdministrator(tx, user, after);
+              return after;
             })
         .thenCompose(
             issued ->
@@ -173,7 +184,7 @@ public final class UserAdmin {
     User user = tx.get(User.TABLE, name);
     if (user != null) {
       delete(tx, name);
-      keepAnAdministrator(tx, user);
+      keepAnAdministrator(tx, user, null);
     }
     return NOTHING;
   }
@@ -238,7 +249,7 @@ public final class UserAdmin {
           refuseIfStillUsed(after, change.group());
           Revocations.noteTaken(tx, change.user(), rights, groups);
           Shown shown = store(tx, after);
-          keepAnAdministrator(tx, before);
+          keepAnAdministrator(tx, before, after);
           return shown;
         });
   }
@@ -261,13 +272,20 @@ public final class UserAdmin {
     }
   }
 
-  private static void keepAnAdministrator(Rows rows, User before) {
-    if (before.has(Grant.ADMIN, null)
-        && rows.all(User.TABLE).stream().noneMatch(user -> user.has(Grant.ADMIN, null))) {
+  private static void keepAnAdministrator(Rows rows, User before, @Nullable User after) {
+    if (isLastingAdministrator(before)
+        && (after == null || !isLastingAdministrator(after))
+        && rows.all(User.TABLE).stream()
+            .noneMatch(user -> !user.name().equals(before.name()) && isLastingAdministrator(user))) {
       throw Refusal.conflict(
-          "'%s' is the last administrator. Grant admin to another user first."
+          "'%s' is the last administrator whose token never expires. Grant admin to another such user first."
               .formatted(before.name()));
     }
+  }
+
+  /** Nothing could let anyone in again once every administrator's token had expired. */
+  private static boolean isLastingAdministrator(User user) {
+    return user.has(Grant.ADMIN, null) && user.verifiers().expiry() == null;
   }
 
   static List<Right> rightsIn(Change change) {

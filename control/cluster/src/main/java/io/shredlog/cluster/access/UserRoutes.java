@@ -1,5 +1,6 @@
 package io.shredlog.cluster.access;
 
+import io.shredlog.env.Words;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
@@ -34,8 +35,18 @@ public final class UserRoutes {
    *
    * @param password one that its applications already have, in place of a random one
    * @param overlapMillis in a reset, how long the present secrets go on working
+   * @param expiresInMillis how long the new ones work, or 0 for ever; by default, as long as the
+   *     present ones were given
    */
-  public record Wanted(String user, @Nullable String password, @Nullable Long overlapMillis) {
+  public record Wanted(
+      String user,
+      @Nullable String password,
+      @Nullable Long overlapMillis,
+      @Nullable Long expiresInMillis) {
+    public Wanted(String user, @Nullable String password, @Nullable Long overlapMillis) {
+      this(user, password, overlapMillis, null);
+    }
+
     public Wanted(String user) {
       this(user, null, null);
     }
@@ -52,9 +63,9 @@ public final class UserRoutes {
    * @param password empty if it was given
    * @param enforced false if a node that is cut off may still take the secrets that these replace
    */
-  public record Issued(String user, String password, String token, boolean enforced) {
+  public record Issued(String user, String password, String token, boolean enforced, @Nullable String expires) {
     Issued unenforced() {
-      return new Issued(user, password, token, false);
+      return new Issued(user, password, token, false, expires);
     }
 
     @Override
@@ -84,10 +95,18 @@ public final class UserRoutes {
     }
   }
 
-  /** A user, without verifiers. */
-  public record Shown(String user, List<Right> rights, List<String> groups) {
+  /**
+   * A user, without verifiers.
+   *
+   * @param expires when its password and token stop working, if ever
+   */
+  public record Shown(String user, List<Right> rights, List<String> groups, @Nullable String expires) {
     static Shown of(User user) {
-      return new Shown(user.name(), user.rights(), user.groups());
+      return new Shown(user.name(), user.rights(), user.groups(), timeOf(user.verifiers().expiry()));
     }
+  }
+
+  static @Nullable String timeOf(Secrets.@Nullable Expiry expiry) {
+    return expiry == null ? null : Words.time(expiry.atMillis());
   }
 }

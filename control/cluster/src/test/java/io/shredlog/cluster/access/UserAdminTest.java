@@ -1,5 +1,6 @@
 package io.shredlog.cluster.access;
 
+import io.shredlog.cluster.Alarm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -113,6 +114,46 @@ class UserAdminTest {
 
     assertThat(ownerOf(first.token())).isEmpty();
     assertThat(ownerOf(last.token())).contains("ada");
+  }
+
+  @Test
+  void secretsExpireAfterAWarningAndAResetGivesAsLongAgainButRevivesNone() {
+    ExpiryWatch.start(cluster.context(1));
+    Issued first = call(UserRoutes.ADD, new UserRoutes.Wanted("ada", null, null, 120_000L));
+    world.runFor(Duration.ofSeconds(90));
+    assertThat(alarms()).doesNotContain("secrets-expiring");
+    world.runFor(Duration.ofSeconds(25));
+    assertThat(alarms()).contains("secrets-expiring");
+    assertThat(ownerOf(first.token())).contains("ada");
+    world.runFor(Duration.ofSeconds(6));
+    assertThat(ownerOf(first.token())).isEmpty();
+
+    Issued second = call(UserRoutes.RESET, new UserRoutes.Wanted("ada", null, 600_000L));
+    assertThat(ownerOf(first.token())).isEmpty();
+    assertThat(ownerOf(second.token())).contains("ada");
+    world.runFor(Duration.ofSeconds(121));
+    assertThat(ownerOf(second.token())).isEmpty();
+
+    assertThat(call(UserRoutes.RESET, new UserRoutes.Wanted("ada", null, null, 0L)).expires())
+        .isNull();
+  }
+
+  @Test
+  void oneAdministratorsTokenNeverExpires() {
+    call(UserRoutes.ADD, new UserRoutes.Wanted("ada", null, null, 120_000L));
+    call(UserRoutes.GRANT, change(Grant.ADMIN, null));
+    var expiring = new UserRoutes.Wanted("admin", null, null, 120_000L);
+
+    assertThatThrownBy(() -> call(UserRoutes.RESET, expiring)).hasMessageContaining("never expires");
+    assertThatThrownBy(() -> call(UserRoutes.REMOVE, new UserRoutes.Named("admin")))
+        .hasMessageContaining("never expires");
+
+    call(UserRoutes.RESET, new UserRoutes.Wanted("ada", null, null, 0L));
+    assertThat(call(UserRoutes.RESET, expiring).expires()).isNotNull();
+  }
+
+  private List<String> alarms() {
+    return world.await(cluster.context(1).alarms().list()).stream().map(Alarm::kind).toList();
   }
 
   @ParameterizedTest

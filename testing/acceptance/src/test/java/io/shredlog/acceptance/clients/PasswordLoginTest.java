@@ -1,5 +1,6 @@
 package io.shredlog.acceptance.clients;
 
+import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,16 @@ import org.junit.jupiter.api.Test;
 
 /** Given passwords, SASL/PLAIN and overlapping resets. */
 class PasswordLoginTest extends LoginCluster {
+  @Test
+  void anExpiredPasswordLogsNobodyIn() {
+    var issued = cluster.shredlog().json("user", "add", "passing", "--expires", "1s");
+    allowWriting("passing");
+    Instant end = Instant.parse(issued.get("expires").asString());
+    Program.await(() -> Instant.now().isAfter(end.plusSeconds(1)), end::toString);
+
+    assertShutOut(account("passing", issued.get("password").asString()).producer());
+  }
+
   @Test
   void aGivenPasswordWorksByScramAndPlainUntilItsUserIsRemovedAndIsShownNowhere() throws Exception {
     String printed =
