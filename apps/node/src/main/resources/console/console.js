@@ -7,6 +7,7 @@ import { erasures, forgetErasures, pages } from "./erasures.js";
 import { estate, obstacles } from "./estate.js";
 import { findings, migration } from "./migration.js";
 import { forgetNodes, lastDown, nodes, showHealth } from "./nodes.js";
+import { offerProviders, tokenOnReturn } from "./signon.js";
 import { byId, clock, element, patch, prose, stream, streams } from "./view.js";
 
 const REFRESH_MS = 2000;
@@ -194,6 +195,7 @@ function signOut(why) {
   sessionStorage.clear();
   forget();
   byId("sign-in-problem").textContent = why;
+  offerProviders();
 }
 
 byId("sign-in").onsubmit = (event) => {
@@ -233,4 +235,10 @@ document.onvisibilitychange = () => {
 };
 setInterval(refresh, REFRESH_MS);
 empty(...Object.keys(PANELS));
+try {
+  sessionStorage.token = (await tokenOnReturn()) ?? sessionStorage.token ?? "";
+} catch (error) {
+  signOut(/** @type {Error} */ (error).message);
+}
+offerProviders();
 refresh();

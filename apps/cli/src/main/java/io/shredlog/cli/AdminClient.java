@@ -256,7 +256,7 @@ public final class AdminClient {
 
   private <R> R exchange(HttpURLConnection http, Route<?, R> route, byte[] body)
       throws IOException {
-    http.setRequestProperty("Authorization", "Bearer " + profile.token());
+    http.setRequestProperty("Authorization", "Bearer " + profile.bearer());
     http.setRequestProperty("Content-Type", encoding.mediaType);
     http.setRequestProperty(AdminServer.RELEASE_HEADER, Release.CURRENT.version());
     http.setDoOutput(true);

@@ -1,7 +1,9 @@
 package io.shredlog.cli;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.shredlog.env.Refusal;
 import io.shredlog.node.Documents;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,15 +15,29 @@ import org.jspecify.annotations.Nullable;
  * @param bootstrap Kafka addresses, joined by commas
  * @param authority on a secure cluster, the certificate that vouches for the nodes, as PEM text
  * @param user on a secure cluster, with {@code password}, the login for Kafka clients
+ * @param token absent for an operator who signs in
+ * @param login the file that {@code shredlog login} has left for this profile, if any
  */
 public record Profile(
     String clusterId,
     List<String> admin,
     String bootstrap,
-    String token,
+    @Nullable String token,
     @Nullable String authority,
     @Nullable String user,
-    @Nullable String password) {
+    @Nullable String password,
+    @JsonIgnore @Nullable Path login) {
+
+  public Profile(
+      String clusterId,
+      List<String> admin,
+      String bootstrap,
+      @Nullable String token,
+      @Nullable String authority,
+      @Nullable String user,
+      @Nullable String password) {
+    this(clusterId, admin, bootstrap, token, authority, user, password, null);
+  }
 
   public static final String FILE_NAME = "profile.yaml";
 
@@ -30,7 +46,35 @@ public record Profile(
     if (file == null) {
       throw Refusal.invalid("No cluster was named. Give --profile FILE, or set SHREDLOG_PROFILE.");
     }
-    return Documents.fromYaml(file, Profile.class);
+    Profile profile = Documents.fromYaml(file, Profile.class);
+    Path login = SavedLogin.fileFor(file, profile.clusterId);
+    return Files.exists(login) ? profile.with(profile.token, login) : profile;
+  }
+
+  /** For starting a cluster, which must not depend on an issuer or on who has signed in. */
+  public Profile withoutLogin() {
+    return with(token, null);
+  }
+
+  /** The same cluster, with this token and no sign-in. */
+  Profile with(String otherToken) {
+    return with(otherToken, null);
+  }
+
+  private Profile with(@Nullable String otherToken, @Nullable Path otherLogin) {
+    return new Profile(
+        clusterId, admin, bootstrap, otherToken, authority, user, password, otherLogin);
+  }
+
+  /** A sign-in that has ended is refused, so that nobody goes on as another without knowing. */
+  String bearer() {
+    if (login != null) {
+      return SavedLogin.tokenIn(login);
+    }
+    if (token == null) {
+      throw Refusal.denied("This profile has no token. Run `shredlog login`.");
+    }
+    return token;
   }
 
   @Override

@@ -51,6 +51,7 @@ record AclsApi(NodeContext node, Guard guard) {
     }
     List<AclBinding> matching =
         node.metadata().image().all(User.TABLE).stream()
+            .filter(user -> !user.isGroup())
             .flatMap(AclsApi::aclsOf)
             .distinct()
             .filter(request.body().filter()::matches)

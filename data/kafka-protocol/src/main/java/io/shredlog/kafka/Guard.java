@@ -53,6 +53,7 @@ public final class Guard implements Passwords {
   /** With no time known, a former password passes here, and its requests are refused retriably. */
   private Stream<ScramCredential> credentialsOf(String name, ScramMechanism mechanism) {
     return Stream.ofNullable(metadata.image().get(User.TABLE, name))
+        .filter(user -> !user.isGroup())
         .flatMap(user -> user.verifiers().validAt(time.known().orElse(Long.MIN_VALUE)))
         .map(
             all -> {

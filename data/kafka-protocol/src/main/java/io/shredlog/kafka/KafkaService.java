@@ -16,6 +16,7 @@ import io.shredlog.kafka.groups.GroupGate;
 import io.shredlog.kafka.groups.GroupReaders;
 import io.shredlog.kafka.groups.MembershipApi;
 import io.shredlog.kafka.groups.OffsetsApi;
+import io.shredlog.kafka.logins.TrustedIssuers;
 import io.shredlog.kafka.quotas.QuotaApi;
 import io.shredlog.kafka.quotas.Throttling;
 import io.shredlog.kafka.topics.ConfigsApi;
@@ -89,6 +90,7 @@ public final class KafkaService implements AutoCloseable {
     void close();
   }
 
+  private final TrustedIssuers issuers;
   private final EmbeddedCoordinator coordinator;
   private final Imports imports;
   private final Reception reception;
@@ -98,10 +100,12 @@ public final class KafkaService implements AutoCloseable {
 
   private KafkaService(
       NodeContext node,
+      TrustedIssuers issuers,
       EmbeddedCoordinator coordinator,
       Imports imports,
       Reception reception,
       Runnable stopListening) {
+    this.issuers = issuers;
     this.imports = imports;
     this.coordinator = coordinator;
     this.reception = reception;
@@ -180,7 +184,12 @@ public final class KafkaService implements AutoCloseable {
             forOneConnection);
     try {
       return new KafkaService(
-          node, coordinator, imports, reception, host.listen(node, guard, reception));
+          node,
+          guard.issuers(),
+          coordinator,
+          imports,
+          reception,
+          host.listen(node, guard, reception));
     } catch (RuntimeException e) {
       imports.close();
       coordinator.close();
@@ -198,6 +207,11 @@ public final class KafkaService implements AutoCloseable {
             .formatted(node.self().name(), files);
     node.alarms().raise(Alarm.of("open-files-low", message).about(node.self().name()));
     return false;
+  }
+
+  /** The admin port takes their tokens too. */
+  public TrustedIssuers issuers() {
+    return issuers;
   }
 
   @Override

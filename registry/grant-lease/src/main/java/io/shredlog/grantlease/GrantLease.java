@@ -4,8 +4,10 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.access.Operators;
 import io.shredlog.cluster.access.Revocations;
 import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.access.Users;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -131,10 +133,9 @@ public final class GrantLease {
         .hearKeepers()
         .thenAccept(
             forks -> {
-              User here = metadata.image().get(User.TABLE, administrator);
+              User here = Users.find(metadata.image(), administrator);
               if (!forks.stream()
-                  .allMatch(
-                      fork -> isSameAdministrator(here, fork.get(User.TABLE, administrator)))) {
+                  .allMatch(fork -> isSameAdministrator(here, Users.find(fork, administrator)))) {
                 throw outOfTouch();
               }
             });
@@ -157,6 +158,9 @@ public final class GrantLease {
 
   /** Whether the keepers have told, or may yet tell, of a revocation that this node lacks. */
   public boolean lacksRevocationOf(String user) {
+    if (Operators.isPerson(user)) {
+      return Operators.rowsOf(user).stream().anyMatch(this::lacksRevocationOf);
+    }
     Image image = metadata.image();
     return image.version() < revokedAt.getOrDefault(user, 0L)
         || (secure && !hasAllRevocations(image) && !isSurelyAdministrator(image, user));

@@ -1,12 +1,12 @@
 package io.shredlog.cli.access;
 
-import java.util.Objects;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.CommandTree;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Durations;
+import io.shredlog.cli.LoginCommands;
 import io.shredlog.cli.Text;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.access.UserRoutes;
@@ -24,6 +24,7 @@ import java.nio.charset.CharacterCodingException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,6 +43,7 @@ public final class AccessCommands {
     tree.add(List.of(Give.class, Take.class));
     QuotaCommands.addTo(tree);
     AuthCommands.addTo(tree);
+    LoginCommands.addTo(tree);
   }
 
   private static String describe(Shown... users) {
@@ -52,12 +54,16 @@ public final class AccessCommands {
             List.of(
                 user.user(),
                 user.rights().stream().map(r -> Text.word(r.grant()) + ":" + r.stream()).toList(),
-                user.groups(), Objects.requireNonNullElse(user.expires(), "never")));
+                user.groups(),
+                Objects.requireNonNullElse(user.expires(), "never")));
   }
 
   /** A command about one user. */
   abstract static class AboutUser extends ClusterCommand {
-    @Parameters(index = "0", paramLabel = "USER", description = "The user.")
+    @Parameters(
+        index = "0",
+        paramLabel = "USER",
+        description = "The user, or group:NAME for operators who sign in.")
     String user = "";
   }
 
@@ -106,7 +112,8 @@ public final class AccessCommands {
                   new Wanted(
                       user,
                       passwordGiven ? readPassword() : null,
-                      overlap == null ? null : overlap.toMillis(), expires == null ? null : lifeMillis(expires)));
+                      overlap == null ? null : overlap.toMillis(),
+                      expires == null ? null : lifeMillis(expires)));
       print(
           issued,
           () ->
@@ -114,7 +121,10 @@ public final class AccessCommands {
               Kafka password (SCRAM-SHA-256 or -512): %s
               Admin API token:                        %s
               Keep them now: they can't be shown again.%s"""
-                  .formatted(passwordGiven ? "as given" : issued.password(), issued.token(), issued.expires() == null ? "" : " They expire at " + issued.expires() + "."));
+                  .formatted(
+                      passwordGiven ? "as given" : issued.password(),
+                      issued.token(),
+                      issued.expires() == null ? "" : " They expire at " + issued.expires() + "."));
       if (!issued.enforced()) {
         throw Refusal.timedOut(
             "The keepers are out of reach, so a node that is cut off may still take the old secrets. Start the keepers, and reset the user again.");

@@ -22,7 +22,7 @@ final class AuthCommands {
   static void addTo(CommandTree tree) {
     tree.add(
         "auth",
-        "Let Kafka clients log in with certificates or tokens.",
+        "Let Kafka clients log in with certificates or tokens, and operators sign in.",
         List.of(Add.class, ListAll.class, Remove.class));
   }
 
@@ -86,7 +86,8 @@ final class AuthCommands {
 
   @Command(
       name = "oidc",
-      description = "Log a client in as the user that its OAUTHBEARER token names.")
+      description =
+          "Log a client in as the user that its OAUTHBEARER token names, or sign operators in.")
   static final class Oidc extends Adding {
     @Option(
         names = "--issuer",
@@ -133,6 +134,28 @@ final class AuthCommands {
             "Its keys, as a JWK set, if the nodes can't fetch them. Add it again when they change.")
     @Nullable Path keysFile;
 
+    @Option(
+        names = "--admin-api",
+        description =
+            "Take its tokens on the admin API, in place of Kafka. --audience is then the id of the client that operators sign in with.")
+    boolean adminApi;
+
+    @Option(
+        names = "--groups-claim",
+        paramLabel = "CLAIM",
+        description =
+            "With --admin-api: give each person the grants of the groups that this claim lists.")
+    @Nullable String groupsClaim;
+
+    @Option(
+        names = "--scope",
+        paramLabel = "SCOPE",
+        split = "[, ]",
+        splitSynopsisLabel = ",",
+        description =
+            "With --admin-api: what a sign-in asks for besides openid; by default those of profile, email, groups and offline_access that the issuer offers.")
+    @Nullable List<String> scopes;
+
     @Override
     protected void run() {
       show(
@@ -147,7 +170,10 @@ final class AuthCommands {
                       users,
                       keysUrl,
                       textOf(keysFile),
-                      clientId)));
+                      clientId,
+                      adminApi ? true : null,
+                      groupsClaim,
+                      scopes)));
     }
   }
 

@@ -2,6 +2,7 @@ package io.shredlog.cli.cluster;
 
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.Text;
+import io.shredlog.cluster.access.Operators;
 import io.shredlog.cluster.audit.AuditTrail;
 import io.shredlog.cluster.audit.AuditTrail.Event;
 import java.util.LinkedHashMap;
@@ -29,7 +30,7 @@ final class AuditCommand extends ClusterCommand {
       AuditTrail.Page page = client().call(AuditTrail.LIST, new AuditTrail.Position(after));
       for (Event event : page.events()) {
         if (event.operation().startsWith(operation)
-            && (user == null || user.equals(event.user()))) {
+            && (user == null || user.equals(Operators.nameOf(event.user())))) {
           requests.merge(event.request(), event, (a, b) -> b.outcome().equals("asked") ? a : b);
         }
       }

@@ -4,6 +4,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpHandler;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.access.SignOn;
 import io.shredlog.cluster.admin.RequestScopes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.audit.AuditedCall;
@@ -17,6 +18,7 @@ import io.shredlog.env.Words;
 import io.shredlog.envos.OwnSockets;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.grantlease.GrantLease;
+import io.shredlog.kafka.logins.TrustedIssuers;
 import io.shredlog.node.Documents;
 import io.shredlog.partitions.Partitions;
 import java.io.IOException;
@@ -63,10 +65,11 @@ public final class ApiHandler implements HttpHandler {
   private final RequestScopes requestScopes;
   private final Bodies bodies;
 
-  public ApiHandler(NodeContext context, GrantLease grants, Partitions partitions) {
+  public ApiHandler(
+      NodeContext context, GrantLease grants, TrustedIssuers issuers, Partitions partitions) {
     this.partitions = partitions;
     this.grants = grants;
-    this.tokens = new Tokens(context.metadata(), grants, context.time());
+    this.tokens = new Tokens(context.metadata(), grants, context.time(), issuers);
     this.context = context;
     this.bodies = new Bodies(context.memory());
     this.requestScopes = new RequestScopes(context);
@@ -75,7 +78,13 @@ public final class ApiHandler implements HttpHandler {
   @Override
   public void handle(HttpExchange exchange) throws IOException {
     try {
-      if (isRescue(exchange.getRequestURI().getPath().substring(PREFIX.length()))) {
+      String path = exchange.getRequestURI().getPath().substring(PREFIX.length());
+      if (path.equals(SignOn.PATH)) {
+        respond(exchange, 200, tokens.issuers().signOns());
+        return;
+      }
+      tokens.hearIssuerIfInDoubt(exchange);
+      if (isRescue(path)) {
         tokens.hearKeepersIfInDoubt(exchange);
       }
       answer(exchange, tokens.principalOf(exchange));

@@ -16,6 +16,7 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.access.Users;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.StatusRoutes;
@@ -27,6 +28,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.env.Room;
 import io.shredlog.env.Words;
 import io.shredlog.grantlease.GrantLease;
+import io.shredlog.kafka.logins.TrustedIssuers;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Erasures.Mark;
@@ -81,8 +83,13 @@ public final class MetricsHandler implements HttpHandler {
   private final Partitions partitions;
   private final LedgerClient ledger;
 
-  public MetricsHandler(NodeContext node, GrantLease grants, Keys keys, Partitions partitions) {
-    this.tokens = new Tokens(node.metadata(), grants, node.time());
+  public MetricsHandler(
+      NodeContext node,
+      GrantLease grants,
+      TrustedIssuers issuers,
+      Keys keys,
+      Partitions partitions) {
+    this.tokens = new Tokens(node.metadata(), grants, node.time(), issuers);
     this.partitions = partitions;
     this.node = node;
     this.keys = keys;
@@ -99,6 +106,7 @@ public final class MetricsHandler implements HttpHandler {
   public void handle(HttpExchange exchange) throws IOException {
     String principal;
     try {
+      tokens.hearIssuerIfInDoubt(exchange);
       principal = tokens.confirmedPrincipalOf(exchange);
     } catch (Refusal | Tokens.Unknown failure) {
       Tokens.refuse(exchange, failure);
@@ -187,7 +195,7 @@ public final class MetricsHandler implements HttpHandler {
     /** A group's lag needs no more than the grants with which Kafka's API gives its offsets. */
     private void streamsSeenBy(String principal) {
       Image image = node.metadata().image();
-      User user = image.get(User.TABLE, principal);
+      User user = Users.find(image, principal);
       List<StreamInfo> all = image.all(StreamInfo.TABLE);
       List<StreamInfo> seen =
           all.stream()

@@ -8,7 +8,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The admin operations on the outside parties whose certificates or tokens log Kafka clients in.
+ * The admin operations on the outside parties whose certificates or tokens log clients and
+ * operators in.
  */
 public final class IssuerRoutes {
   public static final Route<Mtls, Shown> ADD_MTLS =
@@ -52,6 +53,10 @@ public final class IssuerRoutes {
    * @param keysUrl where its keys are published, if they can't be discovered from its URL
    * @param keySet its keys themselves, as a JWK set, if the nodes can't fetch them at all
    * @param clientId in place of an audience: takes this client's tokens that have none
+   * @param adminApi whether its tokens are for the admin API, in place of Kafka
+   * @param groupsClaim the claim that lists an operator's groups; by default as before. With none,
+   *     a token names a user.
+   * @param scopes what operators ask it for; by default, the usual ones that it offers
    */
   public record Oidc(
       String issuer,
@@ -61,7 +66,10 @@ public final class IssuerRoutes {
       @Nullable List<String> users,
       @Nullable String keysUrl,
       @Nullable String keySet,
-      @Nullable String clientId) {
+      @Nullable String clientId,
+      @Nullable Boolean adminApi,
+      @Nullable String groupsClaim,
+      @Nullable List<String> scopes) {
     /** Refuses here, since the audit trail takes the URL before the operation does. */
     public Oidc {
       if (issuer != null && issuer.matches("(?s).*[@?#].*")) {
@@ -75,6 +83,12 @@ public final class IssuerRoutes {
       if ((audience == null) == (clientId == null)) {
         throw Refusal.invalid(
             "Give either --audience or, for tokens that have no aud claim, --client-id.");
+      }
+      if (Boolean.TRUE.equals(adminApi)
+          ? clientId != null
+          : (groupsClaim != null || scopes != null)) {
+        throw Refusal.invalid(
+            "--groups-claim and --scope need --admin-api, and that needs --audience.");
       }
       if (keysUrl != null && keySet != null) {
         throw Refusal.invalid("Give either the keys or their URL, not both.");

@@ -1,15 +1,15 @@
 package io.shredlog.cluster.access;
 
-import io.shredlog.env.Release;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.AgreedTime;
-import java.util.concurrent.CompletableFuture;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.env.Env;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The secrets that one request gives a user, and what becomes of those that they replace. */
@@ -81,8 +81,9 @@ final class NewSecrets {
   /** Takes some milliseconds. A password that is given again keeps its open connections. */
   Secrets.Verifiers verifiers() {
     return (before == null
-        ? secrets.verifiers(env.entropy())
-        : secrets.verifiers(before.verifiers().salt())).expiring(expiry);
+            ? secrets.verifiers(env.entropy())
+            : secrets.verifiers(before.verifiers().salt()))
+        .expiring(expiry);
   }
 
   /** What a reset with an overlap stores. */
@@ -106,6 +107,10 @@ final class NewSecrets {
 
   UserRoutes.Issued issued() {
     return new UserRoutes.Issued(
-        wanted.user(), wanted.password() == null ? secrets.password() : "", secrets.token(), true, UserRoutes.timeOf(expiry));
+        wanted.user(),
+        wanted.password() == null ? secrets.password() : "",
+        secrets.token(),
+        true,
+        UserRoutes.timeOf(expiry));
   }
 }

@@ -68,7 +68,7 @@ public final class QuotaRoutes {
       Quota.remove(tx, change.user);
     } else if (secure
         && !change.user.equals(Quota.DEFAULT)
-        && tx.get(User.TABLE, change.user) == null) {
+        && (tx.get(User.TABLE, change.user) == null || Users.isGroup(tx, change.user))) {
       throw Refusal.notFound("There is no user '" + change.user + "'. See `shredlog user list`.");
     } else {
       after.saveIn(tx);

@@ -1,6 +1,5 @@
 package io.shredlog.cluster.access;
 
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -17,6 +16,7 @@ import javax.crypto.Mac;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a user proves themselves with: a password for Kafka, and a token for the admin API. Both are
@@ -61,7 +61,9 @@ public record Secrets(String password, String token) {
       this(salt, iterations, sha256, sha512, tokenHash, List.of(), null);
     }
 
-    /** Whether these or former ones pass a test, and still hold. Only those that end need the time. */
+    /**
+     * Whether these or former ones pass a test, and still hold. Only those that end need the time.
+     */
     public boolean anyValid(Predicate<Verifiers> test, LongSupplier nowMillis) {
       boolean passes =
           test.test(this)

@@ -29,6 +29,17 @@ public record User(
     return new User(name, verifiers, rights, List.of(Right.EVERYTHING));
   }
 
+  /** One that nothing can log in as. */
+  static User withoutSecrets(String name, List<Right> rights, List<String> groups) {
+    var none = new Secrets.Scram(new byte[0], new byte[0]);
+    return new User(name, new Secrets.Verifiers(new byte[0], 0, none, none, ""), rights, groups);
+  }
+
+  /** Whether it holds the grants of a group of {@link Operators}. An older user may be so named. */
+  public boolean isGroup() {
+    return name.startsWith(Operators.GROUP) && verifiers.tokenHash().isEmpty();
+  }
+
   /** Whether it has a grant on a stream or, with none named, on the whole cluster. */
   public boolean has(Grant grant, @Nullable String stream) {
     for (Right right : rights) {

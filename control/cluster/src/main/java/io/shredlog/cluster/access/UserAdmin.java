@@ -8,6 +8,7 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.access.UserRoutes.Change;
@@ -19,6 +20,7 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.env.RequestScope;
 import io.shredlog.env.Words;
 import java.util.ArrayList;
@@ -59,7 +61,7 @@ public final class UserAdmin {
   }
 
   private UserAdmin(NodeContext node, Enforcer enforcer, String principal) {
-    this.caller = node.metadata().image().get(User.TABLE, principal);
+    this.caller = Users.find(node.metadata().image(), principal);
     this.enforcer = enforcer;
     this.env = node.env();
     this.metadata = node.metadata();
@@ -79,6 +81,9 @@ public final class UserAdmin {
   private CompletableFuture<Issued> add(Wanted wanted) {
     String name = wanted.user();
     UserNames.require(name);
+    if (name.startsWith(Operators.GROUP)) {
+      throw groupHasNoSecrets();
+    }
     if (wanted.overlapMillis() != null) {
       throw Refusal.invalid("A new user has no secrets to overlap with.");
     }
@@ -129,8 +134,15 @@ public final class UserAdmin {
             (tx, verifiers) -> {
               Revocations.record(tx, name, id);
               User user = require(tx, name);
-              var after = new User(
-                  name, replace.apply(user.verifiers(), verifiers), user.rights(), user.groups());
+              if (user.isGroup()) {
+                throw groupHasNoSecrets();
+              }
+              var after =
+                  new User(
+                      name,
+                      replace.apply(user.verifiers(), verifiers),
+                      user.rights(),
+                      user.groups());
               keepAnAdministrator(tx, user, after);
               return after;
             })
@@ -228,9 +240,25 @@ public final class UserAdmin {
     return commit(
         change.user(),
         tx -> {
-          User user = require(tx, change.user());
+          User user = granteeNamed(tx, change.user());
           return store(tx, with(user, plus(user.rights(), rights), plus(user.groups(), groups)));
         });
+  }
+
+  /** A group is made by its first grant. */
+  private static User granteeNamed(Rows rows, String name) {
+    if (!name.startsWith(Operators.GROUP) || rows.get(User.TABLE, name) != null) {
+      return require(rows, name);
+    }
+    UserNames.require(name);
+    UserNames.require(name.substring(Operators.GROUP.length()));
+    Releases.require(rows, Release.V0_6, "Granting to a group");
+    return User.withoutSecrets(name, List.of(), List.of());
+  }
+
+  private static Refusal groupHasNoSecrets() {
+    return Refusal.invalid(
+        "A group has no password or token, and needs no adding. Just grant to it, and its people sign in through their issuer.");
   }
 
   private CompletableFuture<Shown> revoke(Change change) {
@@ -276,7 +304,8 @@ public final class UserAdmin {
     if (isLastingAdministrator(before)
         && (after == null || !isLastingAdministrator(after))
         && rows.all(User.TABLE).stream()
-            .noneMatch(user -> !user.name().equals(before.name()) && isLastingAdministrator(user))) {
+            .noneMatch(
+                user -> !user.name().equals(before.name()) && isLastingAdministrator(user))) {
       throw Refusal.conflict(
           "'%s' is the last administrator whose token never expires. Grant admin to another such user first."
               .formatted(before.name()));
@@ -285,7 +314,7 @@ public final class UserAdmin {
 
   /** Nothing could let anyone in again once every administrator's token had expired. */
   private static boolean isLastingAdministrator(User user) {
-    return user.has(Grant.ADMIN, null) && user.verifiers().expiry() == null;
+    return user.has(Grant.ADMIN, null) && user.verifiers().expiry() == null && !user.isGroup();
   }
 
   static List<Right> rightsIn(Change change) {
@@ -359,7 +388,7 @@ public final class UserAdmin {
     if (caller == null) {
       return change.apply(tx);
     }
-    User before = tx.get(User.TABLE, caller.name());
+    User before = Users.find(tx, caller.name());
     T result = change.apply(tx);
     boolean allowed =
         before != null && before.has(Grant.ADMIN, null) && hasSameSecrets(before, caller);

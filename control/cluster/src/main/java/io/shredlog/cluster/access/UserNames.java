@@ -18,8 +18,12 @@ final class UserNames {
 
   private UserNames() {}
 
+  static boolean isValid(String name) {
+    return NAME.matcher(name).matches() && NameRules.isConsumer(name) && !name.equals(RESERVED);
+  }
+
   static void require(String name) {
-    if (!NAME.matcher(name).matches() || !NameRules.isConsumer(name) || name.equals(RESERVED)) {
+    if (!isValid(name)) {
       throw Refusal.invalid(
           "A user's name is 1 to 255 letters, digits, ASCII marks and inner spaces. It has no *, and is not '%s'."
               .formatted(RESERVED));

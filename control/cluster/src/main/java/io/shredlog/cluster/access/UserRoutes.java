@@ -1,10 +1,10 @@
 package io.shredlog.cluster.access;
 
-import io.shredlog.env.Words;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Words;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -63,7 +63,8 @@ public final class UserRoutes {
    * @param password empty if it was given
    * @param enforced false if a node that is cut off may still take the secrets that these replace
    */
-  public record Issued(String user, String password, String token, boolean enforced, @Nullable String expires) {
+  public record Issued(
+      String user, String password, String token, boolean enforced, @Nullable String expires) {
     Issued unenforced() {
       return new Issued(user, password, token, false, expires);
     }
@@ -100,9 +101,11 @@ public final class UserRoutes {
    *
    * @param expires when its password and token stop working, if ever
    */
-  public record Shown(String user, List<Right> rights, List<String> groups, @Nullable String expires) {
+  public record Shown(
+      String user, List<Right> rights, List<String> groups, @Nullable String expires) {
     static Shown of(User user) {
-      return new Shown(user.name(), user.rights(), user.groups(), timeOf(user.verifiers().expiry()));
+      return new Shown(
+          user.name(), user.rights(), user.groups(), timeOf(user.verifiers().expiry()));
     }
   }
 

@@ -6,9 +6,12 @@ import io.shredlog.cluster.Access;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Rows;
 import java.security.MessageDigest;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Answers who someone is and what they may do, from this node's copy of the metadata. */
 public final class Users {
@@ -17,9 +20,30 @@ public final class Users {
   /** The access rules of a secure cluster: whatever was not granted is denied. */
   public static Access access(Metadata metadata) {
     return (principal, grant, stream) -> {
-      User user = metadata.image().get(User.TABLE, principal);
+      User user = find(metadata.image(), principal);
       return user != null && user.has(grant, stream);
     };
+  }
+
+  /** A user or, for one of the {@link Operators}, all that her groups may do. */
+  public static @Nullable User find(Rows rows, String principal) {
+    if (!Operators.isPerson(principal)) {
+      return rows.get(User.TABLE, principal);
+    }
+    List<User> groups =
+        Operators.rowsOf(principal).stream()
+            .flatMap(name -> Stream.ofNullable(rows.get(User.TABLE, name)))
+            .toList();
+    return User.withoutSecrets(
+        principal,
+        groups.stream().flatMap(group -> group.rights().stream()).toList(),
+        groups.stream().flatMap(group -> group.groups().stream()).toList());
+  }
+
+  /** Whether there is such a row, and it is a group's. */
+  public static boolean isGroup(Rows rows, String name) {
+    User row = rows.get(User.TABLE, name);
+    return row != null && row.isGroup();
   }
 
   /** The user whose admin token this is. */

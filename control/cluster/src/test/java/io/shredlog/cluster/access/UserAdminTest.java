@@ -1,9 +1,9 @@
 package io.shredlog.cluster.access;
 
-import io.shredlog.cluster.Alarm;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
@@ -144,7 +144,8 @@ class UserAdminTest {
     call(UserRoutes.GRANT, change(Grant.ADMIN, null));
     var expiring = new UserRoutes.Wanted("admin", null, null, 120_000L);
 
-    assertThatThrownBy(() -> call(UserRoutes.RESET, expiring)).hasMessageContaining("never expires");
+    assertThatThrownBy(() -> call(UserRoutes.RESET, expiring))
+        .hasMessageContaining("never expires");
     assertThatThrownBy(() -> call(UserRoutes.REMOVE, new UserRoutes.Named("admin")))
         .hasMessageContaining("never expires");
 

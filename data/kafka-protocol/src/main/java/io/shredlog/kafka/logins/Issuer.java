@@ -19,9 +19,12 @@ sealed interface Issuer permits CertificateIssuer, TokenIssuer {
 
   /** Whoever can get a name from an issuer must not thereby become an administrator. */
   default boolean mayName(User user) {
-    return user.has(Grant.ADMIN, null)
-        ? users().contains(user.name())
-        : users().stream().anyMatch(pattern -> Right.matches(pattern, user.name()));
+    return !user.isGroup()
+        && (user.has(Grant.ADMIN, null) ? users().contains(user.name()) : covers(user.name()));
+  }
+
+  default boolean covers(String name) {
+    return users().stream().anyMatch(pattern -> Right.matches(pattern, name));
   }
 
   default IssuerRoutes.Shown shown() {

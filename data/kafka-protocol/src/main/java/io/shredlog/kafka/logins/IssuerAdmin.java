@@ -8,6 +8,7 @@ import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.access.IssuerRoutes;
 import io.shredlog.cluster.access.Right;
+import io.shredlog.cluster.access.SignOn;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
@@ -15,6 +16,7 @@ import io.shredlog.env.Sha256;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -69,6 +71,38 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
 
   private CompletableFuture<IssuerRoutes.Shown> add(IssuerRoutes.Oidc asked) {
     requireLogins();
+    if (!Boolean.TRUE.equals(asked.adminApi())) {
+      return add(asked, null);
+    }
+    Releases.require(node.metadata().image(), Release.V0_6, "Signing operators in");
+    if ("".equals(asked.groupsClaim())) {
+      throw Refusal.invalid("The groups' claim can't be empty.");
+    }
+    CompletableFuture<Optional<SignOn>> discovered =
+        asked.keysUrl() == null && asked.keySet() == null
+            ? keys.discoverSignOn(
+                asked.issuer(),
+                Objects.requireNonNull(asked.audience()),
+                asked.scopes(),
+                asked.ca())
+            : CompletableFuture.completedFuture(Optional.empty());
+    return discovered.thenCompose(
+        signOn -> add(asked, new TokenIssuer.AdminApi(asked.groupsClaim(), signOn.orElse(null))));
+  }
+
+  /** Adding it again with no groups' claim must not turn people's names into users'. */
+  private static TokenIssuer.@Nullable AdminApi withGroupsOf(
+      @Nullable TokenIssuer before, TokenIssuer.@Nullable AdminApi asked) {
+    return asked == null
+            || asked.groupsClaim() != null
+            || before == null
+            || before.adminApi() == null
+        ? asked
+        : new TokenIssuer.AdminApi(before.adminApi().groupsClaim(), asked.signOn());
+  }
+
+  private CompletableFuture<IssuerRoutes.Shown> add(
+      IssuerRoutes.Oidc asked, TokenIssuer.@Nullable AdminApi adminApi) {
     boolean byClient = asked.clientId() != null;
     String audience = Objects.requireNonNull(byClient ? asked.clientId() : asked.audience());
     if (audience.isBlank() || "".equals(asked.userClaim())) {
@@ -77,7 +111,8 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
     }
     String name =
         nameOf(
-            byClient ? "oidc-client" : "oidc", (asked.issuer() + " " + audience).getBytes(UTF_8));
+            adminApi != null ? "oidc-admin" : byClient ? "oidc-client" : "oidc",
+            (asked.issuer() + " " + audience).getBytes(UTF_8));
     if (byClient) {
       Releases.require(node.metadata().image(), Release.V0_6, "Taking tokens with no audience");
     }
@@ -108,7 +143,8 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
                               published,
                               asked.keysUrl(),
                               keySet != null,
-                              byClient);
+                              byClient,
+                              withGroupsOf(before, adminApi));
                       issuer.saveIn(tx);
                       return issuer.shown();
                     }));

@@ -7,6 +7,7 @@ import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import io.netty.util.NetUtil;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.access.SignOn;
 import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -25,11 +26,16 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 import org.jspecify.annotations.Nullable;
@@ -48,6 +54,11 @@ final class SigningKeys {
   private static final Duration REST = Duration.ofSeconds(2);
   private static final int LIMIT_MILLIS = 3000;
   private static final int MOST_BYTES = 256 << 10;
+
+  private static final List<String> USUAL_SCOPES =
+      List.of("profile", "email", "groups", "offline_access");
+  private static final Pattern CERTIFICATE =
+      Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
 
   private final NodeContext node;
   private final Loop loop;
@@ -177,13 +188,54 @@ final class SigningKeys {
   /** The keys that an issuer publishes, by thumbprint and id. */
   CompletableFuture<SortedMap<String, String>> fetch(
       String issuer, @Nullable String keysUrl, @Nullable String ca) {
+    return ask(issuer, () -> download(issuer, keysUrl, ca));
+  }
+
+  /** How operators get an issuer's tokens, if it publishes that. */
+  CompletableFuture<Optional<SignOn>> discoverSignOn(
+      String issuer, String clientId, @Nullable List<String> scopes, @Nullable String ca) {
+    return ask(
+        issuer,
+        () -> {
+          Map<String, Object> about = about(issuer, web(ca));
+          String tokenUrl = endpoint(about, "token_endpoint", issuer);
+          List<?> offered = about.get("scopes_supported") instanceof List<?> all ? all : List.of();
+          Stream<String> wanted =
+              scopes != null ? scopes.stream() : USUAL_SCOPES.stream().filter(offered::contains);
+          return tokenUrl == null
+              ? Optional.empty()
+              : Optional.of(
+                  new SignOn(
+                      issuer,
+                      clientId,
+                      Stream.concat(Stream.of("openid"), wanted).distinct().toList(),
+                      ca == null ? null : certificatesOnly(ca),
+                      tokenUrl,
+                      endpoint(about, "authorization_endpoint", issuer),
+                      endpoint(about, "device_authorization_endpoint", issuer)));
+        });
+  }
+
+  /** Anyone will see it, and the operator's file may have had a key in it too. */
+  private static String certificatesOnly(String pem) {
+    return String.join("\n", CERTIFICATE.matcher(pem).results().map(MatchResult::group).toList());
+  }
+
+  private static @Nullable String endpoint(Map<String, Object> about, String name, String issuer)
+      throws IOException {
+    return about.get(name) instanceof String url
+        ? safe(URI.create(url), URI.create(issuer)).toString()
+        : null;
+  }
+
+  private <T> CompletableFuture<T> ask(String issuer, Callable<T> question) {
     return node.env()
         .threads()
         .disk()
         .submit(
             () -> {
               try {
-                return download(issuer, keysUrl, ca);
+                return question.call();
               } catch (IOException
                   | ParseException
                   | GeneralSecurityException
@@ -213,21 +265,31 @@ final class SigningKeys {
     return keys;
   }
 
-  private static SortedMap<String, String> download(
-      String issuer, @Nullable String keysUrl, @Nullable String ca)
-      throws IOException, ParseException, GeneralSecurityException {
+  private static DefaultResourceRetriever web(@Nullable String ca)
+      throws IOException, GeneralSecurityException {
     var tls = SSLContext.getInstance("TLS");
     tls.init(
         null,
         ca == null ? null : new TrustManager[] {Certificates.trusting(Certificates.parse(ca))},
         null);
-    var web =
-        new DefaultResourceRetriever(
-            LIMIT_MILLIS, LIMIT_MILLIS, MOST_BYTES, true, tls.getSocketFactory());
+    return new DefaultResourceRetriever(
+        LIMIT_MILLIS, LIMIT_MILLIS, MOST_BYTES, true, tls.getSocketFactory());
+  }
+
+  private static SortedMap<String, String> download(
+      String issuer, @Nullable String keysUrl, @Nullable String ca)
+      throws IOException, ParseException, GeneralSecurityException {
+    var web = web(ca);
     if (keysUrl != null) {
       URI given = URI.create(keysUrl);
       return keysIn(web.retrieveResource(safe(given, given)).getContent());
     }
+    URI published = URI.create(String.valueOf(about(issuer, web).get("jwks_uri")));
+    return keysIn(web.retrieveResource(safe(published, URI.create(issuer))).getContent());
+  }
+
+  private static Map<String, Object> about(String issuer, DefaultResourceRetriever web)
+      throws IOException, ParseException {
     URI discovery = URI.create(issuer.replaceFirst("/$", "") + "/.well-known/openid-configuration");
     var about =
         JSONObjectUtils.parse(web.retrieveResource(safe(discovery, discovery)).getContent());
@@ -235,8 +297,7 @@ final class SigningKeys {
       throw Refusal.invalid(
           "That issuer calls itself %s. Give that URL.".formatted(about.get("issuer")));
     }
-    URI published = URI.create(String.valueOf(about.get("jwks_uri")));
-    return keysIn(web.retrieveResource(safe(published, discovery)).getContent());
+    return about;
   }
 
   /**

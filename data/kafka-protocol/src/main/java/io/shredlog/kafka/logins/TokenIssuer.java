@@ -19,6 +19,7 @@ import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.access.SignOn;
 import io.shredlog.kafka.wire.Peer;
 import java.text.ParseException;
 import java.time.Instant;
@@ -41,6 +42,7 @@ import org.jspecify.annotations.Nullable;
  * @param keysUrl where they are published, if that is not to be discovered
  * @param keysGiven whether an operator gave them, so that they are never fetched
  * @param byClient whether its tokens have no audience, and {@code audience} is their client's id
+ * @param adminApi present if its tokens are for the admin API, and so not for Kafka
  */
 record TokenIssuer(
     String name,
@@ -52,10 +54,21 @@ record TokenIssuer(
     SortedMap<String, String> keys,
     @Nullable String keysUrl,
     boolean keysGiven,
-    boolean byClient)
+    boolean byClient,
+    @Nullable AdminApi adminApi)
     implements Issuer {
   /** By name. */
   static final Table<TokenIssuer> TABLE = Table.lasting("token-issuers", TokenIssuer.class);
+
+  /**
+   * @param groupsClaim if present, a token gives the grants of its groups, and not a user's
+   * @param signOn absent if the issuer publishes no way to get a token
+   */
+  record AdminApi(@Nullable String groupsClaim, @Nullable SignOn signOn) {
+    String description() {
+      return ", for the admin API" + (groupsClaim == null ? "" : ", with groups in " + groupsClaim);
+    }
+  }
 
   private static final Set<JWSAlgorithm> ALGORITHMS =
       Stream.of(JWSAlgorithm.Family.RSA, JWSAlgorithm.Family.EC)
@@ -68,9 +81,14 @@ record TokenIssuer(
         keysGiven
             ? ", with keys from a file"
             : keysUrl == null ? "" : ", with keys from " + keysUrl;
-    return "tokens from %s %s %s, by %s%s"
+    return "tokens from %s %s %s, by %s%s%s"
         .formatted(
-            url, byClient ? "with no audience, of the client" : "for", audience, userClaim, source);
+            url,
+            byClient ? "with no audience, of the client" : "for",
+            audience,
+            userClaim,
+            source,
+            adminApi == null ? "" : adminApi.description());
   }
 
   /** An access token of Amazon Cognito has no audience, and names only the client that got it. */
@@ -90,7 +108,7 @@ record TokenIssuer(
 
   TokenIssuer withKeys(SortedMap<String, String> latest) {
     return new TokenIssuer(
-        name, url, audience, userClaim, ca, users, latest, keysUrl, keysGiven, byClient);
+        name, url, audience, userClaim, ca, users, latest, keysUrl, keysGiven, byClient, adminApi);
   }
 
   /**

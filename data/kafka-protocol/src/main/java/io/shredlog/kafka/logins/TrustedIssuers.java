@@ -4,6 +4,8 @@ import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.BadJWTException;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.access.Operators;
+import io.shredlog.cluster.access.SignOn;
 import io.shredlog.cluster.access.User;
 import io.shredlog.env.Refusal;
 import io.shredlog.kafka.wire.Issuers;
@@ -13,8 +15,10 @@ import java.security.cert.X509Certificate;
 import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -59,7 +63,8 @@ public final class TrustedIssuers implements Issuers {
 
   @Override
   public boolean takesTokens() {
-    return node.metadata().image().sizeOf(TokenIssuer.TABLE) > 0;
+    return node.metadata().image().all(TokenIssuer.TABLE).stream()
+        .anyMatch(issuer -> issuer.adminApi() == null);
   }
 
   /** It checks the chain itself, since the handshake may not have. */
@@ -79,12 +84,77 @@ public final class TrustedIssuers implements Issuers {
 
   @Override
   public Optional<Peer.Login> byToken(String text, long cameAtNanos) {
+    return bearerOf(text, cameAtNanos, false, this::userOf);
+  }
+
+  /**
+   * Whom a token makes its bearer on the admin API, if anyone. Throws {@link Undecided} while it
+   * can't tell, and a refusal if the token is sound and gives no grant.
+   */
+  public Optional<String> operatorOf(String text, long cameAtNanos) {
+    return bearerOf(
+        text,
+        cameAtNanos,
+        true,
+        (issuer, claims, proof) -> {
+          String groupsClaim = Objects.requireNonNull(issuer.adminApi()).groupsClaim();
+          if (groupsClaim == null) {
+            return userOf(issuer, claims, proof).map(Peer.Login::user);
+          }
+          return hasExpired(proof)
+              ? Optional.empty()
+              : Optional.of(personOf(issuer, claims, groupsClaim));
+        });
+  }
+
+  /** The ways in which operators can get tokens. */
+  public List<SignOn> signOns() {
+    return node.metadata().image().all(TokenIssuer.TABLE).stream()
+        .flatMap(issuer -> Stream.ofNullable(issuer.adminApi()))
+        .flatMap(adminApi -> Stream.ofNullable(adminApi.signOn()))
+        .toList();
+  }
+
+  private Optional<Peer.Login> userOf(TokenIssuer issuer, JWTClaimsSet claims, Peer.Vouched proof)
+      throws ParseException {
+    return logIn(claims.getStringClaim(issuer.userClaim()), List.of(proof));
+  }
+
+  private String personOf(TokenIssuer issuer, JWTClaimsSet claims, String groupsClaim)
+      throws ParseException {
+    String person = claims.getStringClaim(issuer.userClaim());
+    // She could otherwise have the audit trail name a colleague.
+    boolean unverified =
+        issuer.userClaim().equals("email")
+            && "false".equals(String.valueOf(claims.getClaim("email_verified")));
+    if (person == null || unverified) {
+      throw Refusal.denied(
+          "The token has no `%s`, or an unverified one. Check the issuer's --user-claim and --scope."
+              .formatted(issuer.userClaim()));
+    }
+    List<String> groups =
+        switch (claims.getClaim(groupsClaim)) {
+          case String one -> List.of(one);
+          case List<?> several -> several.stream().map(String::valueOf).toList();
+          case null, default -> List.of();
+        };
+    return Operators.principalOf(node.metadata().image(), person, groups, issuer::covers);
+  }
+
+  /** Says whom a token logs in, once its issuer has vouched for it. */
+  private interface Naming<T> {
+    Optional<T> of(TokenIssuer issuer, JWTClaimsSet claims, Peer.Vouched proof)
+        throws ParseException;
+  }
+
+  private <T> Optional<T> bearerOf(
+      String text, long cameAtNanos, boolean forAdminApi, Naming<T> naming) {
     try {
       SignedJWT token = SignedJWT.parse(text);
       JWTClaimsSet claims = token.getJWTClaimsSet();
       var unsigned = new ArrayList<TokenIssuer>();
       for (TokenIssuer issuer : node.metadata().image().all(TokenIssuer.TABLE)) {
-        if (issuer.isAudienceOf(claims)) {
+        if ((issuer.adminApi() != null) == forAdminApi && issuer.isAudienceOf(claims)) {
           Optional<Peer.Vouched> proof =
               issuer.vouch(token, node.time().bestGuess(), node.metadata()::image);
           if (proof.isEmpty()) {
@@ -92,7 +162,7 @@ public final class TrustedIssuers implements Issuers {
             continue;
           }
           keys.requireTried(issuer);
-          var login = logIn(claims.getStringClaim(issuer.userClaim()), List.of(proof.get()));
+          Optional<T> login = naming.of(issuer, claims, proof.get());
           if (login.isPresent()) {
             return login;
           }

@@ -15,7 +15,7 @@ public interface Issuers {
       this.answered = answered;
     }
 
-    CompletableFuture<?> answered() {
+    public CompletableFuture<?> answered() {
       return answered;
     }
   }

@@ -11,6 +11,7 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.access.Operators;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.streams.StreamCatalog;
 import io.shredlog.keyshards.Restoring;
@@ -34,7 +35,7 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
    * drill. That happens once, so that a repeated takeover undoes nothing that was done since the
    * fence.
    *
-   * @param principal who takes over. They stay a user, as does the first administrator.
+   * @param principal who takes over. They or their groups stay, as does the first administrator.
    */
   static Succession replaceTrials(
       Metadata.Inheritance from, Catalogue catalogue, String principal) {
@@ -48,7 +49,8 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
     // The restore's own offsets make those rows, and nobody could add one again.
     dropped.removeIf(row -> row.startsWith("group-origins: "));
     for (User user : tx.all(User.TABLE)) {
-      if (!List.of(principal, ClusterSettings.ADMINISTRATOR).contains(user.name())) {
+      if (!Operators.rowsOf(principal).contains(user.name())
+          && !user.name().equals(ClusterSettings.ADMINISTRATOR)) {
         User.remove(tx, user.name());
         dropped.add("users: " + user.name());
       }

@@ -8,6 +8,7 @@ import io.shredlog.cluster.access.Revocations;
 import io.shredlog.cluster.access.TakenRights;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.UserRoutes.Change;
+import io.shredlog.cluster.access.Users;
 import io.shredlog.env.Words;
 import io.shredlog.imports.SourceRoutes;
 import java.util.ArrayList;
@@ -23,7 +24,11 @@ import org.apache.kafka.common.acl.AclBinding;
 record CarriedGrants(Rows rows, Collection<String> topics) {
   SourceRoutes.Grants of(Collection<AclBinding> acls) {
     var mapped =
-        AclGrants.of(acls, topics, name -> rows.get(User.TABLE, name) != null, this::isHeld);
+        AclGrants.of(
+            acls,
+            topics,
+            name -> rows.get(User.TABLE, name) != null && !Users.isGroup(rows, name),
+            this::isHeld);
     var grants = new ArrayList<Change>();
     var notCarried = new ArrayList<>(mapped.notCarried());
     for (Change grant : mapped.grants()) {

@@ -1,0 +1,175 @@
+package io.shredlog.kafka.logins;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
+import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.SimCluster;
+import io.shredlog.cluster.access.UserAdmin;
+import io.shredlog.cluster.access.UserRoutes;
+import io.shredlog.cluster.access.Users;
+import io.shredlog.cluster.admin.Route;
+import io.shredlog.env.Futures;
+import io.shredlog.envsim.SimWorld;
+import io.shredlog.kafka.wire.Issuers;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Date;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** Whom a token makes its bearer on the admin API, and that it makes them nobody else. */
+class OperatorTokensTest {
+  private static final String ISSUER = "https://issuer.invalid";
+
+  private final SimWorld world = new SimWorld(1);
+  private final SimCluster<TrustedIssuers> cluster =
+      new SimCluster<>(world, node -> new TrustedIssuers(node, () -> true));
+  private final NodeContext node = cluster.context(1);
+  private final ECKey key = new ECKeyGenerator(Curve.P_256).generate();
+
+  OperatorTokensTest() throws JOSEException {
+    UserAdmin.serve(node.admin(), node, _ -> Futures.done());
+    world.runFor(Duration.ofSeconds(10));
+    call(UserRoutes.ADD, new UserRoutes.Wanted("billing"));
+    call(UserRoutes.GRANT, new UserRoutes.Change("group:ops", List.of(Grant.ADMIN), null, null));
+    call(UserRoutes.GRANT, new UserRoutes.Change("group:dpo", List.of(Grant.ERASE), null, null));
+    trust("kafka", null, "*");
+    trust("people", new TokenIssuer.AdminApi("groups", null), "*");
+    trust("officers", new TokenIssuer.AdminApi("groups", null), "group:dpo");
+    trust("robots", new TokenIssuer.AdminApi(null, null), "*");
+  }
+
+  @Test
+  void aPersonHasTheGrantsOfThoseGroupsThatHerIssuerMayName() throws JOSEException {
+    var groups = List.of("ops", "chess", "dpo");
+    assertThat(operator(token("people", "ada", groups))).contains("ada · group:dpo · group:ops");
+    assertThat(operator(token("officers", "ada", groups))).contains("ada · group:dpo");
+    assertThat(operator(token("people", "ada", "dpo"))).contains("ada · group:dpo");
+
+    var access = Users.access(node.metadata());
+    assertThat(access.allows("ada · group:dpo · group:ops", Grant.ADMIN, null)).isTrue();
+    assertThat(access.allows("admin · group:dpo", Grant.ADMIN, null)).isFalse();
+    assertThat(access.allows("admin · group:dpo", Grant.ERASE, null)).isTrue();
+  }
+
+  @Test
+  void oneWithNoGrantedGroupOrWithAGroupInHerNameIsToldSo() {
+    assertThatThrownBy(() -> operator(token("people", "admin", List.of("chess"))))
+        .hasMessageContaining("No group of admin");
+    assertThatThrownBy(() -> operator(token("people", "ada", null)))
+        .hasMessageContaining("lists no groups");
+    assertThatThrownBy(() -> operator(token("people", "ada · group:ops", List.of("dpo"))))
+        .hasMessageContaining("--user-claim");
+  }
+
+  @Test
+  void withNoGroupsClaimATokenNamesAUserButNoAdministratorOrGroup() throws JOSEException {
+    assertThat(operator(token("robots", "billing", null))).contains("billing");
+    assertThat(operator(token("robots", "admin", null))).isEmpty();
+    assertThat(operator(token("robots", "group:dpo", null))).isEmpty();
+  }
+
+  @Test
+  void kafkasIssuersAndTheAdminApisAreApart() throws JOSEException {
+    assertThat(isKafkaLogin(token("kafka", "billing", null))).isTrue();
+    assertThat(isKafkaLogin(token("robots", "billing", null))).isFalse();
+    assertThat(isKafkaLogin(token("kafka", "group:dpo", null))).isFalse();
+    assertThat(operator(token("kafka", "billing", List.of("ops")))).isEmpty();
+  }
+
+  @Test
+  void anExpiredTokenOrAnotherAudiencesIsNobodys() throws JOSEException {
+    assertThat(operator(token("elsewhere", "ada", List.of("ops")))).isEmpty();
+    String token = token("people", "ada", List.of("ops"));
+    world.runFor(Duration.ofSeconds(61));
+
+    assertThat(operator(token)).isEmpty();
+  }
+
+  @Test
+  void aGroupGetsNoSecretsAndIsNotTheLastAdministrator() {
+    assertThatThrownBy(() -> call(UserRoutes.RESET, new UserRoutes.Wanted("group:ops")))
+        .hasMessageContaining("A group has no password");
+    assertThatThrownBy(() -> call(UserRoutes.ADD, new UserRoutes.Wanted("group:new")))
+        .hasMessageContaining("A group has no password");
+    assertThatThrownBy(() -> call(UserRoutes.REMOVE, new UserRoutes.Named("admin")))
+        .hasMessageContaining("last administrator");
+  }
+
+  @Test
+  void aChangeFailsOnceItsAuthorsGroupHasLostTheGrant() {
+    call(UserRoutes.REMOVE, new UserRoutes.Named("group:ops"));
+    var late = node.admin().call("ada · group:ops", UserRoutes.ADD, new UserRoutes.Wanted("eve"));
+
+    assertThatThrownBy(() -> world.await(late)).hasMessageContaining("no longer an administrator");
+  }
+
+  private Optional<String> operator(String token) {
+    long came = System.nanoTime();
+    return decided(() -> cluster.services(1).operatorOf(token, came));
+  }
+
+  private boolean isKafkaLogin(String token) {
+    long came = System.nanoTime();
+    return decided(() -> cluster.services(1).byToken(token, came)).isPresent();
+  }
+
+  private <T> T decided(Supplier<T> check) {
+    try {
+      return check.get();
+    } catch (Issuers.Undecided undecided) {
+      world.await(undecided.answered());
+      return check.get();
+    }
+  }
+
+  private <Q, R> void call(Route<Q, R> route, Q request) {
+    world.await(node.admin().call("admin", route, request));
+  }
+
+  private void trust(String audience, TokenIssuer.AdminApi adminApi, String users) {
+    var keys = new TreeMap<>(Map.of("key", key.toPublicJWK().toJSONString()));
+    var issuer =
+        new TokenIssuer(
+            audience,
+            ISSUER,
+            audience,
+            "sub",
+            null,
+            List.of(users),
+            keys,
+            null,
+            true,
+            false,
+            adminApi);
+    world.await(node.metadata().update(tx -> tx.put(TokenIssuer.TABLE, audience, issuer)));
+  }
+
+  private String token(String audience, String subject, Object groups) throws JOSEException {
+    var claims =
+        new JWTClaimsSet.Builder()
+            .issuer(ISSUER)
+            .audience(audience)
+            .subject(subject)
+            .claim("groups", groups)
+            .expirationTime(Date.from(Instant.ofEpochMilli(node.time().bestGuess() + 60_000)));
+    var token = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
+    token.sign(new ECDSASigner(key));
+    return token.serialize();
+  }
+}
