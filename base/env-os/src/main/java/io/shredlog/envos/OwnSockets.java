@@ -65,12 +65,15 @@ public final class OwnSockets {
 
   /** Finds a connection. */
   public static Found find(InetSocketAddress local, InetSocketAddress remote) {
+    int start = lastFound;
+    if (Libc.LINUX && joins(start, local, remote)) {
+      return at(start, local, remote);
+    }
     int descriptors = Libc.LINUX ? descriptors() : 0;
     if (descriptors == 0) {
       return UNKNOWN;
     }
     // A connection that was reset has no peer, and so is not found.
-    int start = lastFound;
     int found =
         IntStream.range(0, descriptors)
             .map(
@@ -80,10 +83,14 @@ public final class OwnSockets {
             .findAny()
             .orElse(-1);
     lastFound = found < 0 ? start : found;
+    return at(found, local, remote);
+  }
+
+  private static Found at(int fd, InetSocketAddress local, InetSocketAddress remote) {
     return new Found(
-        timeIn(found, LAST_DATA_SENT),
-        () -> timeIn(found, LAST_ACK_RECEIVED),
-        () -> !joins(found, local, remote) || infoOf(found).get(0) > TCP_ESTABLISHED);
+        timeIn(fd, LAST_DATA_SENT),
+        () -> timeIn(fd, LAST_ACK_RECEIVED),
+        () -> !joins(fd, local, remote) || infoOf(fd).get(0) > TCP_ESTABLISHED);
   }
 
   private static Duration timeIn(int fd, int field) {

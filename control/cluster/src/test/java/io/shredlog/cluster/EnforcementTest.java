@@ -11,6 +11,7 @@ import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -156,6 +157,61 @@ class EnforcementTest {
                 .mapToObj(id -> new ImageCache(site.cluster.machine(id).boot(), "sim", false))
                 .filter(saved -> Site.lastIn(saved.image()) == 3))
         .hasSizeGreaterThan(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18, 19, 20})
+  void aKeeperThatLosesPowerKeepsEveryChangeThatItHadTaken(int writes) {
+    var site = new Site(writes, 5);
+    site.enforcing = Metadata::awaitEnforcedAndSaved;
+    site.change();
+    SimMachine keeper = site.cluster.machine(101);
+    keeper.disk().cutPowerAtChange(writes);
+
+    int taken = 0;
+    while (keeper.running()) {
+      taken = site.confirmed;
+      site.change();
+      site.world.runFor(ofMillis(60));
+    }
+
+    assertThat(Site.lastIn(new ImageCache(keeper.boot(), "sim", false).image()))
+        .isGreaterThanOrEqualTo(taken);
+  }
+
+  @Test
+  void aKeeperAddsNoChangeBehindOneThatWasCutShort() {
+    var site = new Site(1, 5);
+    site.enforcing = Metadata::awaitEnforcedAndSaved;
+    site.change();
+    site.change();
+    SimMachine keeper = site.cluster.machine(101);
+    keeper.cutPower();
+    byte[] changes = Objects.requireNonNull(keeper.disk().contents().get("metadata.changes"));
+    keeper.disk().overwrite("metadata.changes", Arrays.copyOf(changes, changes.length - 3));
+    site.cluster.start(101);
+    site.world.runFor(ofMillis(50));
+    assertThat(Site.lastIn(site.metadata(101).image())).isPositive();
+
+    site.change();
+    keeper.cutPower();
+
+    assertThat(Site.lastIn(new ImageCache(keeper.boot(), "sim", false).image())).isEqualTo(3);
+  }
+
+  @Test
+  void handedChangesSoonJoinTheWholeImage() {
+    var site = new Site(1, 5);
+    site.enforcing = Metadata::awaitEnforcedAndSaved;
+    site.change();
+    SimMachine keeper = site.cluster.machine(101);
+    assertThat(keeper.disk().contents()).containsKey("metadata.changes");
+
+    site.world.runFor(ofSeconds(2));
+    keeper.cutPower();
+
+    assertThat(keeper.disk().contents()).doesNotContainKey("metadata.changes");
+    assertThat(Site.lastIn(new ImageCache(keeper.boot(), "sim", false).image())).isEqualTo(1);
   }
 
   @Test

@@ -33,11 +33,16 @@ public final class ImageCache {
 
   private final Env env;
   private final ImageFiles files;
+  private final DeltaFile deltaFile;
   private final List<Runnable> watchers = new CopyOnWriteArrayList<>();
   private final ImageHistory chronicle = new ImageHistory();
   private volatile long heardAtNanos;
   private volatile boolean mayHaveForgotten;
   private volatile StoredImage onDisk;
+
+  /** The image that the delta file leads to from {@link #onDisk}. Guarded by {@link #files}. */
+  private Stamp appendedThrough;
+
   private boolean saving;
   private CompletableFuture<Void> fetching = Futures.done();
   private StoredImage saved = StoredImage.EMPTY;
@@ -49,7 +54,9 @@ public final class ImageCache {
    */
   public ImageCache(Env env, String cluster, boolean adopted) {
     this.env = env;
-    this.files = new ImageFiles(env.disk(), adopted ? USUAL_PATH + "-" + cluster : USUAL_PATH);
+    String path = adopted ? USUAL_PATH + "-" + cluster : USUAL_PATH;
+    this.files = new ImageFiles(env.disk(), path);
+    this.deltaFile = new DeltaFile(env.disk(), path + ".changes");
     this.heardAtNanos = env.clock().nanos() - Duration.ofHours(1).toNanos();
     try {
       files.read().ifPresent(chronicle::replace);
@@ -58,6 +65,8 @@ public final class ImageCache {
     }
     saved = chronicle.image();
     onDisk = saved;
+    appendedThrough = saved.stamp();
+    addThoseThatFollow(deltaFile.read());
     mayHaveForgotten = saved.version() == 0 || files.isUnconfirmed();
     Lineage lineage = Lineage.of(saved);
     if (lineage != null && !lineage.cluster().equals(cluster)) {
@@ -119,15 +128,19 @@ public final class ImageCache {
       take(StoredImage.of(whole));
     }
     Stamp before = stored().stamp();
-    for (Delta delta : update.deltas()) {
-      if (stored().stamp().equals(new Stamp(delta.version() - 1, delta.after()))) {
-        chronicle.add(delta);
-      }
-    }
+    addThoseThatFollow(update.deltas());
     if (!stored().stamp().equals(before)) {
       changed();
     }
     return Futures.done();
+  }
+
+  private void addThoseThatFollow(List<Delta> deltas) {
+    for (Delta delta : deltas) {
+      if (stored().stamp().equals(new Stamp(delta.version() - 1, delta.after()))) {
+        chronicle.add(delta);
+      }
+    }
   }
 
   /** Takes an image that supersedes this node's. */
@@ -219,6 +232,35 @@ public final class ImageCache {
             });
   }
 
+  /** The same, but sooner, for a change that every keeper must save: see {@link DeltaFile}. */
+  CompletableFuture<Void> appendThrough(Stamp wanted) {
+    return env.threads().disk().compose(() -> append(wanted) ? Futures.done() : saveThrough(wanted));
+  }
+
+  private boolean append(Stamp wanted) {
+    synchronized (files) {
+      StoredImage image;
+      List<Delta> deltas;
+      synchronized (this) {
+        image = stored();
+        deltas = chronicle.fewSince(appendedThrough).deltas();
+      }
+      if (mayHaveForgotten
+          || deltas.isEmpty()
+          || !deltaFile.takesMore()
+          || !Lineage.covers(image, wanted)) {
+        return false;
+      }
+      try {
+        deltaFile.add(deltas);
+        appendedThrough = image.stamp();
+        return true;
+      } catch (DiskFullException _) {
+        return false;
+      }
+    }
+  }
+
   /** Gives the image that it tried to write. */
   private StoredImage write() {
     synchronized (files) {
@@ -231,7 +273,9 @@ public final class ImageCache {
             files.markUnconfirmed();
           }
           files.write(image);
+          deltaFile.clear();
           onDisk = image;
+          appendedThrough = image.stamp();
         }
         if (!unconfirmed) {
           files.confirm();

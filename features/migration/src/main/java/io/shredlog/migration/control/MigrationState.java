@@ -52,12 +52,19 @@ record MigrationState(
     return gather(PartitionProgress::findings);
   }
 
+  boolean quarantinesAny() {
+    return findingEvents(true) > 0;
+  }
+
   /** Joins a list from each partition, leaving out rounds that the operator has superseded. */
   <T> List<T> gather(Function<PartitionProgress, List<T>> part) {
-    return partitions.stream()
-        .filter(this::isCurrent)
-        .flatMap(p -> part.apply(p).stream())
-        .toList();
+    var all = new ArrayList<T>();
+    for (PartitionProgress progress : partitions) {
+      if (isCurrent(progress)) {
+        all.addAll(part.apply(progress));
+      }
+    }
+    return all;
   }
 
   /**
@@ -72,18 +79,23 @@ record MigrationState(
     return migration.stage().underWay()
         && !migration.orders().paused()
         && obstacles().isEmpty()
-        && pending().isEmpty();
+        && pending(Steps.unmoved(rows, stream).size()).isEmpty();
   }
 
   MigrationStatus status() {
     List<ConsumerInfo> consumers = ConsumerInfo.of(rows, stream);
+    int moved = 0;
+    for (ConsumerInfo consumer : consumers) {
+      moved += consumer.moved(stream) ? 1 : 0;
+    }
+    int unmoved = consumers.size() - moved;
     List<String> obstacles = obstacles();
     var waitingFor = new ArrayList<>(obstacles);
-    waitingFor.addAll(pending());
+    waitingFor.addAll(pending(unmoved));
     return new MigrationStatus(
         stream.name(),
         migration.stage().step(),
-        state(!obstacles.isEmpty()),
+        state(!obstacles.isEmpty(), unmoved),
         migration.generation(),
         sum(PartitionProgress::eventsTotal),
         sum(p -> isVoid(p) ? 0 : p.eventsSealed()),
@@ -93,7 +105,7 @@ record MigrationState(
         findingEvents(true),
         mismatches().size(),
         consumers.size(),
-        (int) consumers.stream().filter(consumer -> consumer.moved(stream)).count(),
+        moved,
         migration.orders().maxRate() == 0 ? null : migration.orders().maxRate(),
         eventsAtOnce(),
         silent.isEmpty() ? null : silent.size(),
@@ -111,7 +123,7 @@ record MigrationState(
     return hosts * Migration.Orders.sealersAt(limit / hosts) * Math.ceilDiv(left, ranges);
   }
 
-  private State state(boolean hasObstacles) {
+  private State state(boolean hasObstacles, int unmoved) {
     Stage stage = migration.stage();
     // Findings hold up only their own ranges, so the backfill runs on until the rest are done.
     boolean othersLeft =
@@ -125,7 +137,7 @@ record MigrationState(
     if (migration.orders().paused()) {
       return State.PAUSED;
     }
-    boolean moving = stage == Stage.MOVING && !Steps.unmoved(rows, stream).isEmpty();
+    boolean moving = stage == Stage.MOVING && unmoved > 0;
     return stage.underWay() || moving || (!stage.isBefore(Stage.VERIFIED) && !isVerified())
         ? State.RUNNING
         : State.DONE;
@@ -147,8 +159,9 @@ record MigrationState(
                       .formatted(stream.name())
                   : MissingSchemas.lacking(missing)));
     }
-    List<String> unmoved = Steps.unmoved(rows, stream);
-    if (migration.stage() == Stage.CHECKING && !unmoved.isEmpty()) {
+    List<String> unmoved =
+        migration.stage() == Stage.CHECKING ? Steps.unmoved(rows, stream) : List.of();
+    if (!unmoved.isEmpty()) {
       obstacles.add(
           "Consumers have appeared on the old stream: %s. Run `shredlog migrate cutover` for them."
               .formatted(Steps.some(unmoved)));
@@ -174,7 +187,7 @@ record MigrationState(
   }
 
   /** What will come by itself, or with the operator's next command. */
-  private List<String> pending() {
+  private List<String> pending(int unmoved) {
     var pending = new ArrayList<String>();
     if (!silent.isEmpty() && migration.stage().isBefore(Stage.DELETING)) {
       pending.add("No leader answers for partition " + Steps.some(silent) + ".");
@@ -199,7 +212,7 @@ record MigrationState(
             "end a transaction that began before the marker. See `shredlog transaction list`");
       }
       case ATTACHED, MARKED, BACKFILLING, VERIFIED, RETIRED -> {}
-      case MOVING -> add(pending, Steps.unmoved(rows, stream).size(), "consumer", "be cut over");
+      case MOVING -> add(pending, unmoved, "consumer", "be cut over");
       case CHECKING -> {
         add(pending, sum(PartitionProgress::rangesUnconfirmed), "range", "have keys confirmed");
         pending.addAll(unready);
