@@ -38,7 +38,7 @@ A commit needs about 2 ms here and a keeper's save 4 at best, so the floor is ne
 
 | ms | | what would cure it |
 |---|---|---|
-| 3.3 | A keeper encodes the whole image, syncs it, renames it and syncs the folder. | A log of deltas beside the image. Not built: it is a new stored format, for 0.6 s. |
+| 3.3 | A keeper encodes the whole image, syncs it, renames it and syncs the folder. | A log of deltas beside the image. [It has since been built.](a-cutover-by-the-millisecond.md) |
 | 4.6 | The commit waits for the Raft loop's turn and the journal's sync, behind appends. | Fewer bytes in the journal. |
 | 2.3 | The clock check waits out the round under way, and then its own. | Nothing safe: it must follow the request. |
 | 4 | Code that has run only 300 times, and is mostly interpreted. No method has a tenth of it. | Compiling ahead of time. |

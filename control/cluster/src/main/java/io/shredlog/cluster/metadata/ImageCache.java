@@ -234,7 +234,9 @@ public final class ImageCache {
 
   /** The same, but sooner, for a change that every keeper must save: see {@link DeltaFile}. */
   CompletableFuture<Void> appendThrough(Stamp wanted) {
-    return env.threads().disk().compose(() -> append(wanted) ? Futures.done() : saveThrough(wanted));
+    return env.threads()
+        .disk()
+        .compose(() -> append(wanted) ? Futures.done() : saveThrough(wanted));
   }
 
   private boolean append(Stamp wanted) {
