@@ -202,7 +202,7 @@ class HoldsTest {
 
   @Test
   void norDoTheyOnceTheyAreReleased() {
-    var quayside = sealed(7, 0, 400_000);
+    var quayside = sealed(7, 0, 300_000);
     hold(quayside, 7, "CASE-7");
     quayside.append(0, IntStream.range(0, 8000).mapToObj(n -> Orders.order(n, 7, n)).toList());
     quayside.world.runFor(Duration.ofSeconds(20));
