@@ -1,20 +1,22 @@
 package io.shredlog.env;
 
-import java.util.Queue;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** A bounded store of reusable buffers. One that is not given back is simply collected. */
 public final class Pool<T> {
-  private final Queue<T> idle;
+  /** A stack, since what was last used is likeliest to be in a processor's cache. */
+  private final Deque<T> idle;
+
   private final Supplier<T> maker;
   private final int keepUpToBytes;
 
   /** Keeps this many idle items, but none that has held more than {@code keepUpToBytes}. */
   public Pool(int size, int keepUpToBytes, Supplier<T> maker) {
-    idle = new ArrayBlockingQueue<>(size);
+    idle = new LinkedBlockingDeque<>(size);
     this.maker = maker;
     this.keepUpToBytes = keepUpToBytes;
   }
@@ -25,13 +27,13 @@ public final class Pool<T> {
   }
 
   public T take() {
-    T item = idle.poll();
+    T item = idle.pollFirst();
     return item != null ? item : maker.get();
   }
 
   public void giveBack(T item, long heldBytes) {
     if (heldBytes <= keepUpToBytes) {
-      idle.offer(item);
+      idle.offerFirst(item);
     }
   }
 
@@ -41,7 +43,7 @@ public final class Pool<T> {
     return work.apply(item)
         .thenApply(
             result -> {
-              idle.offer(item);
+              idle.offerFirst(item);
               return result;
             });
   }

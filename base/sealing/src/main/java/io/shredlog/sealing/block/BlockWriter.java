@@ -96,7 +96,9 @@ public final class BlockWriter {
       owners = new KeyIdMatcher(rules.hasher(), habits.prefixes, directory, cutter);
       stencils.use(habits.prefixes);
     }
-    reset();
+    if (count > 0 || sectionCount != 1) {
+      reset();
+    }
     return this;
   }
 
