@@ -46,7 +46,7 @@ public final class LocalCluster {
   }
 
   public Profile profile() {
-    return Profile.read(profileFile());
+    return Profile.read(profileFile()).withoutLogin();
   }
 
   public boolean exists() {
