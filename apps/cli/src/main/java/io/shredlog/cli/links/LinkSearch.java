@@ -127,11 +127,17 @@ final class LinkSearch {
   /** Each person's rows, in the list's order. */
   Stream<List<Row>> families() {
     Gaps gaps = gaps();
-    boolean mayHideRivals = !gaps.unsearchable().isEmpty() || gaps.lost() > 0;
-    Set<String> checked =
-        mayHideRivals ? Set.of() : idsIn(round -> round.rivals && round.isWhole());
+    boolean hasGaps = !gaps.unsearchable().isEmpty() || gaps.lost() > 0;
+    Set<String> checked = hasGaps ? Set.of() : idsIn(round -> round.rivals && round.isWhole());
     return state.people.stream()
-        .map(new Verdicts(state.evidence, people, checked, state.declared)::of);
+        .map(
+            new Verdicts(
+                    state.evidence,
+                    people,
+                    checked,
+                    state.declared,
+                    hasGaps && state.unlessSeenSince != null)
+                ::of);
   }
 
   /** Whether any of a person's ids, doubtful or not, has an event since the date, or with none. */

@@ -49,7 +49,8 @@ final class PeopleFile {
   record Line(Row row, Verdict verdict, List<String> doubts) {
     /** Before anyone has looked. */
     static Line of(Row row) {
-      boolean isSure = row.isOwn() || row.doubts().isEmpty();
+      boolean isSure =
+          row.isOwn() ? !row.doubts().contains(Verdicts.UNCHECKED) : row.doubts().isEmpty();
       return new Line(row, isSure ? Verdict.YES : Verdict.OPEN, row.doubts());
     }
   }

@@ -18,8 +18,16 @@ import org.jspecify.annotations.Nullable;
  * @param people those who were asked for
  * @param checked the ids for which everyone's links have been read
  * @param declared the links that policies declare now
+ * @param mayMissActivity whether the active are to be spared, and some events could not be read
  */
-record Verdicts(Evidence evidence, Set<String> people, Set<String> checked, Set<String> declared) {
+record Verdicts(
+    Evidence evidence,
+    Set<String> people,
+    Set<String> checked,
+    Set<String> declared,
+    boolean mayMissActivity) {
+  static final String UNCHECKED = "unchecked";
+
   private static final int MANY = 100;
 
   /**
@@ -37,7 +45,12 @@ record Verdicts(Evidence evidence, Set<String> people, Set<String> checked, Set<
   /** The first is the id that was asked for. */
   List<Row> of(String person) {
     var rows = new LinkedHashMap<String, Row>();
-    add(rows, person, person, readmitted(person, person), "asked for");
+    add(
+        rows,
+        person,
+        person,
+        mayMissActivity ? withLives(UNCHECKED, person, person) : readmitted(person, person),
+        "asked for");
 
     Map<String, Claim> claims = evidence.claimsOf(person);
     var idsAt = new HashMap<String, Integer>();
@@ -96,7 +109,7 @@ record Verdicts(Evidence evidence, Set<String> people, Set<String> checked, Set<
       doubts.add("form");
     }
     if (!checked.contains(id) || theirs.isEmpty()) {
-      doubts.add("unchecked");
+      doubts.add(UNCHECKED);
     }
     doubts.addAll(readmitted(person, id));
     return doubts;

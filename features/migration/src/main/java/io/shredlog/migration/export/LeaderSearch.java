@@ -55,7 +55,11 @@ final class LeaderSearch {
    * @param claimed the name of the list in any letter case, if rivals are wanted
    * @param listed that list, if the caller has it
    */
-  record Tracing(List<String> links, @Nullable String claimed, WantedIds.@Nullable Listed listed) {}
+  record Tracing(
+      String streamId,
+      List<String> links,
+      @Nullable String claimed,
+      WantedIds.@Nullable Listed listed) {}
 
   static final Method<Request, Found> SEARCH =
       new Method<>(
@@ -151,7 +155,7 @@ final class LeaderSearch {
               var job = new PartitionScan.Job(node.env(), keys, partition, order, cut, limit);
               return tracing == null
                   ? new PartitionSearch(job, schemas).run()
-                  : new PartitionTraces(job, tracing.links()).run();
+                  : new PartitionTraces(job, tracing.streamId(), tracing.links()).run();
             })
         .exceptionallyCompose(
             error ->

@@ -45,9 +45,9 @@ final class PartitionTraces extends PartitionScan {
   private long bytes;
 
   /** The links are the stream's, by which the caller will judge the answer. */
-  PartitionTraces(Job job, List<String> expectedLinks) {
+  PartitionTraces(Job job, String streamId, List<String> expectedLinks) {
     super(job);
-    if (!linksOf(partition.stream(), rules.policy()).equals(expectedLinks)) {
+    if (!linksOf(partition.stream(), streamId, rules.policy()).equals(expectedLinks)) {
       throw notAttached();
     }
     claimed = job.order().claimed();
@@ -58,18 +58,23 @@ final class PartitionTraces extends PartitionScan {
         .links()
         .forEach(
             (type, all) ->
-                all.forEach(link -> declared.put(link, describe(partition.stream(), type, link))));
+                all.forEach(
+                    link ->
+                        declared.put(link, describe(partition.stream(), streamId, type, link))));
   }
 
   /** A stream's links, as answers name them. */
-  static List<String> linksOf(String stream, Policy policy) {
+  static List<String> linksOf(String stream, String streamId, Policy policy) {
     return policy.links().entrySet().stream()
-        .flatMap(type -> type.getValue().stream().map(one -> describe(stream, type.getKey(), one)))
+        .flatMap(
+            type ->
+                type.getValue().stream().map(one -> describe(stream, streamId, type.getKey(), one)))
         .toList();
   }
 
-  private static String describe(String stream, String type, LinkRule link) {
-    return stream + " " + type + " " + link.describe();
+  /** With the id, a namesake's links in another cluster can't pass for these. */
+  private static String describe(String stream, String streamId, String type, LinkRule link) {
+    return "%s %s %s (stream %.8s)".formatted(stream, type, link.describe(), streamId);
   }
 
   @Override

@@ -192,7 +192,8 @@ public final class PersonSearch {
         marks.put(
             stream.name(), stream.id() + "." + stream.partitions() + "." + keys.epoch() + read);
         links.addAll(
-            PartitionTraces.linksOf(stream.name(), parsed.computeIfAbsent(policy, Policy::parse)));
+            PartitionTraces.linksOf(
+                stream.name(), stream.id(), parsed.computeIfAbsent(policy, Policy::parse)));
       } else if (stream.contents() == StreamInfo.Contents.PLAINTEXT) {
         unsearchable.add(stream.name());
       }
@@ -223,10 +224,10 @@ public final class PersonSearch {
     GroupId group = stream.group(place.partition());
     Tracing tracing = null;
     if (traces) {
-      List<String> links = PartitionTraces.linksOf(stream.name(), rules);
+      List<String> links = PartitionTraces.linksOf(stream.name(), stream.id(), rules);
       boolean rivals = Boolean.TRUE.equals(search.rivals()) && !links.isEmpty();
       Listed folded = rivals && ids != null ? Listed.of(ids, keys.hasher(), true) : null;
-      tracing = new Tracing(links, rivals ? digest + " " + true : null, folded);
+      tracing = new Tracing(stream.id(), links, rivals ? digest + " " + true : null, folded);
     }
     Request request;
     if (listed != null && search.id() != null && !traces) {

@@ -219,19 +219,48 @@ class WholePeopleTest {
     Path found = find("deleted", 61);
     assertThat(rows(found)).containsExactly("61 yes", "trim@x yes");
 
+    // The search is not one of a namesake, here or in another cluster.
+    shredlog.run("stream", "delete", "old", "--yes");
+    create("old", policy.formatted(links)).append(List.of(order(64, "amend@x", 1)));
+    assertThat(erase(found).err()).contains("'trim@x' for '61' (unchecked)");
+
+    found = find("amended", 64);
+    assertThat(rows(found)).containsExactly("64 yes", "amend@x yes");
     shredlog.run(
         "policy", "apply", "old", "--policy", old.file("p.yaml", policy.formatted("")), "--yes");
-    assertThat(erase(found).err()).contains("'trim@x' for '61' (unchecked)");
+    assertThat(erase(found).err()).contains("'amend@x' for '64' (unchecked)");
   }
 
   @Test
-  void aStreamWithNoPolicyMayHideARival() throws Exception {
+  void aTablesEarlierRowsLinkUntilTheyAreCompacted() throws Exception {
+    var table = new Shelf(cluster, "accounts");
+    Path policy =
+        table.file(
+            "accounts.yaml",
+            "{version: 2, entities: {row: {clear: [key], people: [{id: key, owns: [$], also_known_as: [{id: $.email}]}]}}}");
+    shredlog.run(
+        "stream", "create", "accounts", "--partitions", 1, "--policy", policy, "--compact");
+    table.append(
+        Stream.of("was@x", "is@x")
+            .map(email -> order(75, email, 1))
+            .map(e -> new Event(0, e.timestamp(), "75".getBytes(UTF_8), e.value(), List.of()))
+            .toList());
+    assertThat(rows(find("rows", 75))).containsExactly("75 yes", "is@x yes", "was@x yes");
+
+    shredlog.run("stream", "compact", "accounts");
+    assertThat(rows(find("compacted", 75))).containsExactly("75 yes", "is@x yes");
+  }
+
+  @Test
+  void aStreamWithNoPolicyMayHideARivalOrAVisit() throws Exception {
     shop.append(List.of(order(71, "raw@x", 1)));
     shredlog.run("stream", "create", "raw", "--partitions", 1, "--plaintext");
     Path found = find("unchecked", 71);
+    Path sweep = find("unseen", 72, "--unless-seen-since", "2020-01-01");
     shredlog.run("stream", "delete", "raw", "--yes");
 
     assertThat(rows(found)).containsExactly("71 yes", "raw@x ? unchecked");
+    assertThat(rows(sweep)).containsExactly("72 ? unchecked");
   }
 
   @Test
