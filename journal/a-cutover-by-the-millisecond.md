@@ -29,6 +29,12 @@ We put temporary marks along the path again. Each column is one run of `--size m
   A damaged last record looks like a torn one. So only `Handover` uses the file, since it needs every keeper's word, and a takeover reads half of them. The path that needs only most still writes the image whole.
 - The status was worked out twice, and listed the consumers four times in each. A `sealed` cutover now makes it while the keepers save.
 - A request on the same connection as the last no longer reads `/proc/self/status`.
+- **A clock check of its own.** A change waited for the round under way and then for the next, which [a slow beat](a-slow-beat.md) can put off by 16 ms. It now starts one at once, on its own thread.
+  Two later runs of 6 and 7 million events took 13.7 ms a cutover without this and 12.4 with it, but had 100 and 200 consumers, so that is no clean comparison.
+
+## Tried
+
+- **Compiling a method after 32 calls, and not 256,** since 300 cutovers run mostly in the interpreter. They took 4.9 s against 6.1. But the commit's wait for the disk fell in the same proportion, so it may have been the machine. Not kept.
 
 ## Not built
 

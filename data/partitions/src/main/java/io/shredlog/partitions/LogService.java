@@ -135,6 +135,11 @@ public final class LogService implements Partitions {
   }
 
   @Override
+  public CompletableFuture<Void> confirmAwakeAtOnce() {
+    return pauseDetector.confirmAtOnce();
+  }
+
+  @Override
   public StreamRules rules(String streamId, List<String> earlier, String policy) {
     return replicas.rules(streamId, earlier, policy);
   }

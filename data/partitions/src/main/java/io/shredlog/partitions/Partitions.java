@@ -47,6 +47,9 @@ public interface Partitions {
    */
   CompletableFuture<Void> confirmAwake();
 
+  /** The same, but sooner, and at the cost of calls that no other request shares. */
+  CompletableFuture<Void> confirmAwakeAtOnce();
+
   /**
    * Reads the view that the consumer is routed to. If any partition is {@link Outcome#REFUSED}, all
    * are. Missing keys give no events and no error. The future never fails; cancel it to stop

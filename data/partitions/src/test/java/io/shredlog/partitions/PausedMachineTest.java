@@ -81,6 +81,40 @@ class PausedMachineTest {
   }
 
   @Test
+  void aRoundOfARequestsOwnFindsThePauseToo() {
+    var log = LogWorld.sealed(1);
+    int node = log.follower();
+    log.world.runFor(Duration.ofSeconds(3));
+    log.world.await(log.partitions(node).confirmAwakeAtOnce());
+    SimMachine machine = log.cluster.machine(node);
+    machine.pause();
+    machine.driftClock(1e-6);
+    log.world.runFor(Duration.ofSeconds(20));
+    machine.driftClock(1);
+    machine.resume();
+
+    assertThatThrownBy(() -> log.world.await(log.partitions(node).confirmAwakeAtOnce()))
+        .hasMessageContaining("paused");
+  }
+
+  @Test
+  void itWaitsForNoRoundThatIsUnderWay() {
+    var log = LogWorld.sealed(1);
+    int node = log.follower();
+    log.world.network().slow(log.cluster.machine(node).id(), Duration.ofMillis(10), 0);
+    log.world.runFor(Duration.ofMillis(3300));
+    log.world.await(log.partitions(node).confirmAwake());
+    var _ = log.partitions(node).confirmAwake();
+    log.world.runFor(Duration.ofMillis(2));
+
+    CompletableFuture<Void> own = log.partitions(node).confirmAwakeAtOnce();
+    log.world.runFor(Duration.ofMillis(9));
+    assertThat(own).isNotDone();
+    log.world.runFor(Duration.ofMillis(4));
+    assertThat(own).isCompleted();
+  }
+
+  @Test
   void aBusyNodeThatIsFarFromItsWitnessesAsksThemAtASteadyPace() {
     var log = LogWorld.sealed(1);
     int node = log.follower();

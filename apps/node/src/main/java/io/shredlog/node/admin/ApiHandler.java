@@ -163,7 +163,7 @@ public final class ApiHandler implements HttpHandler {
         || context.settings().secure()
         || route.grant() == Grant.OPEN
         || route.grant() == Grant.EXPORT) {
-      partitions.confirmAwake().join();
+      (route.changes() ? partitions.confirmAwakeAtOnce() : partitions.confirmAwake()).join();
     }
     if (route.changes() && isRescue(route.path())) {
       grants.standInForLease(principal).join();
