@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -27,6 +28,27 @@ public final class Repeat {
     var done = new CompletableFuture<Void>();
     next(workers, step, done);
     return done;
+  }
+
+  /**
+   * The same, but up to so many steps that end at once share a task. Other tasks then can't push
+   * out of the core's cache what one step leaves for the next.
+   */
+  public static CompletableFuture<Void> inRuns(
+      Workers workers, int steps, Callable<CompletableFuture<Boolean>> step) {
+    return on(
+        workers,
+        () -> {
+          CompletableFuture<Boolean> again = step.call();
+          for (int done = 1; done < steps && isAgain(again); done++) {
+            again = step.call();
+          }
+          return again;
+        });
+  }
+
+  private static boolean isAgain(CompletableFuture<Boolean> step) {
+    return step.state() == Future.State.SUCCESS && step.resultNow();
   }
 
   private static void next(

@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
  * nobody reads them. Its steps run one after another.
  */
 final class LiveCheck {
+  private static final int PAGES_A_TASK = 8;
+
   private final SealedSide side;
   private final Map<String, long[]> counts = new HashMap<>();
   private long firstUnopenable = -1;
@@ -22,7 +24,7 @@ final class LiveCheck {
   }
 
   CompletableFuture<Auditor.LiveVerdict> run(Env env) {
-    return Repeat.on(env.threads().bulk(), this::step)
+    return Repeat.inRuns(env.threads().bulk(), PAGES_A_TASK, this::step)
         .thenApply(
             _ ->
                 new Auditor.LiveVerdict(

@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * were read, and no erasure entry has overtaken either. Then both were masked for the same people.
  */
 final class StreamComparison {
+  /** A block's events are several pages of the old side. These take about 4 ms. */
+  private static final int PAGES_A_TASK = 8;
+
   private final Extent extent;
   private final OldSide old;
   private final SealedSide fresh;
@@ -48,7 +51,7 @@ final class StreamComparison {
   }
 
   CompletableFuture<Auditor.Verdict> run(Env env) {
-    return Repeat.on(env.threads().bulk(), this::step)
+    return Repeat.inRuns(env.threads().bulk(), PAGES_A_TASK, this::step)
         .thenApply(_ -> tallies.verdict(extent.partition().id().index(), env.entropy()));
   }
 

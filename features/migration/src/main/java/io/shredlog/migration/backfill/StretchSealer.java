@@ -22,10 +22,12 @@ import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.block.Cuts;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.ServiceLoader;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -43,6 +45,9 @@ final class StretchSealer {
   private static final int STEP_BYTES = 7 << 20;
 
   private static final int MAX_PARTS = 64;
+
+  /** These fill two blocks, in about 4 ms. */
+  private static final int PARTS_A_TASK = 8;
 
   /** A person takes far more memory here than the few bytes with which an event can name them. */
   private static final int MAX_PEOPLE = 64 << 10;
@@ -216,10 +221,13 @@ final class StretchSealer {
     }
 
     private CompletableFuture<Void> sealParts(List<Part> scanned) {
+      Iterator<Part> left = scanned.iterator();
+      Callable<CompletableFuture<Boolean>> step =
+          () -> write(left.next()).thenApply(_ -> left.hasNext());
       return scratch
           .sealing
           .findKeys(Keys.Urgency.BULK)
-          .thenCompose(_ -> Repeat.forEach(env.threads().bulk(), scanned, this::write));
+          .thenCompose(_ -> Repeat.inRuns(env.threads().bulk(), PARTS_A_TASK, step));
     }
 
     private void record(SealPlan plan) {
