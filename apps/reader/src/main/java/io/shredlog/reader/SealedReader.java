@@ -138,7 +138,7 @@ public final class SealedReader implements AutoCloseable {
     IntStream.of(positions).forEach(event -> sealed.add(all, event));
     try {
       opening.collect(sealed, people);
-      EventBatch opened = EmptiedHeaders.copy(openPatiently(), new EventBatch());
+      EventBatch opened = EmptiedHeaders.mend(openPatiently());
       for (int i = 0; i < positions.length; i++) {
         List<Event.Header> given = events.get(positions[i]).headers();
         Event event = opened.event(i);

@@ -613,9 +613,7 @@ class FramedEventsTest {
         new FramedStream("{version: 2, entities: {o: {people: [{id: $.id}]}}}")
             .with(1, AVRO, schema);
     Event sealed = stream.seal(event(hex(1, "02310a")).withHeader("traceparent", "x"));
-    EventBatch served =
-        EmptiedHeaders.copy(
-            EventBatch.of(List.of(stream.erase("1").open(sealed))), new EventBatch());
+    EventBatch served = EmptiedHeaders.mend(EventBatch.of(List.of(stream.erase("1").open(sealed))));
 
     assertThat(stream.flaw(served.event(0))).isNull();
   }

@@ -44,6 +44,11 @@ final class EventRewriter {
   /** If there are any, the edits in the order of the record. */
   private int[] order = {};
 
+  /** Only for sealed events, whose skeletons have nothing personal, and one at a time. */
+  boolean remembersPaths;
+
+  private @Nullable KnownPaths known;
+
   private final PersonalSpans holes;
   private EventBatch events = new EventBatch();
   private int event;
@@ -401,6 +406,16 @@ final class EventRewriter {
       int length = Math.max(0, events.headerValueLength(event, earlier));
       return new String(events.bytes(), start, length, StandardCharsets.UTF_8);
     }
+    if (!remembersPaths || earlier >= 0) {
+      return pathsAnew(earlier, marked);
+    }
+    known = known != null ? known : new KnownPaths();
+    String paths = known.of(events, event, holes, marked, spare.tape, () -> pathsAnew(-1, marked));
+    spare.release();
+    return paths;
+  }
+
+  private String pathsAnew(int earlier, BitSet marked) {
     var paths = new ErasedPaths(events, event, earlier, spare.tape);
     addPaths(firstHole + edits.size(), hole -> marked.get(hole - firstHole), paths);
     return paths.toJson();

@@ -80,9 +80,14 @@ public final class Opening {
   /** That of the event whose type was last read. */
   private int format;
 
-  /** From now on, every event takes the general path, which the other must agree with. */
+  public Opening() {
+    editor.remembersPaths = true;
+  }
+
+  /** From now on, every event takes the general path, which the others must agree with. */
   Opening withoutOnePass() {
     usesOnePass = false;
+    editor.remembersPaths = false;
     return this;
   }
 
