@@ -3,6 +3,7 @@ package io.shredlog.migration.work;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
+import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.migration.model.Migration;
@@ -13,21 +14,34 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Deals out the operator's limit on a backfill to whichever nodes have work. The leader of the
- * stream's first partition does that. Runs on the loop.
+ * Deals out the operator's limit on a backfill equally among the nodes that have work. The leader
+ * of the stream's first partition does that. Runs on the loop.
  */
 final class RateBank {
   /**
-   * @param everyMillis how often a node asks while it waits. No more than two such periods' credit
-   *     is saved up.
+   * @param everyMillis how often a node asks while it waits. One that misses a turn has no share
+   *     until it asks again.
    */
-  record Draw(GroupId group, double events, long everyMillis) {}
+  record Draw(GroupId group, long everyMillis) {}
 
-  /** Gives how many of the events may be sealed. */
+  /** Gives how many more events the asker may seal. */
   static final Method<Draw, Double> DRAW =
       Method.of("migration.draw-rate", Method.Lane.CONTROL, Draw.class, Double.class);
 
-  private record Account(double credit, long atNanos) {}
+  /** Time for a distant node's call. */
+  private static final Duration SLACK = Duration.ofMillis(250);
+
+  /** Who has drawn lately, and up to when. */
+  private static final class Account {
+    private final Map<NodeId, Long> drawnUpTo = new HashMap<>();
+
+    /** A node's share of the time since it last drew, among all that are drawing. */
+    double nanosDueTo(NodeId asker, long now, long lapseNanos) {
+      drawnUpTo.values().removeIf(at -> now - at > lapseNanos);
+      Long last = drawnUpTo.put(asker, now);
+      return last == null ? 0 : (double) (now - last) / drawnUpTo.size();
+    }
+  }
 
   private final NodeContext node;
   private final Histories histories;
@@ -39,23 +53,21 @@ final class RateBank {
   }
 
   void serve(Loop loop) {
-    node.env().rpc().serve(DRAW, (_, request) -> loop.submit(() -> draw(request)));
+    node.env().rpc().serve(DRAW, (from, request) -> loop.submit(() -> draw(from, request)));
   }
 
-  private double draw(Draw request) {
+  private double draw(NodeId asker, Draw request) {
     Partition partition = histories.require(request.group).partition();
     if (!partition.replica().hasLeaderLease()) {
       throw Refusal.notLeader(partition.replica().status().leader());
     }
-    long now = node.env().clock().nanos();
     accounts.keySet().removeIf(stream -> rateOf(stream) == 0);
-    Account last = accounts.getOrDefault(partition.streamId(), new Account(0, now));
-    double perNano = (double) rateOf(partition.streamId()) / Duration.ofSeconds(1).toNanos();
-    double most = perNano * Duration.ofMillis(2 * request.everyMillis).toNanos();
-    double credit = Math.min(most, last.credit + perNano * (now - last.atNanos));
-    double given = Math.min(credit, request.events);
-    accounts.put(partition.streamId(), new Account(credit - given, now));
-    return given;
+    long lapse = Duration.ofMillis(2 * request.everyMillis).plus(SLACK).toNanos();
+    double nanos =
+        accounts
+            .computeIfAbsent(partition.streamId(), _ -> new Account())
+            .nanosDueTo(asker, node.env().clock().nanos(), lapse);
+    return nanos * (double) rateOf(partition.streamId()) / (double) Duration.ofSeconds(1).toNanos();
   }
 
   private long rateOf(String streamId) {

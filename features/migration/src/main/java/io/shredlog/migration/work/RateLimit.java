@@ -20,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
  */
 final class RateLimit {
   private static final long LEAST_TICK_MILLIS = 50;
-  private static final double ROUNDING = 1e-6;
 
   private record Waiter(long events, CompletableFuture<Void> admitted) {}
 
@@ -83,14 +82,14 @@ final class RateLimit {
     } else if (!Releases.allows(image, Release.V0_6)) {
       return CompletableFuture.completedFuture(share * period().toMillis() / 1000);
     }
-    var request = new RateBank.Draw(stream.group(0), wanted, period().toMillis());
+    var request = new RateBank.Draw(stream.group(0), period().toMillis());
     return node.leaders().call(request.group(), RateBank.DRAW, request);
   }
 
   private void spend(double drawn) {
     boolean lifted = share() == 0;
     credit += drawn;
-    while (!waiters.isEmpty() && (lifted || credit >= waiters.element().events - ROUNDING)) {
+    while (!waiters.isEmpty() && (lifted || credit >= waiters.element().events)) {
       Waiter waiter = waiters.remove();
       credit = lifted ? 0 : credit - waiter.events;
       loop.execute(() -> waiter.admitted.complete(null));
