@@ -37,6 +37,23 @@ class ReplicationTest {
   }
 
   @Test
+  void aDistantReplicaCatchesUpByManyMegabytesARoundTrip() {
+    group.isolate(3);
+    group.runSeconds(2);
+    group.journal(1).keepFrom = 1;
+    String line = "a".repeat(500_000);
+    IntStream.range(0, 80).forEach(_ -> group.commit(line));
+    group.world.network().stretch(Duration.ofMillis(35));
+    group.restartOn(3, group.machine(3).disk(), GroupSpec.Origin.FOUNDER);
+    group.world.network().heal();
+    group.world.runUntil("it begins", () -> group.replica(3).status().lastIndex() > 8);
+
+    group.world.runFor(Duration.ofMillis(6 * 70));
+
+    assertThat(group.replica(3).status().lastIndex()).isGreaterThan(80);
+  }
+
+  @Test
   void proposalsAreAppliedEverywhereInCallOrder() {
     var results = IntStream.range(0, 500).mapToObj(i -> group.propose(1, "line " + i)).toList();
     group.runSeconds(1);

@@ -1,5 +1,6 @@
 package io.shredlog.raft;
 
+import java.util.concurrent.atomic.AtomicLong;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Disk;
 import io.shredlog.env.Env;
@@ -64,9 +65,11 @@ final class WholeFileLog implements LogStore {
     if (from <= damagedIndex && damagedIndex <= to) {
       throw new StoredFormat.DamagedException(path);
     }
+    var taken = new AtomicLong();
     return entries.stream()
         .skip(1)
         .filter(entry -> from >= firstIndex() && entry.index() >= from && entry.index() <= to)
+        .takeWhile(entry -> taken.getAndAdd(entry.payload().length) < maxBytes)
         .toList();
   }
 

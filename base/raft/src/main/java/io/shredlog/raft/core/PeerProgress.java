@@ -21,6 +21,11 @@ final class PeerProgress {
   /** Smaller, so that a peer that is catching up leaves the connection to other groups. */
   private static final long CATCH_UP_WINDOW_BYTES = 2 << 20;
 
+  /** It grows by this for each 10 ms of the peer's distance, so that it carries as much. */
+  private static final long BYTES_ON_THE_WAY = 1 << 20;
+
+  private static final long DISTANCE_STEP_NANOS = 10_000_000;
+
   private record InFlight(long lastIndex, long bytes) {}
 
   private final Context context;
@@ -43,6 +48,7 @@ final class PeerProgress {
   private Sender sender;
   private long heardNanos;
   private long answeredRound;
+  private long quickestBeatNanos = Long.MAX_VALUE;
   private long answeredBeatNanos = Long.MIN_VALUE;
   private long readmissionRound = Long.MAX_VALUE;
   private long readmissionIndex = Long.MAX_VALUE;
@@ -111,6 +117,7 @@ final class PeerProgress {
   void on(HeartbeatReply reply) {
     answeredRound = Math.max(answeredRound, reply.round());
     answeredBeatNanos = Math.max(answeredBeatNanos, reply.sentNanos());
+    quickestBeatNanos = Math.min(quickestBeatNanos, context.now() - reply.sentNanos());
   }
 
   void on(Accepted accepted) {
@@ -215,7 +222,8 @@ final class PeerProgress {
   }
 
   private void load() {
-    if (inFlightBytes >= CATCH_UP_WINDOW_BYTES) {
+    long steps = quickestBeatNanos == Long.MAX_VALUE ? 0 : quickestBeatNanos / DISTANCE_STEP_NANOS;
+    if (inFlightBytes >= CATCH_UP_WINDOW_BYTES + steps * BYTES_ON_THE_WAY) {
       return;
     }
     loading = true;

@@ -1,5 +1,6 @@
 package io.shredlog.migration.history;
 
+import java.util.function.ToLongFunction;
 import io.shredlog.env.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -16,6 +17,9 @@ final class PullQueue<T> {
   /** Enough to keep a connection full while some of what came is being written. */
   static final int MOST_FROM_A_PEER = 3;
 
+  /** A distant peer gets one more for each of these in its round trip, up to half of all. */
+  private static final long DISTANCE_A_TURN_NANOS = Duration.ofMillis(10).toNanos();
+
   private static final int MOST_RUNNING = 24;
 
   /** A file that has waited this long has probably reached the other replicas. */
@@ -28,7 +32,12 @@ final class PullQueue<T> {
 
   private final ArrayDeque<Waiting<T>> waiting = new ArrayDeque<>();
   private final Map<NodeId, Integer> runningFrom = new HashMap<>();
+  private final ToLongFunction<NodeId> roundTripNanos;
   private int running;
+
+  PullQueue(ToLongFunction<NodeId> roundTripNanos) {
+    this.roundTripNanos = roundTripNanos;
+  }
 
   /** Queues a file. There is at least one source, and the first is the likeliest to have it. */
   void add(T file, List<NodeId> sources, long nanos) {
@@ -71,6 +80,7 @@ final class PullQueue<T> {
   }
 
   private boolean hasRoom(NodeId source) {
-    return runningFrom.getOrDefault(source, 0) < MOST_FROM_A_PEER;
+    long turns = MOST_FROM_A_PEER + roundTripNanos.applyAsLong(source) / DISTANCE_A_TURN_NANOS;
+    return runningFrom.getOrDefault(source, 0) < Math.min(turns, MOST_RUNNING / 2);
   }
 }

@@ -35,11 +35,12 @@ public final class RangeTransfer {
   private final Histories histories;
   private final Downloads downloads;
   private final Map<FileOf, CompletableFuture<Void>> pulls = new HashMap<>();
-  private final PullQueue<Pull> queued = new PullQueue<>();
+  private final PullQueue<Pull> queued;
 
   public RangeTransfer(Env env, Loop loop, Histories histories, Syncs syncs) {
     this.env = env;
     this.downloads = new Downloads(env, histories, syncs);
+    this.queued = new PullQueue<>(downloads::roundTripNanos);
     this.loop = loop;
     this.histories = histories;
     PeerPages.serve(env, histories);
