@@ -1,5 +1,6 @@
 package io.shredlog.acceptance;
 
+import java.util.ArrayList;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
@@ -25,6 +26,22 @@ public final class Clusters {
   /** Three nodes and four keepers, unless the options for {@code local start} say otherwise. */
   public static LocalCluster start(String... options) {
     return LocalCluster.start(LAUNCHER, List.of(), options);
+  }
+
+  /** Unlike {@code local start}, it leaves the other servers down, and does not wait. */
+  public static List<Process> launch(LocalCluster cluster, List<Server> servers) throws IOException {
+    var started = new ArrayList<Process>();
+    for (Server server : servers) {
+      Path config = cluster.folder().resolve("config").resolve(server.name() + ".yaml");
+      Path log = cluster.folder().resolve("logs").resolve(server.name() + ".log");
+      var command =
+          new ProcessBuilder(LAUNCHER.toString(), "node", "run", "--config", config.toString())
+              .redirectErrorStream(true)
+              .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
+      command.environment().put("SHREDLOG_CROWDED", server.isKeeper() ? "light" : "busy");
+      started.add(command.start());
+    }
+    return started;
   }
 
   /** Starts its nodes again with this {@code memory_mb}. */

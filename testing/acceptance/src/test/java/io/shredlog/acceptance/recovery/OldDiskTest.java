@@ -111,19 +111,8 @@ class OldDiskTest {
     return shredlog.attempt("alarms", "--json").text();
   }
 
-  /** Unlike {@code local start}, it leaves the other servers down, and does not wait. */
   private void start(List<Server> servers) throws IOException {
-    for (Server server : servers) {
-      Path config = cluster.folder().resolve("config").resolve(server.name() + ".yaml");
-      Path log = cluster.folder().resolve("logs").resolve(server.name() + ".log");
-      var command =
-          new ProcessBuilder(
-                  Clusters.LAUNCHER.toString(), "node", "run", "--config", config.toString())
-              .redirectErrorStream(true)
-              .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
-      command.environment().put("SHREDLOG_CROWDED", server.isKeeper() ? "light" : "busy");
-      started.add(command.start());
-    }
+    started.addAll(Clusters.launch(cluster, servers));
   }
 
   private void append() throws Exception {
