@@ -36,4 +36,4 @@ A group with two lost replicas used to try only the first. It now tries each, si
 
 ## What is left
 
-The home zone's gain has not been measured over delayed links. It should leave one round trip to the nearest site for the clock check, and one for each commit. Clock rounds don't yet overlap, and the windows of backfills, long lists and catch-ups are still sized for one site.
+[Long links](long-links.md) has the gain over delayed links, and what happens when a site is lost.

@@ -1,12 +1,12 @@
 package io.shredlog.raft;
 
-import java.util.concurrent.atomic.AtomicLong;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Disk;
 import io.shredlog.env.Env;
 import io.shredlog.env.StoredFormat;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The simplest log store that keeps the contract: each sync replaces one file. */
 final class WholeFileLog implements LogStore {

@@ -1,6 +1,5 @@
 package io.shredlog.acceptance;
 
-import java.util.ArrayList;
 import io.shredlog.benchmark.operator.Folders;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
@@ -8,6 +7,7 @@ import io.shredlog.benchmark.operator.Shredlog;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -29,7 +29,8 @@ public final class Clusters {
   }
 
   /** Unlike {@code local start}, it leaves the other servers down, and does not wait. */
-  public static List<Process> launch(LocalCluster cluster, List<Server> servers) throws IOException {
+  public static List<Process> launch(LocalCluster cluster, List<Server> servers)
+      throws IOException {
     var started = new ArrayList<Process>();
     for (Server server : servers) {
       Path config = cluster.folder().resolve("config").resolve(server.name() + ".yaml");

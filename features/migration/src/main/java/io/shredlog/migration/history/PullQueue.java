@@ -1,6 +1,5 @@
 package io.shredlog.migration.history;
 
-import java.util.function.ToLongFunction;
 import io.shredlog.env.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 
 /**
  * Says which file to fetch next, and from whom. One connection carries only so much, so each peer

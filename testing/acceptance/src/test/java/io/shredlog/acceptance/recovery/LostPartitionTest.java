@@ -1,7 +1,5 @@
 package io.shredlog.acceptance.recovery;
 
-import org.junit.jupiter.api.AfterEach;
-import java.io.IOException;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +10,7 @@ import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class LostPartitionTest {
@@ -58,10 +58,14 @@ class LostPartitionTest {
             cluster.nodes().stream().filter(node -> hosts.contains(node.name())).toList();
         Server.killTogether(lost);
         lost.forEach(node -> Folders.delete(node.folder()));
-        assertThat(Time.within(PATIENCE, () -> restore(shredlog, backups, "--yes").contains("empty folders")))
+        assertThat(
+                Time.within(
+                    PATIENCE, () -> restore(shredlog, backups, "--yes").contains("empty folders")))
             .isTrue();
         started.addAll(Clusters.launch(cluster, lost));
-        assertThat(Time.within(PATIENCE, () -> restore(shredlog, backups, "--json").contains("offset 100")))
+        assertThat(
+                Time.within(
+                    PATIENCE, () -> restore(shredlog, backups, "--json").contains("offset 100")))
             .as("it asks first")
             .isTrue();
         shredlog.run("partition", "recover-all", "--yes");
@@ -86,7 +90,8 @@ class LostPartitionTest {
 
   private static void send(Producer<byte[], byte[]> producer, int from, int to) {
     values(from, to)
-        .forEach(value -> producer.send(new ProducerRecord<>(STREAM, 0, null, value.getBytes(UTF_8))));
+        .forEach(
+            value -> producer.send(new ProducerRecord<>(STREAM, 0, null, value.getBytes(UTF_8))));
     producer.flush();
   }
 
@@ -101,7 +106,9 @@ class LostPartitionTest {
     Time.within(
         PATIENCE,
         () -> {
-          consumer.poll(Duration.ofMillis(200)).forEach(one -> values.add(new String(one.value(), UTF_8)));
+          consumer
+              .poll(Duration.ofMillis(200))
+              .forEach(one -> values.add(new String(one.value(), UTF_8)));
           return values.size() >= count;
         });
     return values;
