@@ -28,6 +28,46 @@ Three choices removed mechanisms:
 - An erased Avro number is 0, which would have been a link to customer 0. `LinkReader` heeds the list of erased paths.
 - A transaction that is open during a search commits below the offset where the search ended. So a search goes on from the stable end.
 
+## What went wrong
+
+- A folder that was searched in one cluster kept its verdicts in another, if a stream there had the same name and links. A link's name now has its stream's id.
+- Someone who was active only in a stream with no policy passed for inactive. Everyone is now `unchecked` while there is one.
+- The first drafts had no links at all. A draft leaves ids clear, and a link with two clear ends would outlast her erasure. It now seals her id there, and says so.
+- The first recorded history passed while nearly all of its other erasures were being refused for want of `links`. Only its counts showed it: no life had ended.
+
+## Figures
+
+Three nodes and four keepers on 16 cores, with a shared disk. The events have up to 170 bytes, one of a million people and 12 partitions, and were sealed as they were appended. Nine in ten are links, which is near the worst case. There were two sessions, each with a new cluster. Times are the whole command's, and CPU is the log nodes', for each event of the log.
+
+| history | people | `person find` | µs an event | `person export` | µs an event |
+|---|---|---|---|---|---|
+| 4 million | 1 | 1.4 to 2.3 s | **2.6 to 4.6** | 0.6 to 0.9 s | **0.5 to 0.8** |
+| | 500 | 1.6 to 2.1 s | **2.6 to 3.6** | 0.9 to 1.3 s | **0.5 to 0.9** |
+| | 200,000 | 17 and 21 s | 9.3 and 10.8 | 19 and 21 s | 4.4 and 4.5 |
+| 200,000 | 1 | 0.9 to 1.6 s | | 0.6 and 0.7 s | |
+| | 500 | 0.9 to 1.1 s | | 0.8 and 0.9 s | |
+| | 200,000 | 7.3 s | | | |
+
+The aims were 8 µs for a search and 2 for an export. **A list of 200,000 misses both.** With its addresses it has 394,000 ids, and a pass takes 250,000, so everyone's links are opened twice. Its export writes a fifth of the log, at about 20 µs for each such event. A profile spreads that over reading and opening, masking, decoding at the node that relays, writing the answer, and unwrapping keys, none with more than a fifth. We did not make the export cheaper: it is lower than [before](exporting-lists.md) on other data. `erase --people --dry-run` of that list took 26 and 28 s.
+
+**Appends.** No code on their path reads a link. These are from `SealingSpeed` with `scanLive`, in ns an event, in three runs of the three side by side. Each made 170 bytes of garbage an event.
+
+| | an append's scan | sealing |
+|---|---|---|
+| Before | 419, 435, 516 | 754, 726, 891 |
+| After, with no links | 389, 469, 466 | 656, 805, 839 |
+| With links in two types | 406, 420, 496 | 670, 702, 878 |
+
 ## Tests
 
-The simulator's `people` runs the command's own classes, and kills them at random calls, through storms, holds, two migrations and a takeover. `WholePeopleTest` has a case for each feature that this one meets. There is no cold tier to meet.
+The simulator's `people` runs the command's own classes, and kills them at random calls, through storms, holds, two migrations and a takeover. All of 60 seeds passed, and it catches its three planted bugs in its first. One `whole` history with two migrations and 17 faults erased 56 linked ids, and broke no rule. `WholePeopleTest` has a case for each other feature that this one meets.
+
+Of 55 spreadsheet variants of `people.csv`, 50 were read rightly, and of 37 of a list, 35. The rest were refused, being empty or having a changed id.
+
+## What is left
+
+- The verdicts are the command's. A caller of the API gets the traces, and must judge them.
+- One pass for all rounds would bring 200,000 people under the aim. It needs more room for lists on each leader.
+- Someone who returns, or a rival who turns up, between the last look and the request is missed. With a long list that is many seconds, since the holds are asked about in between.
+- We have not timed a search beside the live load, or over migrated history. No test gives a cluster with nodes of 0.5.0 a policy with links, which it should refuse.
+- A person whose id has a `*` can't have links.

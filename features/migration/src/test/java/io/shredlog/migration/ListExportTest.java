@@ -10,6 +10,7 @@ import io.shredlog.migration.api.ExportRoutes.Found;
 import io.shredlog.migration.api.ExportRoutes.Place;
 import io.shredlog.migration.api.ExportRoutes.Recheck;
 import io.shredlog.migration.api.ExportRoutes.Search;
+import io.shredlog.migration.api.FindRoutes;
 import io.shredlog.records.Event;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -127,6 +128,20 @@ class ListExportTest {
         .hasMessageContaining("not yours");
     assertThat(quayside.refusal(EXPORT, new Search(null, ids, null, pass, null, null)))
         .contains("Begin with");
+  }
+
+  @Test
+  void aSearchForLinksGivesNoPassForAnExport() {
+    var quayside = sealed(70);
+    List<String> ids = List.of("1", "2");
+    String pass =
+        quayside.call(FindRoutes.FIND, new Search(null, ids, null, null, null, null)).pass();
+    var search = new Search(null, ids, null, pass, START, null);
+
+    assertThat(quayside.refusal(EXPORT, search)).contains("not yours");
+    Found found = quayside.call(FindRoutes.FIND, search);
+    assertThat(found.events()).isEmpty();
+    assertThat(found.traces().seen()).map(FindRoutes.Seen::person).containsOnly(0, 1);
   }
 
   @Test

@@ -91,6 +91,7 @@ public final class PeopleScenario {
       answer(officerFor(storm), world.random().nextBoolean());
     }
     site.demand("the migration ends", COMPLETION, steps::isEmpty, steps::toString);
+    requirePlainErasureRefused();
     checkReads();
     takeOver(officerFor(STORMS));
     // Violations are thrown at the next step.
@@ -180,6 +181,17 @@ public final class PeopleScenario {
     nemesis.heal();
     site.demand("every replica is sound", site::isWhole, site::describeReplicas);
     town.demandAppended();
+  }
+
+  private void requirePlainErasureRefused() {
+    var plain = ErasureRoutes.Erase.exactly(List.of(town.customers.getLast().user), null, null);
+    try {
+      new Terminal(site).call(ErasureRoutes.ERASE, plain);
+      site.violations().require(false, () -> "P5: an erasure that ignores links was taken");
+    } catch (Refusal refusal) {
+      site.violations()
+          .require(String.valueOf(refusal.getMessage()).contains("--links"), refusal::toString);
+    }
   }
 
   private void checkReads() {
