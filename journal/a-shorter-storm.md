@@ -42,3 +42,28 @@ Our guesses were wrong. No wait for a lock passed 12 ms on a Raft loop, the live
 The next thing to try is a shard that proposes a storm's entries only once its own lease has applied them. Its log would then find nearly every slot punctured already. That lengthens the chain by a step, so it needs timing.
 
 [heaps-3](bugs/keeper/heaps-3-repeated-lists-stop-appends.md) stays open, though its script passed in both runs after these changes: the lists ended after 67 to 82 s, and the longest gap in appends was 2.6 s. It was not run just before them. It depends on how busy the two cores are, and a repeat on another node still starts the search afresh.
+
+## Puncturing off the Raft loop
+
+Timers on each step, in a storm of 150,000 beside 110,000 appends a second on 11 cores, showed turns of 50 to 100 ms on the log nodes' Raft loops. The log came before the lease for about half of the tombstones, and two thirds of applying those was puncturing.
+
+The loop now punctures only for tombstones that the node's lease has passed. It must, since the lease may have passed one before its row came, and `key-destroyed` rests on that. The others go to the chore threads. Their rows are in the table, so the lease can't pass them without puncturing, and the chain gets no further step.
+
+| one run each, under a profiler | before | after |
+|---|---|---|
+| Seconds that the three loops spent applying the storm | 1.8 | 1.2 |
+| The worst second's append p50; p99, ms | 430; 737 | 348; 745 |
+| Its lag p99, ms | 1,245 | 1,081 |
+| The storm, s | 4.5 | 4.6 |
+
+**The storm still sets the lag's p99.** Applying it is now a tenth of the loops' CPU in those seconds, and they wait for a core twice as long as they run. For two seconds, urgent threads want about 9 of the 11 cores:
+
+| cores | for |
+|---|---|
+| 3.0 | Appends and fetches, as usual |
+| 1.2 | Keepers' ledger and root, and their collector |
+| 1.0 | Keepers' compilers |
+| 0.8 | Leases, which apply the tombstones |
+| 0.7 | Tail pages, which each part of the storm makes stale, and which are then opened from the log |
+
+A marking cycle fell in the storm too. Its pauses were up to 100 ms, and most of the collector's time went on unloading code.

@@ -50,6 +50,51 @@ class KeysTest {
   }
 
   @Test
+  void aReplicaWhoseLeaseIsLateForgetsALeafByItsLog() {
+    registry.create(1, ADA);
+    registry.advance(1);
+    int late = Registry.otherThan(registry.leaderOf(ADA));
+    assertThat(registry.keys(late).holdsLeaf(registry.idOf(ADA))).isTrue();
+    registry.world.network().partition(List.of(new NodeId(late)), registry.keepers());
+
+    var erasure = registry.erasing(registry.leaderOf(ADA), List.of(ADA));
+    registry.advance(1);
+
+    assertThat(erasure).isNotDone();
+    assertThat(registry.keys(late).leased()).isTrue();
+    assertThat(registry.keys(late).ledgerPosition()).isZero();
+    assertThat(registry.keys(late).holdsLeaf(registry.idOf(ADA))).isFalse();
+  }
+
+  @Test
+  void aReplicaWhoseLogIsLateForgetsALeafAsItCatchesUpWithItsLease() {
+    int leader = registry.leaderOf(ADA);
+    int late = Registry.otherThan(leader);
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, to, method, _) ->
+                to.value() == late && method.equals("raft.entries") ? null : Duration.ZERO);
+    String twin =
+        Registry.people(0, 1000).stream()
+            .filter(person -> registry.shardOf(person) == registry.shardOf(ADA))
+            .filter(person -> !person.equals(ADA))
+            .findFirst()
+            .orElseThrow();
+    registry.create(leader, ADA);
+    registry.erase(leader, ADA);
+    registry.create(leader, twin);
+    assertThat(registry.keys(late).ledgerPosition()).isPositive();
+
+    registry.world.network().heal();
+    registry.world.runUntil(
+        "the replica has caught up", () -> registry.keys(late).holdsLeaf(registry.idOf(twin)));
+
+    assertThat(registry.keys(late).holdsLeaf(registry.idOf(ADA))).isFalse();
+  }
+
+  @Test
   void findingAndMaskingMakeNoKey() {
     assertThat(registry.find(1, ADA)).isEqualTo("UNKNOWN");
     assertThat(registry.ask(1, ERASED_OR_NOT, ADA)).isCompletedWithValue("NOT_ERASED");

@@ -13,6 +13,7 @@ import io.shredlog.keyshards.table.RowTable;
 import io.shredlog.sealing.KeyId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -40,7 +41,7 @@ final class HeldKeyring {
   private CompletableFuture<?> filling = Futures.done();
   private CompletableFuture<?> warming = Futures.done();
   private int warmRows;
-  private long puncturedThrough;
+  private volatile long puncturedThrough;
   private boolean loading;
   private boolean closed;
 
@@ -127,15 +128,30 @@ final class HeldKeyring {
 
   /**
    * Takes erasure entries from the log, with their slots. A keyring that is being installed
-   * meanwhile will see the rows itself. Appends wait for this, so it takes no lock for those that
-   * the lease has brought first.
+   * meanwhile will see the rows itself.
+   *
+   * <p>Appends wait for this. So it punctures here only for entries that the lease has passed,
+   * perhaps before their rows came, and takes no lock for those that are done. The rest go to the
+   * workers: their rows are in the table by now, so the lease can't pass them without puncturing.
    */
-  void puncture(ErasureEntries applied, long[] slots) {
-    for (int i = 0; i < applied.size(); i++) {
-      ShardKeyring held = keyring;
-      if (held != null && slots[i] != Ledger.NO_SLOT && held.reaches(slots[i])) {
-        puncture(slots[i], applied.hi(i), applied.lo(i));
-      }
+  void puncture(ErasureEntries applied, long[] slots, Workers later) {
+    ShardKeyring held = keyring;
+    if (held == null) {
+      return;
+    }
+    long through = puncturedThrough;
+    int passed =
+        (int)
+            IntStream.range(0, applied.size()).filter(i -> applied.position(i) <= through).count();
+    IntConsumer forget =
+        i -> {
+          if (slots[i] != Ledger.NO_SLOT && held.reaches(slots[i])) {
+            puncture(slots[i], applied.hi(i), applied.lo(i));
+          }
+        };
+    IntStream.range(0, passed).forEach(forget);
+    if (passed < applied.size()) {
+      later.execute(() -> IntStream.range(passed, applied.size()).forEach(forget));
     }
   }
 
@@ -147,7 +163,9 @@ final class HeldKeyring {
     ShardTable rows = table.get();
     int shards = view.identity().shards();
     while (puncturedThrough < view.erased().size()) {
-      KeyId id = view.erased().at(++puncturedThrough);
+      long position = puncturedThrough + 1;
+      puncturedThrough = position; // Before the row is sought, as the log adds it before it asks.
+      KeyId id = view.erased().at(position);
       if (Identity.shardOf(id.hi(), shards) == shard) {
         puncture(rows, id.hi(), id.lo());
       }

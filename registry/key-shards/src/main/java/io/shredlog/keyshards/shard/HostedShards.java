@@ -12,9 +12,11 @@ import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.LeaseHolder;
+import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keyshards.TableMark;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.keyshards.table.ReadAhead;
+import io.shredlog.keyshards.table.RowTable;
 import io.shredlog.raft.GroupSpec;
 import io.shredlog.raft.Replica;
 import io.shredlog.sealing.KeyId;
@@ -187,6 +189,18 @@ public final class HostedShards implements LeaseHolder.Sink {
   @Override
   public void wipe() {
     forEach(shard -> shard.keyring().wipe());
+  }
+
+  /** Whether a replica here has a slot for the person, and has not punctured it. */
+  public boolean holdsLeaf(KeyId id) {
+    ShardMachine shard = find(Identity.shardOf(id.hi(), shards.length()));
+    ShardKeyring keyring = shard == null ? null : shard.keyring().get();
+    if (shard == null || keyring == null) {
+      return false;
+    }
+    ShardTable table = shard.table();
+    int row = table.find(id.hi(), id.lo());
+    return row != RowTable.ABSENT && table.slot(row) >= 0 && keyring.reaches(table.slot(row));
   }
 
   @Nullable ShardMachine find(int number) {
