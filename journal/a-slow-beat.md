@@ -62,6 +62,13 @@ It is for a node whose background work has tasks for half of its cores. A later 
 
 The host took 6% of the cores in the beat's first run, and none in the others. **The price is the median append, which triples while a backfill fills the cores.**
 
+## On a slow disk
+
+At full size, with [live blocks](live-blocks.md) too, three runs took 57 to 62 core-µs an event, of which appends had 11, keys 4.8 and the disk threads 2.5. The best run before had 66, 13.7, 5.7 and 3.3.
+But the disk bound all three, and **the beat made its slow spells worse**. The median append there was 280 ms, where it had been 200 to 230, and lag was 800 to 1,300 ms. In quiet seconds lag rose from 290 ms to 400 or more.
+
+Slow syncs gather work by themselves, and the cores are not what is short then. So while the journal's syncs take over 12 ms the beat ends, and slow appends lengthen no round either.
+
 ## What failed
 
 - **A sleeping Raft loop** saved no wake-ups on the keepers, and doubled the latency.

@@ -103,6 +103,7 @@ public final class IntakeLoop extends TurnLoop {
       patientRequests = 0;
       otherRequests = 0;
       rounds.allowFor(raft.travelNanos);
+      rounds.allowForDisk(raft.crowding().isDiskBound());
     }
     super.pass(other, tasks);
   }
