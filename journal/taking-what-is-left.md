@@ -64,7 +64,7 @@ On a quick disk, cores do. Twelve of them, with 70,000 appends a second and 8 mi
 2.3 of shipping and 4.7 of compiling. It read 19 bytes from the disk.
 
 About 1.3 of the twelve stood idle, where shared cores had left 0.3. We guessed that Linux stacks such light threads. Twice as many, with more tasks in hand, took 23.1 s against 23.5 and left as much idle.
-Holding each to one core left 1.04 against 1.08. The commit "Try two idle threads a core, with more tasks in hand" was reverted, and the cause is not known.
+Holding each to one core left 1.04 against 1.08. The commit "Try two idle threads a core, with more tasks in hand" was reverted, and [the cause was found later](what-a-short-run-wastes.md#idle-cores).
 
 ## Stragglers
 

@@ -28,7 +28,7 @@ Applying new keys took at most 13% of a Raft loop, safepoints were reached withi
 A trace of the scheduler on one node's four cores found 0.43 of them idle. For 94% of that time an idle-class thread was ready to run, on another core. Linux leaves a preempted thread where it is, and a core that is woken thousands of times a second doesn't look for work in between.
 A model with steadier wake-ups showed none of this.
 
-The slow beat cured it, by waking threads less. We tried two other cures on that build, in the commit "Try holding each idle thread to a core of its own", and reverted them.
+We tried two cures, each on one node of a run, in the commit "Try holding each idle thread to a core of its own".
 
 | a node's idle threads | idle cores, of four | the longest wait for a safepoint, ms |
 |---|---|---|
@@ -36,7 +36,24 @@ The slow beat cured it, by waking threads less. We tried two other cures on that
 | Each held to a core | 0.07 | 99 |
 | Each sent home before a step | 0.06 | 5 |
 
-Running one, two or all of them at nice 10, by turns, left as many idle as before.
+**We wrongly concluded that the slow beat had cured it,** and reverted both. But the next two runs with neither left 0.6 and 1.2 cores idle in all. We don't know why the first row's node did so well beside the other two.
+So sending home was tried again, on all nodes and by turns of 3 s, in one run of 12 million events on twelve cores. These are the means of eight seconds each.
+
+| | go anywhere | **sent home** |
+|---|---|---|
+| Idle cores | 0.72 | 0.25 |
+| Background work's cores | 4.92 | 5.48 |
+| History written, MB/s | 440 | 502 |
+| Events reported sealed and audited, thousands a second | 495 | 485 |
+| Append p50; p99, ms | 103; 206 | 100; 205 |
+| Waiting for safepoints, ms a second | 1.0 | 1.3 |
+
+The count of events lags by a task and a status, which is about half a turn, so it can't tell the two apart. `HomeCores` was kept for the other rows. A thread isn't held at home, since a compiler there would keep it from a safepoint.
+An earlier trial of holding them had more threads than steps, so a free core often had no step to take. A node now has only as many as the cores that it may run on.
+
+That also mends a threshold. Work moves to the idle class, and the compilers give way, once it gets a fifth of its threads' time. `local start` gave each node eight threads for five cores, so that took a third of the cores. This was not timed.
+
+Running one, two or all of the threads at nice 10, by turns, left as many cores idle as before.
 
 ## Shipping
 
@@ -54,7 +71,17 @@ On the clock a node's optimising compiler takes 1,900 methods, at 5.5 ms each. A
 | No speculation | -26% | +16% | +8% |
 | Less inlining again, and `PerMethodTrapLimit=1` | -41% | +11% | +6% |
 | `PerMethodTrapLimit=1`, in two runs | -16%, -9% | Unclear | The same |
+| That, with less profiling of inlined calls and of types | -28% | The same | +6% |
+
+Interpreted and quickly compiled code is only 9% of the other threads' samples, and 19% in the first 4 s. So the cost is the compiling itself.
 
 Two nodes with the same options differed by up to 16%. So none of these is shown to gain, and none was kept.
 
 **Profiles from a training run** remain the one thing that has been seen to work, for 15 core-seconds. They fit one build on one JDK, and the package brings no JDK. So a user's first node would have to run a loaded cluster for a minute, on its production machine. We did not build that.
+
+## Two cores
+
+`--size small` still misses the gate on lag here, on a host where it runs at a third of its usual pace. Both cores are full before the clock starts, and the lag is 2 to 4 s for the first 15 s and about 1 s after that.
+
+The benchmark's own meter took 76 to 200 ms of each second, and now takes 25. Keepers at nice 0 gave worst seconds of 3.2 and 4.1 s, against 4.0 and 3.9 beside them, so they stay at 5.
+Early on, the compilers take 13% of the cores, and the threads for calls between nodes 17%. No one kind of call stands out in those.
