@@ -15,6 +15,7 @@ final class LinuxFiles {
   private static final int O_WRONLY_CLOEXEC = 0x80001;
   private static final int FALLOC_FL_KEEP_SIZE = 1;
   private static final int POSIX_FADV_DONTNEED = 4;
+  private static final int SYNC_FILE_RANGE_WRITE = 2;
 
   private static final MethodHandle OPEN =
       Libc.link("open", FunctionDescriptor.of(JAVA_INT, ADDRESS, JAVA_INT));
@@ -25,6 +26,10 @@ final class LinuxFiles {
   private static final MethodHandle ALLOCATE =
       Libc.link(
           "fallocate", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG));
+  private static final MethodHandle SYNC_RANGE =
+      Libc.link(
+          "sync_file_range",
+          FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
   private static final MethodHandle CLOSE =
       Libc.link("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT));
 
@@ -40,6 +45,19 @@ final class LinuxFiles {
       }
     } catch (Throwable e) {
       throw new LinkageError("posix_fadvise", e);
+    }
+  }
+
+  /** Waits for nothing, and so leaves any failure to be reported by the file's next sync. */
+  static void startWriting(Path path, long from, long to) {
+    try (Arena arena = Arena.ofConfined()) {
+      int file = (int) OPEN.invokeExact(arena.allocateFrom(path.toString()), O_RDONLY_CLOEXEC);
+      if (file >= 0) {
+        int _ = (int) SYNC_RANGE.invokeExact(file, from, to - from, SYNC_FILE_RANGE_WRITE);
+        int _ = (int) CLOSE.invokeExact(file);
+      }
+    } catch (Throwable e) {
+      throw new LinkageError("sync_file_range", e);
     }
   }
 

@@ -18,7 +18,7 @@ final class PatchChoice {
    */
   private static final int MOST_BACKLOG_PATCHES = 4;
 
-  /** A migration yields at half of this, which is a far cheaper cure. */
+  /** A migration yields long before this, which is a far cheaper cure. */
   private static final long SLOW_NANOS = Duration.ofMillis(100).toNanos();
 
   private static final long BELIEVED_NANOS = Duration.ofSeconds(1).toNanos();

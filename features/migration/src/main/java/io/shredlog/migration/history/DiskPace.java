@@ -3,18 +3,20 @@ package io.shredlog.migration.history;
 import java.time.Duration;
 
 /**
- * For what share of the time drafts may keep the disk busy: all of it, until appends' syncs grow
- * slow. A share of time is few bytes on a disk that is full, and many on one whose syncs are slow
- * for some other reason. See journal/sharing-a-slow-disk.md.
+ * How many writes of drafts the disk has in hand, on average: two, until appends' syncs grow slow.
+ * On a full disk more would only lengthen its queue. The least is few bytes there, and many on a
+ * disk whose syncs are slow for some other reason. See journal/sharing-a-slow-disk.md.
  */
 final class DiskPace {
   static final Duration TICK = Duration.ofMillis(100);
 
   /** An append waits for three or four syncs in turn, and a consumer may lag by a second. */
-  private static final double SLOW_NANOS = Duration.ofMillis(50).toNanos();
+  private static final double SLOW_NANOS = Duration.ofMillis(25).toNanos();
 
   /** A migration must end. */
-  private static final double LEAST_SHARE = 1.0 / 8;
+  private static final double LEAST_DEPTH = 0.25;
+
+  private static final double MOST_DEPTH = 2;
 
   /** A write that met a stall says nothing about the next. */
   private static final long LONGEST_REST_NANOS = Duration.ofSeconds(1).toNanos();
@@ -22,7 +24,7 @@ final class DiskPace {
   private static final double FALL = 0.8;
   private static final double RISE = 1.1;
 
-  private double share = 1;
+  private double depth = MOST_DEPTH;
   private double usedRate;
   private long writtenBytes;
 
@@ -30,18 +32,23 @@ final class DiskPace {
   void observe(double syncNanos) {
     usedRate += ((double) writtenBytes * 1e9 / (double) TICK.toNanos() - usedRate) / 3;
     writtenBytes = 0;
-    share = Math.clamp(share * (syncNanos > SLOW_NANOS ? FALL : RISE), LEAST_SHARE, 1);
+    depth = Math.clamp(depth * (syncNanos > SLOW_NANOS ? FALL : RISE), LEAST_DEPTH, MOST_DEPTH);
+  }
+
+  /** How many may be writing or resting at once. */
+  int writers() {
+    return (int) Math.ceil(depth);
   }
 
   /** Counts a write that has ended, and gives how long to wait before the one in its place. */
   Duration restAfter(long bytes, long tookNanos) {
     writtenBytes += bytes;
-    long nanos = (long) ((double) tookNanos * (1 / share - 1));
+    long nanos = (long) ((double) tookNanos * (writers() / depth - 1));
     return Duration.ofNanos(Math.min(nanos, LONGEST_REST_NANOS));
   }
 
   @Override
   public String toString() {
-    return "writing %s%.0f MB/s".formatted(share < 1 ? "held to " : "", usedRate / 1e6);
+    return "writing %s%.0f MB/s".formatted(depth < MOST_DEPTH ? "held to " : "", usedRate / 1e6);
   }
 }

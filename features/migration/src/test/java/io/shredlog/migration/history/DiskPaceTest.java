@@ -24,7 +24,7 @@ class DiskPaceTest {
   void aSlowDiskGivesDraftsWhatAppendsLeaveUntilItRecovers() {
     rateOn(1200, 400, _ -> 2);
     assertThat(rateOn(500, 400, _ -> 2)).isBetween(95.0, 105.0);
-    assertThat(meanSyncMillis).isLessThan(60);
+    assertThat(meanSyncMillis).isLessThan(30);
     assertThat(rateOn(1200, 400, _ -> 2)).isGreaterThan(0.95 * WANTED);
   }
 
@@ -46,8 +46,8 @@ class DiskPaceTest {
 
   @Test
   void slowSyncsThatDraftsDidNotCauseDoNotStarveThem() {
-    assertThat(rateOn(1200, 400, _ -> 35)).isEqualTo(WANTED);
-    assertThat(rateOn(1200, 400, _ -> 300)).isGreaterThan(WANTED / 2);
+    assertThat(rateOn(1200, 400, _ -> 35)).isGreaterThan(0.99 * WANTED);
+    assertThat(rateOn(1200, 400, _ -> 300)).isGreaterThan(0.99 * WANTED);
   }
 
   @Test
@@ -56,14 +56,14 @@ class DiskPaceTest {
     assertThat(pace.restAfter(1, Duration.ofMinutes(1).toNanos())).hasSeconds(1);
   }
 
-  /** The drafts' mean rate over 30 s, with two writers that each wait for the queue. */
+  /** The drafts' mean rate over 30 s, with writers that each wait for the queue. */
   private double rateOn(double disk, double appends, IntToDoubleFunction ownMillis) {
     double total = 0;
     meanSyncMillis = 0;
     for (int tick = 0; tick < 300; tick++) {
-      double took = Math.max(queuedMb, 2 * STEP_MB) / disk;
+      double took = Math.max(queuedMb, pace.writers() * STEP_MB) / disk;
       double rest = (double) pace.restAfter(0, (long) (took * 1e9)).toNanos() / 1e9;
-      double mb = Math.min(WANTED, 2 * STEP_MB / (took + rest)) / 10;
+      double mb = Math.min(WANTED, pace.writers() * STEP_MB / (took + rest)) / 10;
       total += mb;
       queuedMb = Math.max(0, queuedMb + mb + (appends - disk) / 10);
       double millis = ownMillis.applyAsDouble(tick) + 1000 * queuedMb / disk;
