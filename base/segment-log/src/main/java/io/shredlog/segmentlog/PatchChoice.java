@@ -35,7 +35,7 @@ final class PatchChoice {
   /** {@code backlogBytes} came before these, and are synced only in the journal. */
   synchronized boolean prefersJournal(long bytes, long backlogBytes, long nowNanos) {
     boolean slow = usualSyncNanos > SLOW_NANOS && nowNanos - syncedAtNanos < BELIEVED_NANOS;
-    return bytes <= (slow ? MOST_BYTES_WHILE_SLOW : System.currentTimeMillis() / 4000 % 3 > 0 ? 8 * MOST_BYTES : MOST_BYTES)
+    return bytes <= (slow ? MOST_BYTES_WHILE_SLOW : MOST_BYTES)
         || backlogBytes > MOST_BACKLOG_PATCHES * bytes;
   }
 }
