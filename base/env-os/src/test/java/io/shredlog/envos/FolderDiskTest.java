@@ -48,6 +48,19 @@ class FolderDiskTest {
   }
 
   @Test
+  void anEarlyWriteChangesNoFileAndMayComeAfterADeletion(@TempDir Path root) {
+    Disk disk = new FolderDisk(root, AssertionError::new);
+    try (DiskFile file = disk.create("file")) {
+      file.write(0, ByteBuffer.wrap(new byte[] {1, 2, 3}));
+      disk.startWriting("file", 1, 1 << 20);
+      disk.startWriting("missing", 0, 1 << 20);
+    }
+
+    assertThat(disk.read("file")).containsExactly(1, 2, 3);
+    assertThat(disk.exists("missing")).isFalse();
+  }
+
+  @Test
   void partsOfAnySizeAreWrittenWholeAndInPlace(@TempDir Path root) {
     Disk disk = new FolderDisk(root, AssertionError::new);
     var random = new Random(1);

@@ -1,9 +1,9 @@
 package io.shredlog.segmentlog;
 
-import io.shredlog.env.Workers;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
 
 /**
  * Syncs many logs' own files, a few at a time. Each waits in the disk's queue three times: for its
@@ -14,16 +14,16 @@ final class OwnSyncs {
   private static final int AT_ONCE = 3;
 
   private static final class Due {
-    private final SegmentLog log;
+    private final Runnable work;
     private boolean synced;
 
-    Due(SegmentLog log) {
-      this.log = log;
+    Due(Runnable work) {
+      this.work = work;
     }
 
     synchronized void sync() {
       if (!synced) {
-        log.sync();
+        work.run();
         synced = true;
       }
     }
@@ -32,8 +32,8 @@ final class OwnSyncs {
   private OwnSyncs() {}
 
   /** Blocks on the disk until all are synced. It never waits for a worker to become free. */
-  static void run(List<SegmentLog> logs, Workers disk) {
-    List<Due> all = logs.stream().map(Due::new).toList();
+  static void run(List<Runnable> syncs, Executor disk) {
+    List<Due> all = syncs.stream().map(Due::new).toList();
     Queue<Due> untaken = new ConcurrentLinkedQueue<>(all);
     for (int n = 1; n < Math.min(AT_ONCE, all.size()); n++) {
       disk.execute(() -> syncEach(untaken));
