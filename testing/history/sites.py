@@ -79,7 +79,12 @@ class SitesRun(Run):
         if storm:
             self.until("the storm without the site", lambda: stormed)
             self.say(f"    the storm ended after {stormed[0] - began:.1f}s")
-        time.sleep(max(0, began + length - now()))
+        while True:  # The other erasers pick any node, and may all spend 30 s dialling a dark one.
+            last = now() > began + length
+            assert erases(), "a later erasure failed without the site"
+            if last:
+                break
+            time.sleep(2)
         self.record("minority-out", began)
         self.record("site-out", began)
         for name in names if how == "burnt" else ():
