@@ -157,6 +157,25 @@ class PartitionRestoreTest {
   }
 
   @Test
+  void itsNodesMayHaveBeenAwayForLongerThanARebuildWaits() {
+    Site site = Site.withBareLogNodes(1, 6).withStream(POLICY).visit("ada");
+    site.backUp(store);
+    hosts(site).forEach(node -> site.world.machine(node).replaceDisk(new SimDisk()));
+    site.sleep(ofSeconds(150));
+    site.cluster.startAll();
+    site.cluster.awaitJoined();
+    site.sleep(ofSeconds(5));
+
+    restore(site, store, 0);
+
+    assertThat(names(site.visit("ben"))).containsExactly("ADA", "BEN");
+    site.sleep(ofSeconds(60));
+    assertThat(site.call(PartitionRecovery.SHOW, new PartitionRecovery.Target(STREAM, 0)).replicas())
+        .hasSize(3)
+        .allMatch(replica -> replica.votes() && replica.usable());
+  }
+
+  @Test
   void aSecondRestoreFromAnOlderBackupUsesNoOffsetOfTheFirstOnes() {
     Site site = site(POLICY).visit("ada");
     var later = new MemoryStore();
