@@ -42,7 +42,7 @@ Our windows and the kernel's bound at the same place, so widening either alone g
 
 **A migration did not need them.** 3M events took 31 s over the links and 37 s without, and a storm of 100,000 erasures 8.6 and 12.2 s, all before these changes. The cores bound both, at about 100,000 events a second, so that shows only that the links don't bind there. The throttle that was expected to cost fifteen sixteenths had already gone. By reckoning, three nodes reach the default buffer's limit at about 350,000 events a second.
 
-Snapshots still go one piece of 2 MB a round trip.
+Snapshots still go one piece of 2 MB a round trip. So do the probes that find a lossy leader: with machines 24 ms apart, `system` seed 631119 had not moved one after 5 s. That calm now runs without the distance, as it always had.
 
 ## Losing a site
 

@@ -79,6 +79,10 @@ public final class SimNetwork {
     distanceNanos = distance.toNanos();
   }
 
+  public Duration distance() {
+    return Duration.ofNanos(distanceNanos);
+  }
+
   /** Loses what one node sends to another, but not what comes back. */
   public void cut(NodeId from, NodeId to) {
     cut.add(new Link(from, to));

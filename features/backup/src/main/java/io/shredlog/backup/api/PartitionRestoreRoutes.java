@@ -1,5 +1,6 @@
 package io.shredlog.backup.api;
 
+import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.backup.api.BackupRoutes.Claim;
 import io.shredlog.backup.api.BackupRoutes.Place;
 import io.shredlog.cluster.Grant;
@@ -20,7 +21,11 @@ public final class PartitionRestoreRoutes {
    * @param assigned the offsets of the events that it has under their assigned owners' keys
    */
   public record Source(
-      Claim claim, String clusterId, Place place, long start, long end, List<Long> assigned) {}
+      String stream, int partition, String backup, Claim claim, String clusterId, SavedStream saved, long start, long end, List<Long> assigned) {
+    public Place place() {
+      return new Place(backup, saved, partition);
+    }
+  }
 
   /** The sentences name the transactions that the loss may have torn. */
   public record Begun(List<String> doubts) {}
@@ -37,7 +42,7 @@ public final class PartitionRestoreRoutes {
 
   public static final Route<Source, Begun> BEGIN =
       Route.action(
-          "partition/restore",
+          "restore/begin-partition",
           "Restart a partition that has no replica left, closed to clients.",
           Grant.ADMIN,
           Source.class,
@@ -45,7 +50,7 @@ public final class PartitionRestoreRoutes {
 
   public static final Route<Target, Nothing> OPEN =
       Route.action(
-          "partition/restore-open",
+          "restore/open-partition",
           "Open a restored partition to clients, with the events that it has by now.",
           Grant.ADMIN,
           Target.class,

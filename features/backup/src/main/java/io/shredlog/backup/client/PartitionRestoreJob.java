@@ -39,9 +39,9 @@ public final class PartitionRestoreJob {
         Stream.ofNullable(run.assigned()).flatMap(List::stream).map(Assigned::offset).toList();
     source =
         new Source(
-            backup.claim(),
+            target.stream(), target.partition(), manifest.id(), backup.claim(),
             manifest.outline().clusterId(),
-            place,
+            place.stream(),
             run.start(),
             run.end(),
             assigned);

@@ -78,7 +78,7 @@ final class PartitionRestores {
                           return recovery
                               .surveyOnceStarted(
                                   new PartitionRecovery.Target(
-                                      stream.name(), source.place().partition()))
+                                      stream.name(), source.partition()))
                               .thenApply(survey -> new Plan(source, catalogue, identity, survey));
                         }))
         .thenApply(this::requireLostOrLoading);
@@ -121,7 +121,7 @@ final class PartitionRestores {
   private long close(MetadataEdit tx, Plan plan) {
     Source source = plan.source;
     StreamInfo stream = requireFits(tx, source, plan.catalogue, plan.identity);
-    int partition = source.place().partition();
+    int partition = source.partition();
     long noted =
         plan.catalogue.all(OffsetEra.class).stream().mapToLong(OffsetEra::era).max().orElse(0);
     long era =
@@ -130,7 +130,7 @@ final class PartitionRestores {
             stream,
             Math.max(source.end(), noted * LostOffsets.SKIP),
             node.groups().rollbacksMet());
-    new RestoredPartition(stream.id(), partition, source.place().backup(), era).save(tx);
+    new RestoredPartition(stream.id(), partition, source.backup(), era).save(tx);
     if (stream.policy() != null && stream.keptBytes() > 0) {
       SavedOffset.RESTORED.raise(tx, stream.id(), partition, source.end());
     }
@@ -158,8 +158,8 @@ final class PartitionRestores {
       throw Refusal.conflict(
           "Only the cluster that owns the keepers restores a partition. Make a drill afresh.");
     }
-    SavedStream saved = source.place().stream();
-    StreamInfo stream = StreamInfo.require(rows, saved.info().name());
+    SavedStream saved = source.saved();
+    StreamInfo stream = StreamInfo.require(rows, source.stream());
     String backup = source.claim().backup();
     catalogue.check(source.claim(), identity, rows).info().requireReadable(List.of(stream.name()));
     Held held =
@@ -167,7 +167,7 @@ final class PartitionRestores {
             .filter(one -> one.streamId().equals(stream.id()))
             .findAny()
             .filter(_ -> saved.info().id().equals(stream.id()))
-            .filter(_ -> source.place().backup().equals(backup))
+            .filter(_ -> source.backup().equals(backup))
             .orElseThrow(() -> misfit(source, "has an earlier stream of that name"));
     Migration migration = Migration.find(rows, stream.id());
     if (stream.migrating() || (migration != null && migration.stage() != Stage.RETIRED)) {
@@ -197,7 +197,7 @@ final class PartitionRestores {
           "Backup %s may have values that an earlier release sealed wrongly. Run `shredlog backup verify` on it first."
               .formatted(backup));
     }
-    String place = SavedAssignment.prefixOf(stream.id(), source.place().partition());
+    String place = SavedAssignment.prefixOf(stream.id(), source.partition());
     if (rows.withPrefix(SavedAssignment.TABLE, place).stream()
         .map(SavedAssignment::offset)
         .filter(offset -> offset >= source.start() && offset < source.end())
@@ -210,7 +210,7 @@ final class PartitionRestores {
   private static Refusal misfit(Source source, String why) {
     return Refusal.conflict(
         "Backup %s can't restore a partition of '%s' in place: it %s."
-                .formatted(source.claim().backup(), source.place().stream().info().name(), why)
+                .formatted(source.claim().backup(), source.stream(), why)
             + WAYS_OUT);
   }
 }

@@ -57,7 +57,15 @@ final class SlowMachines {
     return Arrays.stream(Ailment.values()).map(Ailment::label);
   }
 
+  /** The limits are for one site. A peer has one probe at a time, so distance finds losses later. */
   void slowLeader() {
+    Duration distance = world.network().distance();
+    world.network().stretch(Duration.ZERO);
+    slowLeaderNearby();
+    world.network().stretch(distance);
+  }
+
+  private void slowLeaderNearby() {
     world.runFor(LAST_MENDING);
     site.demand("every node is fit", LONGEST_REST, this::allAreFit, site::describeReplicas);
     GroupKind kind = KINDS.get(world.random().nextInt(KINDS.size()));
