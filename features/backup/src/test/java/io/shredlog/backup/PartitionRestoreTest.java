@@ -170,7 +170,8 @@ class PartitionRestoreTest {
 
     assertThat(names(site.visit("ben"))).containsExactly("ADA", "BEN");
     site.sleep(ofSeconds(60));
-    assertThat(site.call(PartitionRecovery.SHOW, new PartitionRecovery.Target(STREAM, 0)).replicas())
+    assertThat(
+            site.call(PartitionRecovery.SHOW, new PartitionRecovery.Target(STREAM, 0)).replicas())
         .hasSize(3)
         .allMatch(replica -> replica.votes() && replica.usable());
   }

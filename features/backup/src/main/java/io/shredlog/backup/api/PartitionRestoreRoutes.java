@@ -1,8 +1,8 @@
 package io.shredlog.backup.api;
 
-import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.backup.api.BackupRoutes.Claim;
 import io.shredlog.backup.api.BackupRoutes.Place;
+import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
@@ -21,7 +21,15 @@ public final class PartitionRestoreRoutes {
    * @param assigned the offsets of the events that it has under their assigned owners' keys
    */
   public record Source(
-      String stream, int partition, String backup, Claim claim, String clusterId, SavedStream saved, long start, long end, List<Long> assigned) {
+      String stream,
+      int partition,
+      String backup,
+      Claim claim,
+      String clusterId,
+      SavedStream saved,
+      long start,
+      long end,
+      List<Long> assigned) {
     public Place place() {
       return new Place(backup, saved, partition);
     }

@@ -39,7 +39,10 @@ public final class PartitionRestoreJob {
         Stream.ofNullable(run.assigned()).flatMap(List::stream).map(Assigned::offset).toList();
     source =
         new Source(
-            target.stream(), target.partition(), manifest.id(), backup.claim(),
+            target.stream(),
+            target.partition(),
+            manifest.id(),
+            backup.claim(),
             manifest.outline().clusterId(),
             place.stream(),
             run.start(),

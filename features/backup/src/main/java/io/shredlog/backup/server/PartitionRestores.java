@@ -77,8 +77,7 @@ final class PartitionRestores {
                               requireFits(node.metadata().image(), source, catalogue, identity);
                           return recovery
                               .surveyOnceStarted(
-                                  new PartitionRecovery.Target(
-                                      stream.name(), source.partition()))
+                                  new PartitionRecovery.Target(stream.name(), source.partition()))
                               .thenApply(survey -> new Plan(source, catalogue, identity, survey));
                         }))
         .thenApply(this::requireLostOrLoading);

@@ -275,6 +275,7 @@ class ListenerEdgesTest extends SharedCluster {
     create("cut-off");
     var requests = new Requests("cut-off", "g");
     List<Server> others = cluster.nodes().subList(1, 3);
+    List<Server> keepers = cluster.servers().stream().filter(Server::isKeeper).toList();
     others.forEach(Server::freeze);
     try {
       for (ApiKeys key : List.of(ApiKeys.METADATA, ApiKeys.FIND_COORDINATOR)) {
@@ -286,9 +287,6 @@ class ListenerEdgesTest extends SharedCluster {
       try (var python = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "python")) {
         assertThat(python.call(requests.sample(ApiKeys.FIND_COORDINATOR, 1), 1)).isEmpty();
       }
-      var greeting =
-          new ApiVersionsRequestData().setClientSoftwareName("bare").setClientSoftwareVersion("1");
-      Program.await(() -> ask(0, "bare", greeting, 3).isEmpty(), () -> "no greeting");
       try (var unnamed = new Wire(SocketFactory.getDefault(), cluster.bootstrap(), 0, "kafkajs")) {
         assertThat(unnamed.call(requests.sample(ApiKeys.FIND_COORDINATOR, 2), 2)).isPresent();
         assertThatThrownBy(
@@ -299,7 +297,13 @@ class ListenerEdgesTest extends SharedCluster {
             .as("what sends kafkajs to its next address")
             .hasMessage("Connection reset");
       }
+      // The keepers have kept it informed so far.
+      keepers.forEach(Server::freeze);
+      var greeting =
+          new ApiVersionsRequestData().setClientSoftwareName("bare").setClientSoftwareVersion("1");
+      Program.await(() -> ask(0, "bare", greeting, 3).isEmpty(), () -> "no greeting");
     } finally {
+      keepers.forEach(Server::thaw);
       others.forEach(Server::thaw);
     }
     assertThat(ask(requests.fetch(), 11).errorCounts()).containsOnlyKeys(Errors.NONE);

@@ -57,7 +57,9 @@ final class SlowMachines {
     return Arrays.stream(Ailment.values()).map(Ailment::label);
   }
 
-  /** The limits are for one site. A peer has one probe at a time, so distance finds losses later. */
+  /**
+   * The limits are for one site. A peer has one probe at a time, so distance finds losses later.
+   */
   void slowLeader() {
     Duration distance = world.network().distance();
     world.network().stretch(Duration.ZERO);
