@@ -1,20 +1,20 @@
 # Storing appended batches as templated blocks
 
 **Problem.** On the machines that judge the main job, the disk takes about 500 MB a second of new blocks for much of a run. Live events take 210 of them, and history gets the rest.
-We set out to shrink history, and [found it at its floor](a-cheaper-event.md#bytes). But the same event took 350 bytes as history and 460 as an append.
+We set out to shrink history, and [found it at its floor](where-an-event-of-history-goes.md#bytes). But the same event took 350 bytes as history and 460 as an append.
 
 A split batch has all that is not ciphertext in one zstd frame. Of its 230 bytes an event, about 140 are information. The rest is key ids that follow from clear ids, a match for each member's name, and one Huffman table for letters, digits and random bytes together.
 
 ## Options
 
-One thread on busy cores, the main job's live events. Times are ns an event, and only those of one row compare.
+One thread on busy cores, the main job's live events. Times are ns an event. The middle column is from another run, and is scaled by that run's split batches.
 
 | events a batch | split: bytes; write; read | a block, as history wrote it | a block, as built |
 |---|---|---|---|
-| 12 | 462; 2,000; 900 | 410; 4,650; 2,200 | 419; 3,050; 1,550 |
-| 24 | 445; 1,450; 680 | 383; 2,450; 1,150 | 391; 1,900; 1,000 |
-| 48 | 435; 1,400; 630 | 367; 2,000; 1,000 | 371; 1,700; 930 |
-| 96 | 430; 1,300; 560 | 357; 1,500; 800 | |
+| 12 | 462; 2,010; 920 | 410; 4,870; 2,270 | 419; 3,060; 1,530 |
+| 24 | 445; 1,240; 590 | 383; 2,100; 990 | 391; 1,620; 890 |
+| 48 | 435; 1,190; 560 | 367; 1,650; 900 | 371; 1,460; 820 |
+| 96 | 430; 1,320; 560 | 357; 1,480; 810 | |
 
 | other option | |
 |---|---|
@@ -44,6 +44,25 @@ One run of the main job at 110,000 appends a second, on 11 cores. These are the 
 | Bytes an event | 446 | 440 | 379 | 365 | 357 | 347 | 339 |
 
 Blocks then began at 16 events. By that run's profile they took 1.7 µs an event to write, and the smaller split batches 2.2, so we lowered the limit to 12.
+
+Then two pairs of runs, of 4M events at the same load. The later build also has three [small savings of CPU](where-an-event-of-history-goes.md#what-each-change-gains).
+
+| | split | blocks |
+|---|---|---|
+| The live load writes, MB/s | 313; 314 | 273; 277 |
+| Disk bytes of live events and keys, for each event of history | 2,339; 2,046 | 1,787; 1,759 |
+| Events a second for each core | 11,494; 13,608 | 13,426; 13,805 |
+| Encoding a live event, µs, in the second pair | 1.5 | 2.2 |
+
+**Writes fall by an eighth, and encoding takes 0.7 µs more.** We had read the first profile as no dearer, but it compared large blocks with small batches. The cores bound these runs, so the score can't show the gain.
+A seventh of the encoding finds each block's pieces again, and could be saved by keeping them from block to block.
+
+Other traffic gains as much or more. These are bytes an event, split and then as a block:
+
+| events a batch | `usual` | `tiny` | `five_people` | Repeated long strings | UUIDs, dates and optional members |
+|---|---|---|---|---|---|
+| 12 | 469, 403 | 100, 72 | 430, 396 | 97, 75 | 119, 92 |
+| 96 | 443, 371 | 80, 51 | 396, 367 | 68, 43 | 95, 65 |
 
 ## What it costs
 
