@@ -22,6 +22,7 @@ import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
@@ -141,6 +142,34 @@ class SuccessionTest {
     assertThat(heir.rows().all(User.TABLE))
         .extracting(User::name)
         .containsExactly(ClusterSettings.ADMINISTRATOR, "tester");
+  }
+
+  @Test
+  void anAdministratorWhoseTokenLastsStaysIfNoOtherWould() {
+    Site heir = drill();
+    var lasting = heir.rows().get(User.TABLE, ClusterSettings.ADMINISTRATOR).verifiers();
+    var expiring =
+        new Secrets.Verifiers(
+            lasting.salt(),
+            lasting.iterations(),
+            lasting.sha256(),
+            lasting.sha512(),
+            lasting.tokenHash(),
+            List.of(),
+            new Secrets.Expiry(Long.MAX_VALUE, 1));
+    heir.edit(
+        tx -> {
+          User.remove(tx, ClusterSettings.ADMINISTRATOR);
+          User.administrator("safe", lasting).saveIn(tx);
+          User.administrator("tester", expiring).saveIn(tx);
+          User.administrator("trial", expiring).saveIn(tx);
+        });
+
+    heir.restoreAndTakeOver(store);
+
+    assertThat(heir.rows().all(User.TABLE))
+        .extracting(User::name)
+        .containsExactly("safe", "tester");
   }
 
   @Test

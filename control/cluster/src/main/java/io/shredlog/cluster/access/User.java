@@ -40,6 +40,11 @@ public record User(
     return name.startsWith(Operators.GROUP) && verifiers.tokenHash().isEmpty();
   }
 
+  /** A cluster always has one, since nothing else could let anyone back in. */
+  public boolean isLastingAdministrator() {
+    return has(Grant.ADMIN, null) && verifiers.expiry() == null && !isGroup();
+  }
+
   /** Whether it has a grant on a stream or, with none named, on the whole cluster. */
   public boolean has(Grant grant, @Nullable String stream) {
     for (Right right : rights) {

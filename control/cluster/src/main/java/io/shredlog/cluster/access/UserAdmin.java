@@ -301,20 +301,15 @@ public final class UserAdmin {
   }
 
   private static void keepAnAdministrator(Rows rows, User before, @Nullable User after) {
-    if (isLastingAdministrator(before)
-        && (after == null || !isLastingAdministrator(after))
+    if (before.isLastingAdministrator()
+        && (after == null || !after.isLastingAdministrator())
         && rows.all(User.TABLE).stream()
             .noneMatch(
-                user -> !user.name().equals(before.name()) && isLastingAdministrator(user))) {
+                user -> !user.name().equals(before.name()) && user.isLastingAdministrator())) {
       throw Refusal.conflict(
           "'%s' is the last administrator whose token never expires. Grant admin to another such user first."
               .formatted(before.name()));
     }
-  }
-
-  /** Nothing could let anyone in again once every administrator's token had expired. */
-  private static boolean isLastingAdministrator(User user) {
-    return user.has(Grant.ADMIN, null) && user.verifiers().expiry() == null && !user.isGroup();
   }
 
   static List<Right> rightsIn(Change change) {

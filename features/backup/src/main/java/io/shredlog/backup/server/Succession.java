@@ -1,5 +1,6 @@
 package io.shredlog.backup.server;
 
+import java.util.function.Predicate;
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.EarlierGroups;
@@ -48,12 +49,9 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
     var dropped = new ArrayList<>(from.replaceLastingTables());
     // The restore's own offsets make those rows, and nobody could add one again.
     dropped.removeIf(row -> row.startsWith("group-origins: "));
-    for (User user : tx.all(User.TABLE)) {
-      if (!Operators.rowsOf(principal).contains(user.name())
-          && !user.name().equals(ClusterSettings.ADMINISTRATOR)) {
-        User.remove(tx, user.name());
-        dropped.add("users: " + user.name());
-      }
+    for (User user : leaving(tx.all(User.TABLE), principal)) {
+      User.remove(tx, user.name());
+      dropped.add("users: " + user.name());
     }
     FollowedRegistry followed = FollowedRegistry.of(tx);
     if (followed != null) {
@@ -73,6 +71,18 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
     var succession = new Succession(dropped, plaintextAgain);
     tx.put(TABLE, KEY, succession);
     return succession;
+  }
+
+  /** Administrators whose tokens last stay too, if none of those who must stay is one. */
+  private static List<User> leaving(List<User> users, String principal) {
+    Predicate<User> stays =
+        user ->
+            Operators.rowsOf(principal).contains(user.name())
+                || user.name().equals(ClusterSettings.ADMINISTRATOR);
+    boolean hasWayIn = users.stream().filter(stays).anyMatch(User::isLastingAdministrator);
+    return users.stream()
+        .filter(user -> !stays.test(user) && (hasWayIn || !user.isLastingAdministrator()))
+        .toList();
   }
 
   /** Whether those are the rows of a drill that has yet to get the old cluster's. */
