@@ -85,6 +85,21 @@ class WrappedSharesTest {
   }
 
   @Test
+  void aKeeperThatHasWaitedAWeekForItsWrapperStillStarts() {
+    wrapped(1);
+    registry.cluster.ids().forEach(id -> registry.cluster.machine(id).cutPower());
+    vault.mood = Mood.DOWN;
+    var env = registry.cluster.machine(registry.keepers().getFirst()).boot();
+    var unlocked = ShareWrappers.unlock(env, List.of(vault.wrapper(env, false)));
+    registry.world.runFor(Duration.ofDays(7));
+
+    vault.mood = Mood.WELL;
+    registry.world.runFor(Duration.ofSeconds(20));
+
+    assertThat(unlocked).isCompleted();
+  }
+
+  @Test
   void trimmingAfterARewrapEndsOldCopiesAndLosesNobody() {
     wrapped(1);
     List<Map<String, byte[]>> copies = disks();

@@ -48,7 +48,7 @@ public final class ShareWrappers {
   public static CompletableFuture<Unlocked> unlock(Env env, List<? extends KeyWrapper> wrappers) {
     var all = new ShareWrappers(env, wrappers);
     return ShareFile.locked(env.disk())
-        .map(file -> all.keepTrying(file, FIRST_REST).thenApply(Optional::of))
+        .map(file -> all.open(file).thenApply(Optional::of))
         .orElseGet(all::draw)
         .thenApply(key -> new Unlocked(all, key.orElse(null)));
   }
@@ -103,8 +103,14 @@ public final class ShareWrappers {
     return false;
   }
 
-  private CompletableFuture<FileKey> keepTrying(Locked file, Duration rest) {
+  private CompletableFuture<FileKey> open(Locked file) {
     var opened = new CompletableFuture<FileKey>();
+    keepTrying(file, FIRST_REST, opened);
+    return opened;
+  }
+
+  /** Every round completes the same future: a chain of them would overflow the stack. */
+  private void keepTrying(Locked file, Duration rest, CompletableFuture<FileKey> opened) {
     List<CompletableFuture<Void>> tries =
         wrappers.stream()
             .flatMap(
@@ -114,7 +120,8 @@ public final class ShareWrappers {
                         .map(wrapped -> tryWith(wrapper, wrapped, file, opened)))
             .toList();
     if (tries.isEmpty()) {
-      return CompletableFuture.failedFuture(lacking(file));
+      opened.completeExceptionally(lacking(file));
+      return;
     }
     Duration next = rest.multipliedBy(2);
     Futures.all(tries)
@@ -122,12 +129,9 @@ public final class ShareWrappers {
         .thenRun(
             () -> {
               if (!opened.isDone()) {
-                Futures.forward(
-                    keepTrying(file, next.compareTo(LONGEST_REST) < 0 ? next : LONGEST_REST),
-                    opened);
+                keepTrying(file, next.compareTo(LONGEST_REST) < 0 ? next : LONGEST_REST, opened);
               }
             });
-    return opened;
   }
 
   private CompletableFuture<Void> tryWith(
