@@ -1,5 +1,12 @@
 package io.shredlog.envos;
 
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
+import org.bouncycastle.asn1.sec.SECObjectIdentifiers;
+import org.bouncycastle.asn1.ASN1Encodable;
+import java.security.interfaces.ECPublicKey;
+import java.security.interfaces.RSAPublicKey;
+import java.security.PublicKey;
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.io.IOException;
@@ -28,6 +35,13 @@ import org.bouncycastle.openssl.PEMParser;
 
 /** A server's key, and its certificate followed by those of any intermediate authorities. */
 record Identity(PrivateKey key, List<X509Certificate> chain) {
+  private static final int LEAST_RSA_BITS = 2048;
+  private static final Set<ASN1Encodable> CURVES =
+      Set.of(
+          SECObjectIdentifiers.secp256r1,
+          SECObjectIdentifiers.secp384r1,
+          SECObjectIdentifiers.secp521r1);
+
   /**
    * From files of PEM, which may be one. Throws unless the certificate is the key's, and in date.
    */
@@ -51,7 +65,32 @@ record Identity(PrivateKey key, List<X509Certificate> chain) {
       throw new CertificateNotYetValidException(
           "it is valid only from " + own.getNotBefore().toInstant());
     }
-    return new Identity(keyOf(own, keyFile), chain);
+    requireUsualKey(own.getPublicKey());
+    PrivateKey key = keyOf(own, keyFile);
+    requireInOrder(chain);
+    return new Identity(key, chain);
+  }
+
+  /** Clients refuse others. */
+  private static void requireUsualKey(PublicKey key) throws KeyException {
+    if (key instanceof RSAPublicKey rsa && rsa.getModulus().bitLength() < LEAST_RSA_BITS) {
+      throw new KeyException("its RSA key has fewer than " + LEAST_RSA_BITS + " bits");
+    }
+    var algorithm = SubjectPublicKeyInfo.getInstance(key.getEncoded()).getAlgorithm();
+    if (key instanceof ECPublicKey && !CURVES.contains(algorithm.getParameters())) {
+      throw new KeyException("its curve is not P-256, P-384 or P-521");
+    }
+  }
+
+  private static void requireInOrder(List<X509Certificate> chain) throws CertificateException {
+    for (int i = 0; i + 1 < chain.size(); i++) {
+      X509Certificate one = chain.get(i);
+      if (!one.getIssuerX500Principal().equals(chain.get(i + 1).getSubjectX500Principal())) {
+        throw new CertificateException(
+            "%s must be followed by its issuer, %s"
+                .formatted(one.getSubjectX500Principal(), one.getIssuerX500Principal()));
+      }
+    }
   }
 
   X509Certificate certificate() {
@@ -95,7 +134,9 @@ record Identity(PrivateKey key, List<X509Certificate> chain) {
       throw new IOException(file + " is missing, or can't be read");
     }
     var parts = new ArrayList<>();
-    try (var pem = new PEMParser(new StringReader(Files.readString(file, ISO_8859_1)))) {
+    // The parser skips a part that begins within a line: after a byte order mark, or another's end.
+    String text = Files.readString(file, ISO_8859_1).replace("-----BEGIN ", "\n-----BEGIN ");
+    try (var pem = new PEMParser(new StringReader(text))) {
       for (Object part = pem.readObject(); part != null; part = pem.readObject()) {
         parts.add(part);
       }

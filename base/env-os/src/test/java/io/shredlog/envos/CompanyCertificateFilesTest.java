@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class CompanyCertificateFilesTest {
   private static final String MAKE =
@@ -18,6 +19,13 @@ class CompanyCertificateFilesTest {
       }
       ec='-newkey ec -pkeyopt ec_paramgen_curve:P-256'
       make $ec
+      chain() {
+        for name in root mid; do
+          openssl req -x509 -nodes $ec -subj /CN=$name -keyout $name.key -out $name $signer
+          signer="-CA $name -CAkey $name.key"
+        done
+        make $ec $signer
+      }
       """;
 
   @TempDir Path folder;
@@ -30,6 +38,17 @@ class CompanyCertificateFilesTest {
   })
   void aRightOneIsRead(String host, String change) throws Exception {
     assertThat(after(change, host).read().chain()).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "cat mid root >>cert",
+        "printf %s \"$(cat cert)\" \"$(cat mid)\" \"$(cat root)\" >all; mv all cert",
+        "cat mid root >>cert; sed -i '1s/^/\\xef\\xbb\\xbf/; s/$/\\r/' cert key"
+      })
+  void aChainIsReadWholeHoweverItWasSaved(String change) throws Exception {
+    assertThat(after("chain; " + change, "10.0.0.1").read().chain()).hasSize(3);
   }
 
   @ParameterizedTest
@@ -46,6 +65,10 @@ class CompanyCertificateFilesTest {
         "10.0.0.1 | cp cert old; make $ec; mv old cert | not the key",
         "10.0.0.1 | openssl genrsa -out key 2048 | not the key",
         "10.0.0.1 | openssl pkey -in key -aes128 -passout pass:word -out new; mv new key | unencrypted",
+        "10.0.0.1 | chain; cat root mid >>cert | CN=shop.example must be followed by its issuer, CN=mid",
+        "10.0.0.1 | chain; cat cert cert mid >all; mv all cert | must be followed by its issuer",
+        "10.0.0.1 | make -newkey rsa:1024 | 2048 bits",
+        "10.0.0.1 | make -newkey ec -pkeyopt ec_paramgen_curve:secp256k1 | P-256",
         "10.0.0.1 | make -newkey ed25519 | neither RSA nor ECDSA",
         "10.0.0.1 | make $ec -addext extendedKeyUsage=clientAuth | lacks serverAuth",
         "10.0.0.1 | openssl x509 -in cert -key key -days 0 -out new; mv new cert; sleep 1 | it expired at"
