@@ -5,8 +5,6 @@ import io.shredlog.cluster.access.SignOn;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -39,7 +37,7 @@ public final class LoginCommands {
     @Nullable String url;
 
     @Override
-    protected void run() throws IOException {
+    protected void run() {
       Profile profile = client().profile();
       SignOn issuer = choose(new AdminClient(profile.with("")).call(ISSUERS, Nothing.NOTHING));
       var login = SavedLogin.of(issuer, new IssuerClient(issuer).signIn(this::say), null);
@@ -70,10 +68,10 @@ public final class LoginCommands {
       description = "Forget your sign-in, and go back to the profile's token.")
   static final class Logout extends ClusterCommand {
     @Override
-    protected void run() throws IOException {
+    protected void run() {
       Path saved = client().profile().login();
       if (saved != null) {
-        Files.delete(saved);
+        SavedLogin.forget(saved);
       }
       print(Nothing.NOTHING, () -> saved == null ? "You were not signed in." : "Signed out.");
     }

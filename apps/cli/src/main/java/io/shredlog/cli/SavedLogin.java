@@ -1,5 +1,6 @@
 package io.shredlog.cli;
 
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.access.SignOn;
@@ -51,18 +52,27 @@ record SavedLogin(SignOn issuer, String idToken, long untilSeconds, @Nullable St
     }
   }
 
-  void save(Path file) throws IOException {
+  void save(Path file) {
+    var _ = inTurn(file, () -> writeTo(file));
+  }
+
+  static void forget(Path file) {
+    var _ = inTurn(file, () -> Files.deleteIfExists(file));
+  }
+
+  private SavedLogin writeTo(Path file) throws IOException {
     PrivateFiles.write(file, Documents.toYaml(this));
+    return this;
   }
 
   /** The saved token, renewed if it is about to expire. */
   static String tokenIn(Path file) {
-    SavedLogin saved = Documents.fromYaml(file, SavedLogin.class);
+    SavedLogin saved = read(file);
     if (saved.lasts(RENEW_BEFORE)) {
       return saved.idToken;
     }
     try {
-      return renewed(file).idToken;
+      return inTurn(file, () -> renewed(file)).idToken;
     } catch (Refusal failure) {
       if (saved.lasts(Duration.ZERO)) {
         return saved.idToken;
@@ -74,23 +84,42 @@ record SavedLogin(SignOn issuer, String idToken, long untilSeconds, @Nullable St
     }
   }
 
-  /** One command at a time, since an issuer may end a sign-in whose refresh token is used twice. */
-  private static synchronized SavedLogin renewed(Path file) {
-    try (var lock =
-        FileChannel.open(
-            file.resolveSibling("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
-      lock.lock();
-      SavedLogin saved = Documents.fromYaml(file, SavedLogin.class);
-      if (saved.lasts(RENEW_BEFORE)) {
-        return saved;
+  private static SavedLogin read(Path file) {
+    if (!Files.exists(file)) {
+      throw Refusal.denied("You have signed out. Run `shredlog login`.");
+    }
+    return Documents.fromYaml(file, SavedLogin.class);
+  }
+
+  private static SavedLogin renewed(Path file) throws IOException {
+    SavedLogin saved = read(file);
+    if (saved.lasts(RENEW_BEFORE)) {
+      return saved;
+    }
+    if (saved.refreshToken == null) {
+      throw Refusal.denied("The issuer gave no refresh token.");
+    }
+    JsonNode answer = new IssuerClient(saved.issuer).refresh(saved.refreshToken);
+    return of(saved.issuer, answer, saved.refreshToken).writeTo(file);
+  }
+
+  private interface Change<T> {
+    T make() throws IOException;
+  }
+
+  /**
+   * One command at a time. An issuer may end a sign-in whose refresh token is used twice, and a
+   * renewal that is under way must not undo a later sign-in or sign-out.
+   */
+  private static synchronized <T> T inTurn(Path file, Change<T> change) {
+    try {
+      PrivateFiles.createFolders(file.resolveSibling(""));
+      try (var lock =
+          FileChannel.open(
+              file.resolveSibling("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE)) {
+        lock.lock();
+        return change.make();
       }
-      if (saved.refreshToken == null) {
-        throw Refusal.denied("The issuer gave no refresh token.");
-      }
-      JsonNode answer = new IssuerClient(saved.issuer).refresh(saved.refreshToken);
-      SavedLogin next = of(saved.issuer, answer, saved.refreshToken);
-      next.save(file);
-      return next;
     } catch (IOException e) {
       throw Refusal.invalid("%s can't be written (%s).".formatted(file, e));
     }
