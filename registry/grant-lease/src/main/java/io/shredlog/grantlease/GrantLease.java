@@ -158,12 +158,16 @@ public final class GrantLease {
 
   /** Whether the keepers have told, or may yet tell, of a revocation that this node lacks. */
   public boolean lacksRevocationOf(String user) {
-    if (Operators.isPerson(user)) {
-      return Operators.rowsOf(user).stream().anyMatch(this::lacksRevocationOf);
-    }
     Image image = metadata.image();
-    return image.version() < revokedAt.getOrDefault(user, 0L)
-        || (secure && !hasAllRevocations(image) && !isSurelyAdministrator(image, user));
+    List<String> rows = Operators.rowsOf(user);
+    for (String row : rows) {
+      if (image.version() < revokedAt.getOrDefault(row, 0L)) {
+        return true;
+      }
+    }
+    return secure
+        && !hasAllRevocations(image)
+        && rows.stream().noneMatch(row -> isSurelyAdministrator(image, row));
   }
 
   private boolean lacksNoRevocation() {

@@ -393,6 +393,18 @@ class GrantLeaseTest {
   }
 
   @Test
+  void aPersonMayRescueByOneGroupOfAdministratorsWhateverHerOthers() {
+    call(UserRoutes.GRANT, new Change("group:ops", List.of(Grant.ADMIN), null, null));
+    call(UserRoutes.GRANT, new Change("group:dpo", List.of(Grant.ERASE), null, null));
+    restoreWithoutKeepersAfter(() -> call(UserRoutes.REMOVE, new Named("ada")));
+    GrantLease lease = cluster.services(1);
+
+    assertThat(lease.coversRescueBy("eve · group:dpo · group:ops")).isTrue();
+    assertThat(lease.covers("eve · group:dpo · group:ops")).isFalse();
+    assertThat(lease.coversRescueBy("eve · group:dpo")).isFalse();
+  }
+
+  @Test
   void nodesThatAreAllRestoredLetNoRemovedAdministratorChangeAnything() {
     restoreWithoutKeepersAfter(this::adaSucceedsTheAdministrator);
     assertThat(rescues(1, ClusterSettings.ADMINISTRATOR)).as("with no keeper").isFalse();

@@ -60,8 +60,11 @@ public final class Operators {
 
   /** The names of the rows that a principal's rights come from: her groups, or the user's own. */
   public static List<String> rowsOf(String principal) {
+    if (!isPerson(principal)) {
+      return List.of(principal);
+    }
     List<String> parts = partsOf(principal);
-    return parts.size() == 1 ? parts : parts.subList(1, parts.size());
+    return parts.subList(1, parts.size());
   }
 
   private static List<String> partsOf(String principal) {
