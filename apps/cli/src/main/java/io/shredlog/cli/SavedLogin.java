@@ -1,6 +1,5 @@
 package io.shredlog.cli;
 
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.access.SignOn;
@@ -10,6 +9,7 @@ import io.shredlog.envos.PrivateFiles;
 import io.shredlog.node.Documents;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;

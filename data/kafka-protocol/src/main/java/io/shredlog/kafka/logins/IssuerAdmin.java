@@ -145,9 +145,28 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
                               keySet != null,
                               byClient,
                               withGroupsOf(before, adminApi));
+                      requireOnePort(tx, issuer);
                       issuer.saveIn(tx);
                       return issuer.shown();
                     }));
+  }
+
+  /** Whoever is shown a token for one of them could otherwise use it on the other. */
+  private static void requireOnePort(Rows rows, TokenIssuer added) {
+    for (TokenIssuer other : rows.all(TokenIssuer.TABLE)) {
+      if (other.url().equals(added.url())
+          && other.audience().equals(added.audience())
+          && other.byClient() == added.byClient()
+          && (other.adminApi() == null) != (added.adminApi() == null)) {
+        throw Refusal.conflict(
+            "'%s' already takes those tokens, %s. Otherwise remove it, or use another audience."
+                .formatted(
+                    other.name(),
+                    other.adminApi() == null
+                        ? "for Kafka. To change it, leave out --admin-api"
+                        : "for the admin API. To change it, give --admin-api"));
+      }
+    }
   }
 
   /** One that is trusted already may have withdrawn them all. */

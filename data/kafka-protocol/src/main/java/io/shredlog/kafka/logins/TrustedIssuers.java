@@ -98,6 +98,7 @@ public final class TrustedIssuers implements Issuers {
         true,
         (issuer, claims, proof) -> {
           String groupsClaim = Objects.requireNonNull(issuer.adminApi()).groupsClaim();
+          requireVerified(issuer, claims);
           if (groupsClaim == null) {
             return userOf(issuer, claims, proof).map(Peer.Login::user);
           }
@@ -120,17 +121,28 @@ public final class TrustedIssuers implements Issuers {
     return logIn(claims.getStringClaim(issuer.userClaim()), List.of(proof));
   }
 
+  /** Its bearer could otherwise act as a colleague, or have the audit trail name one. */
+  private static void requireVerified(TokenIssuer issuer, JWTClaimsSet claims) {
+    if (issuer.userClaim().equals("email")
+        && "false".equals(String.valueOf(claims.getClaim("email_verified")))) {
+      throw Refusal.denied("The token's `email` is unverified. Confirm it at the issuer.");
+    }
+  }
+
   private String personOf(TokenIssuer issuer, JWTClaimsSet claims, String groupsClaim)
       throws ParseException {
     String person = claims.getStringClaim(issuer.userClaim());
-    // She could otherwise have the audit trail name a colleague.
-    boolean unverified =
-        issuer.userClaim().equals("email")
-            && "false".equals(String.valueOf(claims.getClaim("email_verified")));
-    if (person == null || unverified) {
+    if (person == null) {
       throw Refusal.denied(
-          "The token has no `%s`, or an unverified one. Check the issuer's --user-claim and --scope."
+          "The token has no `%s`. Check the issuer's --user-claim and --scope."
               .formatted(issuer.userClaim()));
+    }
+    // An issuer may list this audience in the tokens that it gives to other applications.
+    Object client = claims.getClaim("azp");
+    if (client != null && !client.equals(issuer.audience())) {
+      throw Refusal.denied(
+          "The token was given to another client than '%s'. Sign in with that one."
+              .formatted(issuer.audience()));
     }
     List<String> groups =
         switch (claims.getClaim(groupsClaim)) {
@@ -150,7 +162,7 @@ public final class TrustedIssuers implements Issuers {
   private <T> Optional<T> bearerOf(
       String text, long cameAtNanos, boolean forAdminApi, Naming<T> naming) {
     try {
-      SignedJWT token = SignedJWT.parse(text);
+      SignedJWT token = parse(text);
       JWTClaimsSet claims = token.getJWTClaimsSet();
       var unsigned = new ArrayList<TokenIssuer>();
       for (TokenIssuer issuer : node.metadata().image().all(TokenIssuer.TABLE)) {
@@ -176,6 +188,15 @@ public final class TrustedIssuers implements Issuers {
       logFailure("its token has expired, is not yet valid, or has no expiry");
     }
     return Optional.empty();
+  }
+
+  private static SignedJWT parse(String text) throws ParseException {
+    try {
+      return SignedJWT.parse(text);
+    } catch (RuntimeException _) {
+      // The library lets some faults of a header through, such as its being null.
+      throw new ParseException("its header is malformed", 0);
+    }
   }
 
   private Optional<Peer.Login> logIn(@Nullable String name, List<Peer.Vouched> proofs) {

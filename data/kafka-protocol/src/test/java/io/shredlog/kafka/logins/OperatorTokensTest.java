@@ -9,12 +9,16 @@ import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.SimCluster;
+import io.shredlog.cluster.access.IssuerRoutes;
 import io.shredlog.cluster.access.UserAdmin;
 import io.shredlog.cluster.access.UserRoutes;
 import io.shredlog.cluster.access.Users;
@@ -31,6 +35,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Whom a token makes its bearer on the admin API, and that it makes them nobody else. */
 class OperatorTokensTest {
@@ -38,7 +44,10 @@ class OperatorTokensTest {
 
   private final SimWorld world = new SimWorld(1);
   private final SimCluster<TrustedIssuers> cluster =
-      new SimCluster<>(world, node -> new TrustedIssuers(node, () -> true));
+      new SimCluster<>(
+          world,
+          ClusterSettings.local("sim", 3, 4, 9092, true),
+          node -> new TrustedIssuers(node, () -> true));
   private final NodeContext node = cluster.context(1);
   private final ECKey key = new ECKeyGenerator(Curve.P_256).generate();
 
@@ -90,6 +99,45 @@ class OperatorTokensTest {
     assertThat(isKafkaLogin(token("robots", "billing", null))).isFalse();
     assertThat(isKafkaLogin(token("kafka", "group:dpo", null))).isFalse();
     assertThat(operator(token("kafka", "billing", List.of("ops")))).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void noAudienceIsTrustedForBothKafkaAndTheAdminApi(boolean adminApiFirst) {
+    cluster.services(1).start();
+    add("shredlog", "sub", adminApiFirst);
+    add("shredlog", "sub", adminApiFirst);
+
+    assertThatThrownBy(() -> add("shredlog", "sub", !adminApiFirst))
+        .hasMessageContaining("already takes those tokens");
+  }
+
+  @Test
+  void anAddressThatIsNotVerifiedNamesNoUser() throws JOSEException {
+    cluster.services(1).start();
+    add("builds", "email", true);
+    var claims = claims("builds", "eve", null).claim("email", "billing");
+
+    assertThat(operator(signed(claims))).contains("billing");
+    assertThatThrownBy(() -> operator(signed(claims.claim("email_verified", false))))
+        .hasMessageContaining("unverified");
+  }
+
+  @Test
+  void aPersonsTokenThatAnotherClientGotIsRefused() throws JOSEException {
+    var claims = claims("people", "ada", "ops").audience(List.of("kafka", "people"));
+
+    assertThat(operator(signed(claims.claim("azp", "people")))).isPresent();
+    assertThatThrownBy(() -> operator(signed(claims.claim("azp", "wiki"))))
+        .hasMessageContaining("another client");
+  }
+
+  @Test
+  void aTokenWhoseHeaderIsNullIsNobodys() {
+    String token = Base64URL.encode("null") + ".e30.AA";
+
+    assertThat(operator(token)).isEmpty();
+    assertThat(isKafkaLogin(token)).isFalse();
   }
 
   @Test
@@ -160,14 +208,28 @@ class OperatorTokensTest {
     world.await(node.metadata().update(tx -> tx.put(TokenIssuer.TABLE, audience, issuer)));
   }
 
+  private void add(String audience, String userClaim, boolean adminApi) {
+    String keys = new JWKSet(key.toPublicJWK()).toString();
+    call(
+        IssuerRoutes.ADD_OIDC,
+        new IssuerRoutes.Oidc(
+            ISSUER, audience, userClaim, null, null, null, keys, null, adminApi, null, null));
+  }
+
   private String token(String audience, String subject, Object groups) throws JOSEException {
-    var claims =
-        new JWTClaimsSet.Builder()
-            .issuer(ISSUER)
-            .audience(audience)
-            .subject(subject)
-            .claim("groups", groups)
-            .expirationTime(Date.from(Instant.ofEpochMilli(node.time().bestGuess() + 60_000)));
+    return signed(claims(audience, subject, groups));
+  }
+
+  private JWTClaimsSet.Builder claims(String audience, String subject, Object groups) {
+    return new JWTClaimsSet.Builder()
+        .issuer(ISSUER)
+        .audience(audience)
+        .subject(subject)
+        .claim("groups", groups)
+        .expirationTime(Date.from(Instant.ofEpochMilli(node.time().bestGuess() + 60_000)));
+  }
+
+  private String signed(JWTClaimsSet.Builder claims) throws JOSEException {
     var token = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
     token.sign(new ECDSASigner(key));
     return token.serialize();

@@ -1,6 +1,5 @@
 package io.shredlog.backup.server;
 
-import java.util.function.Predicate;
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.EarlierGroups;
@@ -20,6 +19,7 @@ import io.shredlog.schemas.FollowedRegistry;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * What a drill takes from the old cluster's last metadata, and gives up of its own.
