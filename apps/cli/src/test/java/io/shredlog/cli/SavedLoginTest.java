@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.sun.net.httpserver.HttpServer;
 import io.shredlog.cluster.access.SignOn;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.List;
@@ -20,7 +21,7 @@ class SavedLoginTest {
   void aRenewalThatIsUnderWayDoesNotUndoASignOut(@TempDir Path home) throws IOException {
     Path file = home.resolve("state/login.yaml");
     var signedOut = new CompletableFuture<Boolean>();
-    var issuer = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    var issuer = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     issuer.createContext(
         "/",
         exchange -> {
