@@ -56,6 +56,8 @@ Snapshots still go one piece of 2 MB a round trip. So do the probes that find a 
 
 The home's figure is the ledger's election, the 5.6 s for which its new leader waits out unknown leases, and a change of root. The 10.1 had an election of 3.9 s that took two terms. We suspected split votes among three distant keepers, but 200 simulated elections had none, and took 1.7 s at most.
 
+One loss is not in the table. In seed 6308, with six nodes, the home was cut off amid a storm of 300,000 while the machine's load average rose to 300. Every group had a leader after 2 s, but the first key took 38 s and the storm 116, and several lists were refused as unavailable. We have not shown that the load was the cause.
+
 | the slowest append when it goes silent, s | Java: 3 s limit | 1.5 s | librdkafka: 3 s | 1.5 s |
 |---|---|---|---|---|
 | A node, on one site, first run | 4.8 to 6.6 | 5.7 to 6.7 | 5.4 to 6.8 | 5.4 to 6.7 |
