@@ -67,10 +67,45 @@ The host took 6% of the cores in the beat's first run, and none in the others. *
 At full size, with [live blocks](live-blocks.md) too, three runs took 57 to 62 core-µs an event, of which appends had 11, keys 4.8 and the disk threads 2.5. The best run before had 66, 13.7, 5.7 and 3.3.
 But the disk bound all three, and **the beat made its slow spells worse**. The median append there was 280 ms, where it had been 200 to 230, and lag was 800 to 1,300 ms. In quiet seconds lag rose from 290 ms to 400 or more.
 
-Slow syncs gather work by themselves, and the cores are not what is short then. So while the journal's syncs take over 12 ms the beat ends, and slow appends lengthen no round either.
+Slow syncs gather work by themselves, and the cores are not what is short then. So while the journal's syncs take over 12 ms the beat ends, and slow appends lengthen no round either. That was not timed alone.
 
 ## What failed
 
 - **A sleeping Raft loop** saved no wake-ups on the keepers, and doubled the latency.
 - **Spacing the answers** can't reduce the batches below five for each round trip, which is the producers' window.
-- **Reusing the warmest buffers first** showed no gain. Requests hold theirs while they wait for keys, so most are in use anyway.
+- **Reusing the warmest buffers first** showed no gain for appends that three turns could measure. Requests hold theirs while they wait for keys, so most are in use anyway. `Pool` has since become a stack.
+
+## Where it does nothing
+
+**With no backfill.** `bench appends --clients JAVA --server-cores 11 --warm-up 22 --seconds 10` gave a p50 and p99 of 18.6 and 43 ms at 196 CPU-µs an event, against 18.2 and 38 at 198 before. That is one run each on a busy machine. The aim of 8 and 20 ms is still missed.
+
+**On two cores.** Two runs of `--size small` before and two after ran at once, on two cores each. Lag p99 was 4.8 and 3.2 s before, and 3.4 and 6.0 after. The live threads took 0.85 to 0.88 cores in all four.
+There an append waits in run queues, and not for packets. In a fifth run's first 16 s of backfill:
+
+| threads | cores | threads queued, on average |
+|---|---|---|
+| Log nodes' Raft loops, of which there are 3 | 0.16 | 2.0 |
+| Keepers' Raft loops, of which there are 4, at nice 5 | 0.07 | 2.2 |
+| Timers and calls that carry no event, on all seven nodes | 0.36 | 6.6 |
+| Compilers | 0.25 | 7.1 |
+| Background work and chores | 0.28 | 8.7 |
+
+Each wake-up of a Raft loop waits 6 to 9 ms, and an append has about twenty. Young collections stop a node for 100 to 300 ms more. The one producer has five batches of 16 KiB on their way to each partition, which we reckon carries its rate only while an append takes under 400 ms. Past that it queues, and lag grows by seconds.
+
+## What is left
+
+At 110,000 appends a second and 200 consumers, in a backfill on 10 cores, in one profiled run:
+
+| cores | threads | the largest parts |
+|---|---|---|
+| 1.0 | Intake | Writing blocks 0.22, sealing 0.13, keys 0.11, scanning 0.10, decompressing 0.08 |
+| 0.87 | Fetches | Sockets, and then nothing large |
+| 0.65 | Log nodes' Raft loops | Sockets 0.27, applying 0.12 |
+| 0.29 | Disk threads | |
+| 0.30 | Keepers' Raft loops | The tally's write and sync 0.08 |
+| 0.8 | Timers and calls that carry no event | Some 2,000 a second, each cold |
+
+Two designs were weighed and not built:
+
+- **One entry for a connection's batches of a round.** Four of a producer's five batches are tiny. Joining them might save 0.3 cores and 7% of the bytes, but an entry would have to carry several sequences, through every path of retries and recovery.
+- **One batch for each partition of a fetch's answer.** It would save under 1% of the bytes sent, and cost a copy. [An earlier page](compressed-fetches.md#a-codec-that-the-consumer-declares) has the rest.

@@ -43,3 +43,20 @@ We had guessed that Parallel's cheaper barriers would show, in the code or in th
 ## What stands in the way
 
 In one run at `machine` size, nodes stood still for 3.8% of the job. In the runs above, up to half of that was the wait for threads to stop, which pinning each node to its own cores has since cut. The rest is copying what survives, which less garbage would only make rarer.
+
+## Once more, with [the slow beat](a-slow-beat.md)
+
+At 110,000 appends a second, one node's live path made 178 MB of garbage a second, and its background work 165. The largest parts were followers' entries (27), filtered pages (20), kept batches (19) and whole pages (14). Collecting took 0.14 cores on all three nodes, so we pooled none of them.
+
+Three settings ran at once, one on each node, for one job of 30 s with a storm. They were not moved through the nodes, and `node-1` does more than the others.
+
+| | pauses | ms stopped | longest, ms |
+|---|---|---|---|
+| **G1, as it is** (`node-1`) | 25 | 480 | 44 |
+| Six ages before promotion, with larger survivor spaces | 21 | 363 | 34 |
+| 1,100 MB young | 12 | 376 | 140, a full collection |
+
+The second may be better by 0.4% of the clock, which one run can't show. Nothing was changed. The logs showed two things that we didn't follow up:
+
+- Nearly half of the young collections meet a pinned region, probably under zstd's calls. Its 8 MB then go to the old generation whole.
+- **All three nodes had a full collection of 130 to 150 ms** in the warm-up, 13 to 15 s after sealing began. About 440 MB survived it.
