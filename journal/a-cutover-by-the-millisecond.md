@@ -32,6 +32,8 @@ We put temporary marks along the path again. Each column is one run of `--size m
 - **A clock check of its own.** A change waited for the round under way and then for the next, which [a slow beat](a-slow-beat.md) can put off by 16 ms. It now starts one at once, on its own thread.
   Two later runs of 6 and 7 million events took 13.7 ms a cutover without this and 12.4 with it, but had 100 and 200 consumers, so that is no clean comparison.
 
+At full size, runs just before these changes took 5.3 to 6.7 s, and runs after them 3.0 to 5.4. Those were on other hosts, with other changes between them. With the clients short of cores, a last run with ten cores and 300 consumers took 6.8 s again.
+
 ## Tried
 
 - **Compiling a method after 32 calls, and not 256,** since 300 cutovers run mostly in the interpreter. They took 4.9 s against 6.1. But the commit's wait for the disk fell in the same proportion, so it may have been the machine. Not kept.

@@ -21,7 +21,14 @@ We timed each step of an append in the server, and sampled waits for locks. Thes
 | Deleting the old stream | 64 | 205 | 34 | 88 | 2 |
 
 **Nothing stalls.** Early on nearly every request names someone new. It waits for the question before its own, and then for the slowest of three shards, through a dozen threads that share their cores with the compilers. That is as true before the clock starts.
-Applying new keys took at most 13% of a Raft loop, safepoints were reached within 16 ms, and waits for locks were few. So the first seconds are the live load's cost in cold code, and any slow sync counts three times over.
+Applying new keys took at most 13% of a Raft loop, safepoints were reached within 16 ms, and waits for locks were few. So here the first seconds are the live load's cost in cold code, and each slow sync counts several times over.
+
+**At full size they still decide the gate.** With 12 million events, two runs had a lag of 1.4 and 2.2 s in them, with pauses of up to 209 ms. We met that once at half size, with the clients' cores 85% busy, and not in the next run, which logged its collections.
+Three things were not tried, in the order that we would try them:
+
+- Opening one shard's keys at a time. Each node unwraps all three at once, on threads that compete with appends, and those took 0.9 to 1.9 of twelve cores for 3 s.
+- Starting with one task. All of a node's first ranges now end together, and write 660 MB in one second.
+- Lowering the keepers' compilers, which take a core in a storm.
 
 ## Idle cores
 
@@ -60,7 +67,8 @@ Running one, two or all of the threads at nice 10, by turns, left as many cores 
 The benchmark counted 6.5 µs an event, but only about 1.5 is the shipping of ranges. Its `disk` threads write the live load. Half of what the chores do is keys and the storm: opening shards' keys, answering about them, and searching for ids' forms.
 Of what is left, copying bytes in the node is a tenth, and the rest is the kernel's sockets, writes and files. Nothing was changed.
 
-Reads from the disk were 3 to 6 bytes an event on a quick disk. The benchmark counts the whole disk's, so other programs' reads had been in our figures too.
+Reads from the disk were 3 to 84 bytes an event in most of these runs, which counts other programs' too. With 12 million events on a slow disk they are 470 to 500.
+A range's file is then about 12 MB, so a node's 200 MB holds 17, while the three nodes have at least 24 tasks in hand. That is arithmetic, and was not tested. Ranges are cut by their old, compressed size, and sealing doubles it.
 
 ## Compiling
 
