@@ -20,6 +20,8 @@ import io.shredlog.node.NodeConfig.ShareWrap;
 import io.shredlog.node.Server;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
@@ -113,23 +115,31 @@ public record ClusterFolder(Path path) {
   }
 
   void markRemoved(String node) throws IOException {
+    markRemoved(NodeConfig.read(configFile(node)).node());
+  }
+
+  private void markRemoved(NodeInfo node) throws IOException {
+    Path file = configFile(node.name());
     // A name may be used again, and the ids of all who had it stay taken.
-    NodeId id = NodeConfig.read(configFile(node)).node().id();
-    Path marked = configFile(node).resolveSibling(node + "-" + id + REMOVED);
-    Files.move(configFile(node), marked, StandardCopyOption.REPLACE_EXISTING);
+    Path marked = file.resolveSibling(node.name() + "-" + node.id() + REMOVED);
+    try {
+      Files.move(file, marked, StandardCopyOption.ATOMIC_MOVE);
+    } catch (NoSuchFileException _) {
+      // Another command has just marked it.
+    }
   }
 
   /**
    * The nodes here that are still members. The others are marked, unless {@code local start} runs
    * them, which does that once they have stopped.
    */
-  private List<NodeInfo> keepOnly(List<NodeInfo> members) throws IOException {
+  List<NodeInfo> keepOnly(List<NodeInfo> members) throws IOException {
     var kept = new ArrayList<NodeInfo>();
     for (NodeInfo node : nodes()) {
       if (members.stream().anyMatch(member -> member.id().equals(node.id()))) {
         kept.add(node);
       } else if (!isLocal()) {
-        markRemoved(node.name());
+        markRemoved(node);
       }
     }
     return kept;
@@ -215,8 +225,20 @@ public record ClusterFolder(Path path) {
       return files
           .filter(file -> file.toString().endsWith(suffix))
           .sorted()
-          .map(NodeConfig::read)
+          .flatMap(ClusterFolder::readUnlessMoved)
           .toList();
+    }
+  }
+
+  /** Several lost nodes are often removed side by side. */
+  private static Stream<NodeConfig> readUnlessMoved(Path file) {
+    try {
+      return Stream.of(NodeConfig.read(file));
+    } catch (Refusal unread) {
+      if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
+        throw unread;
+      }
+      return Stream.empty();
     }
   }
 

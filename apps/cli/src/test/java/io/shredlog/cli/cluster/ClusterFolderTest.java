@@ -15,6 +15,9 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Callable;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -61,6 +64,22 @@ class ClusterFolderTest {
     folder.markRemoved("node-3");
 
     assertThat(folder.nodes()).extracting(NodeInfo::name).doesNotContain("node-3");
+  }
+
+  @Test
+  void severalCommandsCanRemoveNodesAtOnce() throws Exception {
+    ClusterFolder folder = found(ClusterSettings.local("test", 9, 4, 9092, true));
+    List<NodeInfo> members = folder.nodes().subList(0, 2);
+    Callable<List<NodeInfo>> command = () -> folder.keepOnly(members);
+
+    try (var threads = Executors.newFixedThreadPool(8)) {
+      for (var kept : threads.invokeAll(Collections.nCopies(8, command))) {
+        assertThat(kept.get()).isEqualTo(members);
+      }
+    }
+
+    assertThat(folder.nodes()).isEqualTo(members);
+    assertThat(folder.everyNode()).hasSize(13);
   }
 
   @Test
