@@ -227,6 +227,27 @@ class EnforcementTest {
   }
 
   @Test
+  void changesAreHandedOverPastAnAbsentNodeUnlessKeepersHaveGivenItALease() {
+    var site = Site.afterOutlastingTheSilentNode();
+    site.enforcing = Metadata::awaitEnforcedAndSaved;
+    var spreads = new AtomicBoolean();
+    site.world
+        .network()
+        .intercept(
+            (_, _, method, _) -> {
+              spreads.compareAndSet(false, method.equals("metadata.spread"));
+              return Duration.ZERO;
+            });
+    assertThat(site.change()).isLessThan(ofMillis(50));
+    assertThat(spreads).isFalse();
+
+    site.letKeepersRenewItsLease();
+
+    assertThat(site.change()).isGreaterThan(ofSeconds(5));
+    assertThat(site.metadata(SILENT).isInformed()).isFalse();
+  }
+
+  @Test
   void aHandedChangeIsNotConfirmedByHalfOfTheKeepers() {
     var site = new Site(1, 5);
     site.enforcing = Metadata::awaitEnforcedAndSaved;

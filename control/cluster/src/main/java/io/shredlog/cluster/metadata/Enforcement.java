@@ -98,19 +98,23 @@ final class Enforcement {
         .handle((nodes, error) -> error == null ? Set.copyOf(List.of(nodes)) : Set.of());
   }
 
-  /**
-   * Such a node's image is from before its mark, and was outlasted; or has the mark, and needs the
-   * keepers; or is from after the mark's removal, and so is later than this one.
-   */
   private CompletableFuture<List<NodeId>> exceptLapsed(StoredImage image, List<NodeId> nodes) {
+    List<NodeId> absent = nodes.stream().filter(node -> needsKeepers(image, node)).toList();
+    return absent.isEmpty()
+        ? CompletableFuture.completedFuture(nodes)
+        : keepers.lapsedAmong(absent, image).thenApply(lapsed -> except(nodes, lapsed));
+  }
+
+  /**
+   * Whether only the keepers can have given the node a lease on an older image. Its image is from
+   * before its mark, and was outlasted; or has the mark, and needs the keepers; or is from after
+   * the mark's removal, and so is later than this one.
+   */
+  boolean needsKeepers(StoredImage image, NodeId node) {
     Stamp past = outlasted;
-    List<NodeId> absent =
-        nodes.stream().filter(node -> Absence.isMarkedSince(image, node, past.version())).toList();
     // Another leadership may have begun with a recovery, which can bring a removed mark back.
-    if (absent.isEmpty() || !Objects.equals(past.leader(), image.stamp().leader())) {
-      return CompletableFuture.completedFuture(nodes);
-    }
-    return keepers.lapsedAmong(absent, image).thenApply(lapsed -> except(nodes, lapsed));
+    return Absence.isMarkedSince(image, node, past.version())
+        && Objects.equals(past.leader(), image.stamp().leader());
   }
 
   /** Only a node's own word will do: the wait for the spread gives up on one that is silent. */

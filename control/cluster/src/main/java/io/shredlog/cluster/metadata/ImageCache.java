@@ -247,11 +247,11 @@ public final class ImageCache {
         image = stored();
         deltas = chronicle.fewSince(appendedThrough).deltas();
       }
-      if (mayHaveForgotten
-          || deltas.isEmpty()
-          || !deltaFile.takesMore()
-          || !Lineage.covers(image, wanted)) {
+      if (mayHaveForgotten || !Lineage.covers(image, wanted)) {
         return false;
+      }
+      if (deltas.isEmpty() || !deltaFile.takesMore()) {
+        return appendedThrough.equals(image.stamp());
       }
       try {
         deltaFile.add(deltas);

@@ -35,7 +35,7 @@ final class KeeperLeases {
   /** The image is saved first, so that no restart makes this keeper vouch for an older one. */
   CompletableFuture<NodeId[]> lapsed(Absentees asked) {
     return cache
-        .saveThrough(asked.stamp())
+        .appendThrough(asked.stamp())
         .thenApply(_ -> asked.nodes().stream().filter(this::hasLapsed).toArray(NodeId[]::new));
   }
 
