@@ -55,4 +55,4 @@ On one machine, three fronts and four stores passed every check of `bench main-j
 
 - Fronts hold a third of all bytes, and receive every sealed range. At 5 million events a second that is about 46 MB a second for each of 36. `migrate plan` counts both.
 - Fronts are evened only within a zone, since a move changes one replica at a time.
-- The sizes in the manual are reckoned from the stand-in. Nothing has run with stores on many machines.
+- The sizes in the manual are reckoned from the stand-in. [On 300 machines](stores-on-real-machines.md) the fronts needed more, and a one-core store was too small to lead.

@@ -40,4 +40,4 @@ A leader that is really cut off from its followers refuses new appends after 2 s
 
 ## What is left
 
-It has not run on 300 machines. `shredlog_refused_batches_total` now has each refusal's cause, so that run will say what remains. A handover still costs each producer one retry, since Kafka's clients learn of a leader only from a refusal.
+[On 300 machines](stores-on-real-machines.md#the-curve), every retry that was left followed a change of leader. A handover still costs each producer one retry, since Kafka's clients learn of a leader only from a refusal.

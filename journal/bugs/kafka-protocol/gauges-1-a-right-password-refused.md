@@ -11,3 +11,5 @@
 **Not ruled out.** That the node had another credential for that user, as it might if `user add` had been sent twice; or a fault in the client.
 
 **Test.** None.
+
+**The question for twelve machines.** It recurs once in tens of thousands of logins, too seldom for a shared machine. Which value of the exchange differs between the two sides?

@@ -20,6 +20,7 @@
 
 **Fix.** For those questions a coordinator now deals with 3 nodes of 40, and so with 19 of 300. **The bug is still open.** In [the next run on 300](../../the-rack-before-0.4.0.md#the-curve), one coordinator was found slow and not nine, but 1,069 appends were retried.
 Two thirds of the batches followed slow machines' handovers. The rest were refused by leaders that stayed, so the cause above is not the only one.
+With appends held, [a third run](../../stores-on-real-machines.md#the-curve) retried 683, all after handovers that a storm of erasures began. With 12 fronts and 288 stores, one run of two retried none.
 
 **Tests.** `DeputiesTest`. `SlowHandoverTest` shows that a handover costs one retry, and stores each event once. Its other case asks for no retry, and is expected to fail. [Holding appends](../../holding-late-appends.md) is meant for the other third.
 
