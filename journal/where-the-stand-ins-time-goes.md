@@ -189,3 +189,7 @@ Retries come from the clients' logs. Refusals and request times come from the lo
 - **[The refused password](bugs/kafka-protocol/gauges-1-a-right-password-refused.md) came back,** four times in run 1.
 
 At this length the rate is about 6,100 events a second for each server core. It can't be compared with the runs above, since the 24 s after the audit hardly shrink with the history.
+
+## After the cheaper live load
+
+**With a slower beat for Raft, live events in blocks, and quicker cutovers, does the stand-in pass every gate in 120 s on 192 cores?** One machine can't say, since its disk binds there and it has no network. The layout and the command are the same.

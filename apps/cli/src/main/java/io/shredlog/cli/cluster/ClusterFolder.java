@@ -7,7 +7,6 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.placement.NodeRoutes;
-import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.envos.PrivateFiles;
