@@ -66,6 +66,13 @@ Other traffic gains as much or more. These are bytes an event, split and then as
 
 ## What it costs
 
+`bench wide --shapes usual`, a million events in large batches, two runs of each in turn, in the servers' CPU-seconds. The later build has others' changes to appends too.
+
+| | append | read | replay | backup |
+|---|---|---|---|---|
+| Split | 25.0; 26.8 | 5.9; 7.1 | 21.4; 28.8 | 9.8; 8.9 |
+| Blocks | 24.6; 26.1 | 7.6; 8.2 | 29.3; 30.8 | 12.8; 12.3 |
+
 - Reading a live block back takes half as long again as a split batch. The tail is [served from memory](the-tails-pages.md), so that falls on replays and on the audit of live events. A replay of some types skips the others.
 - A backup used to copy these batches. It now decodes them and writes split ones, as it does for history, since a backup must be readable without the hash key.
 - A node needs the hash key to read them even sealed. It gets that from any peer, so it matters only if every log node restarts while the keepers are away.

@@ -4,7 +4,7 @@
 
 **Result.** The factor is explained, and little of it is waste. Six changes leave about **0.95** of the CPU, so that aim is missed. History's bytes are at their floor, but [live events' were not](live-blocks.md).
 
-The machine is a 32-core Zen 5 virtual machine with no performance counters. The job had 16 of its cores, and the other 16 were full of builds and tests. So **equal builds took 14.1 and 19.4 µs** twelve minutes apart.
+The machine is a 32-core Zen 5 virtual machine with no performance counters. The job had 16 of its cores, and the other 16 were full of builds and tests. So **equal builds took 14.1 and 19.4 µs** ten minutes apart.
 Profiles are async-profiler's, scaled to the threads' CPU time.
 
 ## The factor of four
@@ -92,5 +92,5 @@ Those 24 bytes need a record that released readers can't open. A node would have
 
 ## What stands in the way
 
-zstd and libsodium are about a third of these threads' samples, and no other piece that could be left out is over 1%. The next gains would be [a cipher of our own](cipher.md), at about 6%, and cores that appends don't keep interrupting, at up to 9%.
+zstd and libsodium are three tenths of these threads' samples, and no other piece that could be left out is over 1%. The next gains would be [a cipher of our own](cipher.md), at about 6%, and cores that appends don't keep interrupting, at up to 9%.
 The replay and the live audit shrink by themselves as the run gets shorter.
