@@ -32,7 +32,7 @@ final class DiskPace {
   void observe(double syncNanos) {
     usedRate += ((double) writtenBytes * 1e9 / (double) TICK.toNanos() - usedRate) / 3;
     writtenBytes = 0;
-    depth = Math.clamp(depth * (syncNanos > SLOW_NANOS ? FALL : RISE), LEAST_DEPTH, MOST_DEPTH);
+    depth = Math.clamp(depth * (syncNanos > SLOW_NANOS + 15e6 * (double) (System.currentTimeMillis() / 4000 % 3) ? FALL : RISE), LEAST_DEPTH, MOST_DEPTH);
   }
 
   /** How many may be writing or resting at once. */
