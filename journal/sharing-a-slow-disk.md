@@ -33,12 +33,12 @@ The model wrote its ring in pieces of 128 KiB, and **our journal wrote in pieces
 | `DiskPace` grants a share of time, and falls only when syncs take 50 ms. | See below. |
 
 **A share of time.** The old pace set bytes a second, down to 10 MB. On real machines, a node whose syncs were slow for another reason stayed there, and held retirement up for 62 s.
-Now each of a node's two writers rests for up to seven times as long as its write took. On a full disk that is next to nothing, since writes are slow. On an empty one it is still a quarter of a writer's speed.
+Then each of a node's two writers rested for up to seven times as long as its write took. On a full disk that leaves next to nothing, since writes are slow. On an empty one it is still a quarter of a writer's speed.
 So the pace needn't know who made the syncs slow, and the sample of their quiet time is gone.
 
 ## The gain
 
-`--size machine --events 6000000`, in turn. The four changes were measured only together.
+`--size machine --events 6000000`, in turn. The four changes were measured only together, and the pace has since changed again, as below.
 
 | | one write, `72f85d78` | these changes |
 |---|---|---|
@@ -51,3 +51,56 @@ So the pace needn't know who made the syncs slow, and the sample of their quiet 
 | Waiting for the host, core-seconds | 35; 7; 6 | 5; 1; 1 |
 
 The gain is in fewer slow seconds, and not in more history in each. We can't see the host, so we don't know whether small syncs prolong its spells or the trial was unlucky three times.
+
+## Where the disk's time goes
+
+We traced every request in three runs of 9 million events. These are the ranges of their seconds in spells. A request's time is from the last completion to its own, which is rough when several end together.
+
+| | requests a second | MB a second | of the disk's time |
+|---|---|---|---|
+| Partitions' files | 490 to 550 | 190 to 200 | 24 to 30% |
+| History | 320 to 380 | 160 to 195 | 13 to 15% |
+| The journal | 270 to 390 | 120 to 145 | 9 to 11% |
+| Inodes and other metadata | 1,230 to 1,380 | 5 | 18 to 20% |
+| Flushes | 440 to 690 | | 7 to 8% |
+| Single pages: tallies, small entries and files' last pages | 320 to 540 | 1 to 2 | 5 to 6% |
+| Reads | 140 to 270 | 45 to 80 | 2 to 4% |
+| Discards | 40 | Under 10 | 1% |
+
+**No other bytes are worth cutting.** In a trace by process at half size, each keeper wrote 2 MB a second, and key shards share the journal. Retirement discards 1.0 to 1.6 GB a second.
+
+But **a sync is three trips through the queue:** its bytes, its inode and a flush. This ext4 has no journal of its own, and so writes an inode whose time alone has changed. We know no portable way to spare that.
+An append for a new person waits for three syncs in turn. So its tail is set by the queue's length, and a checkpoint put nine files of 1.4 MB into it at once.
+
+## A short queue
+
+Whole runs differ too much in their spells to be compared, so settings took turns of 4 s within three runs of 10 or 12 million events. Rows are means of the seconds in spells, less each turn's first. Compare only within a group.
+
+| | seconds | history, MB a second | append p50; p99, ms | lag p99, ms |
+|---|---|---|---|---|
+| As above | 13 | 176 | 275; 605 | 856 |
+| Files written as they grow, and patches of up to 2 MiB | 17 | 162 | 381; 678 | 931 |
+| **That, with one writer of history** | 12 | 201 | 283; 527 | 763 |
+| | | | | |
+| **Written as they grow, and yielding at 25 ms** | 14 | 135 | 185; 387 | 594 |
+| That, with patches of up to 2 MiB | 18 | 140 | 198; 392 | 612 |
+| Those, and yielding at 15 ms | 13 | 134 | 164; 333 | 532 |
+| | | | | |
+| Yielding at 25 ms, in two runs | 12 | 67 | 212; 466 | 705 |
+| **At 40** | 15 | 158 | 212; 497 | 748 |
+| At 55 | 14 | 184 | 265; 520 | 774 |
+
+**On a full disk, a second writer only lengthens the queue.** So `DiskPace` now sets how many writes are in hand on average, from two down to a quarter, and yields at 40 ms. Larger patches changed nothing, and were left out.
+
+Writing files as they grow, with `sync_file_range`, is **not shown to gain by itself.** Its turns also paid for what the first row's had left unwritten. It stays because every setting with a short tail had it.
+A first try at these turns met a busy host, and showed nothing. The turns are in the commits whose titles begin "Try" and end "in turns of 4 s".
+
+## What stands in the way
+
+In a spell we write 300 to 400 MB a second of fresh blocks, where the model's best was 500. Live events take half of that. What is left to gain is in the inodes, and in the size of a stored event.
+None of this has met a cloud volume with a true cap on bytes, where [one write](one-write-or-two.md#when-to-bring-it-back) may still win.
+
+## What was checked
+
+`JournalCrashTest` cuts the power at every change of the disk while writes go by turns to the journal and to their own file. It catches a large write that is acknowledged unsynced.
+`OwnSyncsTest` holds a worker in a checkpoint's sync, which the simulation's one thread never does.

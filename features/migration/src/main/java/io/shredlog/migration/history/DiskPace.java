@@ -11,7 +11,7 @@ final class DiskPace {
   static final Duration TICK = Duration.ofMillis(100);
 
   /** An append waits for three or four syncs in turn, and a consumer may lag by a second. */
-  private static final double SLOW_NANOS = Duration.ofMillis(25).toNanos();
+  private static final double SLOW_NANOS = Duration.ofMillis(40).toNanos();
 
   /** A migration must end. */
   private static final double LEAST_DEPTH = 0.25;
@@ -32,7 +32,7 @@ final class DiskPace {
   void observe(double syncNanos) {
     usedRate += ((double) writtenBytes * 1e9 / (double) TICK.toNanos() - usedRate) / 3;
     writtenBytes = 0;
-    depth = Math.clamp(depth * (syncNanos > SLOW_NANOS + 15e6 * (double) (System.currentTimeMillis() / 4000 % 3) ? FALL : RISE), LEAST_DEPTH, MOST_DEPTH);
+    depth = Math.clamp(depth * (syncNanos > SLOW_NANOS ? FALL : RISE), LEAST_DEPTH, MOST_DEPTH);
   }
 
   /** How many may be writing or resting at once. */

@@ -24,7 +24,7 @@ class DiskPaceTest {
   void aSlowDiskGivesDraftsWhatAppendsLeaveUntilItRecovers() {
     rateOn(1200, 400, _ -> 2);
     assertThat(rateOn(500, 400, _ -> 2)).isBetween(95.0, 105.0);
-    assertThat(meanSyncMillis).isLessThan(30);
+    assertThat(meanSyncMillis).isLessThan(45);
     assertThat(rateOn(1200, 400, _ -> 2)).isGreaterThan(0.95 * WANTED);
   }
 
@@ -46,7 +46,7 @@ class DiskPaceTest {
 
   @Test
   void slowSyncsThatDraftsDidNotCauseDoNotStarveThem() {
-    assertThat(rateOn(1200, 400, _ -> 35)).isGreaterThan(0.99 * WANTED);
+    assertThat(rateOn(1200, 400, _ -> 35)).isEqualTo(WANTED);
     assertThat(rateOn(1200, 400, _ -> 300)).isGreaterThan(0.99 * WANTED);
   }
 
