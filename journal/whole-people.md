@@ -69,5 +69,5 @@ Of 55 spreadsheet variants of `people.csv`, 50 were read rightly, and of 37 of a
 - The verdicts are the command's. A caller of the API gets the traces, and must judge them.
 - One pass for all rounds would bring 200,000 people under the aim. It needs more room for lists on each leader.
 - Someone who returns, or a rival who turns up, between the last look and the request is missed. With a long list that is many seconds, since the holds are asked about in between.
-- We have not timed a search beside the live load, or over migrated history. No test gives a cluster with nodes of 0.5.0 a policy with links, which it should refuse.
+- We have not timed a search beside the live load, or over migrated history.
 - A person whose id has a `*` can't have links.

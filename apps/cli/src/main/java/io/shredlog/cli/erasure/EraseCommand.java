@@ -17,6 +17,7 @@ import io.shredlog.erasureapi.ErasureRoutes.Reached;
 import io.shredlog.erasureapi.Kept;
 import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.ExportRoutes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -143,6 +144,10 @@ final class EraseCommand extends ClusterCommand {
   private void eraseWholePeople() throws IOException {
     if (links != null) {
       throw Refusal.invalid("--people follows links, so it can't go with --links.");
+    } else if (otherForms == OtherForms.INCLUDE) {
+      throw Refusal.invalid(
+          "With --people, another form is erased only by its verdict, so leave out --other-forms include. The search lists the forms of up to %,d ids: split a longer list, or add --other-forms skip."
+              .formatted(ExportRoutes.MOST_IDS_WITH_FORMS));
     }
     links = ErasureRoutes.Links.LISTED;
     var chosen = new WholePeople(found, client()::callPatiently, ref, this::progress);
@@ -187,7 +192,7 @@ final class EraseCommand extends ClusterCommand {
     long askedAtNanos = System.nanoTime();
     confirmation.require(
         "Erasing " + purposes.what(count(ids.size(), whole)) + " can't be undone.");
-    ids = whole == null ? ids : whole.stillDue(ids);
+    ids = whole == null ? ids : whole.stillDue(this::say);
     if (ids.isEmpty()) {
       reportNobody();
       return;
@@ -333,7 +338,10 @@ final class EraseCommand extends ClusterCommand {
     if (!exactCase && otherForms == null && !others.isEmpty()) {
       others.forEach(id -> say("'%s' has another form, '%s'.".formatted(id.id(), id.knownAs())));
       throw Refusal.invalid(
-          "Each form may be the same person or someone else, so nobody was erased. Correct the list, or add --other-forms include or --other-forms skip.");
+          "Each form may be the same person or someone else, so nobody was erased. "
+              + (whole == null
+                  ? "Correct the list, or add --other-forms include or --other-forms skip."
+                  : "Search for those people in a short list of their own, or add --other-forms skip."));
     }
   }
 

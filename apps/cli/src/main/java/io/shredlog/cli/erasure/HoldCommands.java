@@ -11,6 +11,7 @@ import io.shredlog.erasureapi.ErasureRoutes.Preview;
 import io.shredlog.keeper.ErasureState;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -44,9 +45,7 @@ final class HoldCommands {
     protected void run() throws IOException {
       boolean isWhole = found.givenInPlaceOf(people.anyGiven());
       List<String> all =
-          isWhole
-              ? found.withDoubtful(client()::call).requireSomeone().ids()
-              : people.read(this::say, this::client);
+          isWhole ? found.toHold(client()::call, ref) : people.read(this::say, this::client);
       if (!people.passedOver().isEmpty() && preview(all.subList(0, 1)).historyUnsealed()) {
         throw Refusal.invalid(
             "The file's ids are padded, and may be in unsealed history either way, so nobody was held. "
@@ -150,7 +149,7 @@ final class HoldCommands {
       }
       List<String> all =
           isWhole
-              ? found.withDoubtful(client()::call).requireSomeone().ids()
+              ? found.toRelease(client()::call, Objects.requireNonNull(ref), this::say)
               : people.read(this::say, this::client);
       List<ErasureRoutes.Shown> shown =
           IdOptions.batches(all).stream()

@@ -6,22 +6,17 @@ import io.shredlog.cli.search.SearchPass;
 import io.shredlog.env.Refusal;
 import java.io.IOException;
 import java.security.SecureRandom;
-import java.time.Duration;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Whom {@code erase --people} is to erase, as of the last look at the log and the holds. */
 final class WholePeople {
-  private static final Duration FRESH_FOR = Duration.ofSeconds(2);
-
   private final PeopleOptions folder;
   private final SearchPass.Cluster cluster;
   private final @Nullable String ref;
   private final Consumer<String> progress;
   private Selection chosen;
-  private long chosenAtNanos;
 
   WholePeople(
       PeopleOptions folder,
@@ -34,7 +29,6 @@ final class WholePeople {
     this.ref = ref;
     this.progress = progress;
     chosen = folder.upToDate(cluster, ref, progress).withoutTheHeld(cluster);
-    chosenAtNanos = System.nanoTime();
   }
 
   Selection chosen() {
@@ -45,15 +39,17 @@ final class WholePeople {
     return chosen.inOrderOfErasure(new SecureRandom());
   }
 
-  /** Those of the confirmed ids that are still to go, since the question may have waited long. */
-  List<String> stillDue(List<String> confirmed) throws IOException {
-    if (System.nanoTime() - chosenAtNanos < FRESH_FOR.toNanos()) {
-      return confirmed;
+  /**
+   * Those of the confirmed ids that are still to go, since the question may have waited long. The
+   * log is looked at last: the cluster heeds a late hold by itself, but not a late event.
+   */
+  List<String> stillDue(Consumer<String> say) throws IOException {
+    Selection confirmed = chosen;
+    chosen = chosen.withoutTheHeld(cluster).narrowedTo(folder.upToDate(cluster, ref, progress));
+    if (!chosen.people().equals(confirmed.people())) {
+      say.accept("Now: " + PeopleOptions.describe(chosen));
     }
-    chosen = folder.upToDate(cluster, ref, progress).withoutTheHeld(cluster);
-    chosenAtNanos = System.nanoTime();
-    Set<String> due = Set.copyOf(chosen.ids());
-    return confirmed.stream().filter(due::contains).toList();
+    return ids();
   }
 
   void requireNoneHeld() {

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param claims by each person who was asked for, the ids that they claim
  * @param linking the ids that claim any other
+ * @param overlong the ids that claim one which an answer had no room for
  * @param claimants by each id, who claims it in any letter case
  * @param seen by each id, the timestamps of the events that name it
  * @param forms by each id, its other forms that have keys
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 record Evidence(
     Map<String, SortedMap<String, Claim>> claims,
     Set<String> linking,
+    Set<String> overlong,
     Map<String, SortedSet<String>> claimants,
     Map<String, Span> seen,
     Map<String, SortedSet<String>> forms,
@@ -57,6 +59,7 @@ record Evidence(
     return new Evidence(
         new HashMap<>(),
         new HashSet<>(),
+        new HashSet<>(),
         new HashMap<>(),
         new HashMap<>(),
         new HashMap<>(),
@@ -75,7 +78,9 @@ record Evidence(
       if (link.person() != null) {
         linking.add(by);
       }
-      if (link.person() != null && people.contains(by)) {
+      if (link.person() != null && link.id().isEmpty()) {
+        overlong.add(by);
+      } else if (link.person() != null && people.contains(by)) {
         claims
             .computeIfAbsent(by, _ -> new TreeMap<>())
             .computeIfAbsent(link.id(), _ -> new Claim(new TreeMap<>()))

@@ -10,6 +10,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.migration.api.ExportRoutes.Found;
 import io.shredlog.migration.api.ExportRoutes.Place;
+import io.shredlog.migration.api.FindRoutes;
 import io.shredlog.migration.api.FindRoutes.Traces;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -60,16 +62,23 @@ final class LinkSearch {
    *
    * @param unlessSeenSince in milliseconds
    * @param declared the links that policies declared at the last pass
+   * @param importing the streams that were then being imported
    */
   record State(
       List<String> people,
       @Nullable Long unlessSeenSince,
       Evidence evidence,
       List<Round> rounds,
-      Set<String> declared) {
+      Set<String> declared,
+      Set<String> importing) {
     static State of(List<String> people, @Nullable Long unlessSeenSince) {
       return new State(
-          people, unlessSeenSince, Evidence.none(), new ArrayList<>(), new HashSet<>());
+          people,
+          unlessSeenSince,
+          Evidence.none(),
+          new ArrayList<>(),
+          new HashSet<>(),
+          new TreeSet<>());
     }
   }
 
@@ -128,7 +137,12 @@ final class LinkSearch {
   Stream<List<Row>> families() {
     Gaps gaps = gaps();
     boolean hasGaps = !gaps.unsearchable().isEmpty() || gaps.lost() > 0;
-    Set<String> checked = hasGaps ? Set.of() : idsIn(round -> round.rivals && round.isWhole());
+    boolean linksMayCome =
+        state.declared.stream().map(FindRoutes::streamOf).anyMatch(state.importing::contains);
+    boolean mayMissActivity =
+        state.unlessSeenSince != null && (hasGaps || !state.importing.isEmpty());
+    Set<String> checked =
+        hasGaps || linksMayCome ? Set.of() : idsIn(round -> round.rivals && round.isWhole());
     return state.people.stream()
         .map(
             new Verdicts(
@@ -136,7 +150,7 @@ final class LinkSearch {
                     people,
                     checked,
                     state.declared,
-                    hasGaps && state.unlessSeenSince != null)
+                    mayMissActivity || linksMayCome)
                 ::of);
   }
 
@@ -223,7 +237,10 @@ final class LinkSearch {
     }
     state.declared.clear();
     state.declared.addAll(Objects.requireNonNullElse(pass.first().declaredLinks(), List.of()));
-    state.evidence.add(Objects.requireNonNull(pass.first().traces()), round.ids, people);
+    Traces opening = Objects.requireNonNull(pass.first().traces());
+    state.importing.clear();
+    state.importing.addAll(opening.importing());
+    state.evidence.add(opening, round.ids, people);
 
     Runnable note =
         () -> state.rounds.set(number, new Round(round.ids, round.rivals, pass.progress(), again));

@@ -138,6 +138,10 @@ final class PeopleFile {
     return mark != null && mark.verdict == line.verdict && mark.doubts.containsAll(line.doubts);
   }
 
+  boolean has(Line line) {
+    return marks.containsKey(Cells.of(line.row));
+  }
+
   static String text(List<Line> lines) {
     CSVFormat csv = CSVFormat.DEFAULT;
     var text = new StringBuilder(String.join(",", READ) + "," + String.join(",", SHOWN) + "\n");

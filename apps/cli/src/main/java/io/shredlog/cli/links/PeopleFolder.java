@@ -11,9 +11,13 @@ import io.shredlog.node.Documents;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +28,7 @@ import tools.jackson.core.json.JsonWriteFeature;
 public final class PeopleFolder {
   static final String STATE = "search.json";
   static final String ACTIVE = "active.csv";
+  static final String HOLDS = "holds.json";
 
   /** A state with this many more ids takes as long again to save. */
   private static final int IDS_A_SAVE = 50_000;
@@ -51,7 +56,23 @@ public final class PeopleFolder {
    * @param active how many people are left out for having been seen lately
    */
   public record Summary(
-      int people, int otherIds, int doubts, int active, boolean linksDeclared, Gaps notSearched) {}
+      int people,
+      int otherIds,
+      int doubts,
+      int active,
+      boolean linksDeclared,
+      Gaps notSearched,
+      List<String> importing) {}
+
+  /**
+   * The ids to release for a matter.
+   *
+   * @param staying how many were held and are not among them, for a no on their person's own row
+   */
+  public record Release(List<String> ids, int staying) {}
+
+  /** By matter, the ids that this folder has had held. A verdict may change after its hold. */
+  private record Holds(Map<String, Set<String>> ids) {}
 
   /** Each person's lines, of which the first is their own. */
   private record Review(List<List<Line>> people, List<List<Line>> active, boolean isInFile) {}
@@ -110,16 +131,42 @@ public final class PeopleFolder {
         (int) lines.stream().filter(line -> line.verdict() == Verdict.OPEN).count(),
         review.active.size(),
         !state.declared().isEmpty(),
-        search.gaps());
+        search.gaps(),
+        List.copyOf(state.importing()));
   }
 
-  /** Whom to act on by the search as it stands. It asks the cluster nothing. */
-  public Selection select(Doubts doubts) throws IOException {
-    LinkSearch search = finished();
-    return select(review(search, files.read(PeopleFile.NAME)), doubts);
+  /** The ids to hold for a matter, by the search as it stands. They are noted for the release. */
+  public List<String> toHold(String ref, Doubts doubts) throws IOException {
+    Review review = review(finished(), files.read(PeopleFile.NAME));
+    List<String> ids = select(review, doubts).requireSomeone().ids();
+    Holds holds = holds();
+    holds.ids.computeIfAbsent(ref, _ -> new HashSet<>()).addAll(ids);
+    save(HOLDS, holds);
+    return ids;
   }
 
-  /** The same, once what has been appended since is searched too. New doubts go into the file. */
+  /** Those that would be held now, and those that were, but for the people who are left out. */
+  public Release toRelease(String ref, Doubts doubts) throws IOException {
+    Review review = review(finished(), files.read(PeopleFile.NAME));
+    Set<String> held = holds().ids.getOrDefault(ref, Set.of());
+    var ids = new TreeSet<>(held);
+    ids.addAll(select(review, doubts).ids());
+    review.people.stream()
+        .filter(lines -> lines.getFirst().verdict() == Verdict.NO)
+        .flatMap(List::stream)
+        .forEach(line -> ids.remove(line.row().id()));
+    if (ids.isEmpty()) {
+      throw Selection.nobody();
+    }
+    return new Release(
+        List.copyOf(ids), (int) held.stream().filter(id -> !ids.contains(id)).count());
+  }
+
+  private Holds holds() throws IOException {
+    return Objects.requireNonNullElse(load(HOLDS, Holds.class), new Holds(new HashMap<>()));
+  }
+
+  /** Whom to act on, once what has been appended since is searched. New doubts go into the file. */
   public Selection catchUpAndSelect(Doubts doubts) throws IOException {
     LinkSearch search = finished();
     search.catchUp();
@@ -157,7 +204,9 @@ public final class PeopleFolder {
     return new Review(
         people,
         active,
-        file != null && people.stream().flatMap(List::stream).allMatch(file::shows));
+        file != null
+            && people.stream().flatMap(List::stream).allMatch(file::shows)
+            && active.stream().map(List::getFirst).noneMatch(file::has));
   }
 
   private void write(Review review, State state) throws IOException {
@@ -207,18 +256,29 @@ public final class PeopleFolder {
   }
 
   private @Nullable State load() throws IOException {
-    byte[] bytes = files.read(STATE);
+    return load(STATE, State.class);
+  }
+
+  private <T> @Nullable T load(String name, Class<T> type) throws IOException {
+    byte[] bytes = files.read(name);
     try {
-      return bytes == null ? null : Documents.JSON.readValue(bytes, State.class);
+      return bytes == null ? null : Documents.JSON.readValue(bytes, type);
     } catch (JacksonException _) {
-      throw Refusal.conflict("%s/%s is damaged. Search into a new folder.".formatted(files, STATE));
+      throw Refusal.conflict("%s/%s is damaged. Search into a new folder.".formatted(files, name));
     }
   }
 
   private void save(State state) throws IOException {
+    save(STATE, state);
+  }
+
+  private void save(String name, Object document) throws IOException {
     // An id may have half a surrogate pair.
     files.write(
-        STATE,
-        Documents.JSON.writer().with(JsonWriteFeature.ESCAPE_NON_ASCII).writeValueAsString(state));
+        name,
+        Documents.JSON
+            .writer()
+            .with(JsonWriteFeature.ESCAPE_NON_ASCII)
+            .writeValueAsString(document));
   }
 }

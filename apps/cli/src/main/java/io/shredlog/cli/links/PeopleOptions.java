@@ -41,9 +41,23 @@ public final class PeopleOptions {
   }
 
   /** For a hold, which is to be quick, and harms nobody by taking a doubtful id. */
-  public Selection withDoubtful(SearchPass.Cluster cluster) throws IOException {
+  public List<String> toHold(SearchPass.Cluster cluster, String ref) throws IOException {
     try (var files = LockedFolder.open(Objects.requireNonNull(folder))) {
-      return files.search(cluster, null, null, _ -> {}).select(orElse(Doubts.TAKE));
+      return files.search(cluster, null, null, _ -> {}).toHold(ref, orElse(Doubts.TAKE));
+    }
+  }
+
+  public List<String> toRelease(SearchPass.Cluster cluster, String ref, Consumer<String> say)
+      throws IOException {
+    try (var files = LockedFolder.open(Objects.requireNonNull(folder))) {
+      PeopleFolder.Release release =
+          files.search(cluster, null, null, _ -> {}).toRelease(ref, orElse(Doubts.TAKE));
+      if (release.staying() > 0) {
+        say.accept(
+            "%,d ids are not released, since their person's own row says no."
+                .formatted(release.staying()));
+      }
+      return release.ids();
     }
   }
 

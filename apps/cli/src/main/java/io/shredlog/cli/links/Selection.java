@@ -32,9 +32,28 @@ public record Selection(
   /** Returns this, or refuses if it has nobody. */
   public Selection requireSomeone() {
     if (people.isEmpty()) {
-      throw Refusal.invalid("The folder's people.csv has nobody whose verdict is yes.");
+      throw nobody();
     }
     return this;
+  }
+
+  static Refusal nobody() {
+    return Refusal.invalid("The folder's people.csv has nobody whose verdict is yes.");
+  }
+
+  /**
+   * What is left of this after a later look at the log. The held stay out, even if they have been
+   * released since. It is refused if that look would add an id, which nobody has confirmed.
+   */
+  public Selection narrowedTo(Selection later) {
+    Set<String> out = Set.copyOf(held);
+    List<Person> left = later.people.stream().filter(one -> !out.contains(one.person)).toList();
+    var narrowed = new Selection(left, later.settled, later.skipped, later.active, held);
+    if (!Set.copyOf(ids()).containsAll(narrowed.ids())) {
+      throw Refusal.conflict(
+          "Nobody was erased, since people.csv has been given another yes meanwhile. Run this again.");
+    }
+    return narrowed;
   }
 
   /** A person is erased or kept whole, and so is anyone who shares an id with one who is kept. */
@@ -57,7 +76,8 @@ public record Selection(
         settled,
         skipped,
         active,
-        people.stream().map(Person::person).filter(kept::contains).toList());
+        Stream.concat(held.stream(), people.stream().map(Person::person).filter(kept::contains))
+            .toList());
   }
 
   /**

@@ -18,14 +18,15 @@ import org.jspecify.annotations.Nullable;
  * @param people those who were asked for
  * @param checked the ids for which everyone's links have been read
  * @param declared the links that policies declare now
- * @param mayMissActivity whether the active are to be spared, and some events could not be read
+ * @param mayMissAnyones whether events that could not be read may have anyone's link, or show that
+ *     they are active
  */
 record Verdicts(
     Evidence evidence,
     Set<String> people,
     Set<String> checked,
     Set<String> declared,
-    boolean mayMissActivity) {
+    boolean mayMissAnyones) {
   static final String UNCHECKED = "unchecked";
 
   private static final int MANY = 100;
@@ -49,7 +50,9 @@ record Verdicts(
         rows,
         person,
         person,
-        mayMissActivity ? withLives(UNCHECKED, person, person) : readmitted(person, person),
+        mayMissAnyones || evidence.overlong().contains(person)
+            ? withLives(UNCHECKED, person, person)
+            : readmitted(person, person),
         "asked for");
 
     Map<String, Claim> claims = evidence.claimsOf(person);

@@ -10,6 +10,7 @@ import io.shredlog.env.Refusal;
 import io.shredlog.migration.api.ExportRoutes.Exported;
 import io.shredlog.migration.api.ExportRoutes.Found;
 import io.shredlog.migration.api.ExportRoutes.Place;
+import io.shredlog.migration.api.FindRoutes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -92,9 +93,7 @@ public final class ExportCommand extends ClusterCommand {
     List<String> links = pass.first().declaredLinks();
     if (links != null && warnsOfLinks) {
       warnsOfLinks = false;
-      say(
-          PeopleOptions.warning(
-              links.stream().map(link -> link.split(" ", 2)[0]).distinct().toList()));
+      say(PeopleOptions.warning(links.stream().map(FindRoutes::streamOf).distinct().toList()));
     }
     return pass;
   }

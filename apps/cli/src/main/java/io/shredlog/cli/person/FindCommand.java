@@ -99,6 +99,11 @@ final class FindCommand extends ClusterCommand {
       text.append("No policy has also_known_as, so no links were followed.\n");
     }
     text.append(found.notSearched().describeForLinks());
+    if (!found.importing().isEmpty()) {
+      text.append(
+          "Still being imported: %s. What may depend on the rest is unchecked.\n"
+              .formatted(String.join(", ", found.importing())));
+    }
     if (found.doubts() > 0) {
       text.append("Give each ? in the column 'verdict' a yes or a no.\n");
     }

@@ -26,13 +26,15 @@ public final class FindRoutes {
    *     the least of a partition's answers.
    * @param forms in the first answer, the ids' other forms that have keys
    * @param readmitted in the first answer
+   * @param importing in the first answer, the streams whose source may have events that they lack
    */
   public record Traces(
       List<Link> links,
       List<Seen> seen,
       @Nullable Long againFrom,
       List<OtherCase> forms,
-      List<Readmitted> readmitted) {}
+      List<Readmitted> readmitted,
+      List<String> importing) {}
 
   /**
    * Events in which someone claims another id. Times are in milliseconds since 1970.
@@ -40,6 +42,7 @@ public final class FindRoutes {
    * @param person who claims it, if they are listed
    * @param by their id as the events spell it. It is absent for events that are quarantined or
    *     can't be attributed, which show only that someone does.
+   * @param id is empty if it is not to be shown, or is too long
    * @param listedAs those in the list who have the other id, in any letter case
    * @param declared the policy's link, as in {@code declared_links}
    * @param from the start of the time in which the policy takes the id for theirs
@@ -65,4 +68,9 @@ public final class FindRoutes {
   public record Readmitted(int person, int times) {}
 
   private FindRoutes() {}
+
+  /** The stream of one of {@code declared_links}. */
+  public static String streamOf(String declared) {
+    return declared.split(" ", 2)[0];
+  }
 }

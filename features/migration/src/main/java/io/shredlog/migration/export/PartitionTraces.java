@@ -136,12 +136,13 @@ final class PartitionTraces extends PartitionScan {
     // An id that is left when a better one has been erased does not name the event's person.
     List<Integer> sure =
         named == null ? List.of() : claimants.stream().filter(named::contains).toList();
+    String where = String.valueOf(declared.get(rule));
     if (!isFit(other) || bytes >= 2L * ENOUGH_BYTES) {
-      lost += sure.isEmpty() && listedAs.isEmpty() ? 0 : 1;
+      sure.forEach(one -> add(new Ends(one, null, "", where), List.of(), rule, time));
+      lost += listedAs.isEmpty() ? 0 : 1;
       return false;
     }
     String by = named != null && isFit(person) ? person.text() : null;
-    String where = String.valueOf(declared.get(rule));
     sure.forEach(one -> add(new Ends(one, by, other.text(), where), listedAs, rule, time));
     if (sure.isEmpty() && !listedAs.isEmpty()) {
       // The list has the id already, and its spelling in a quarantined event is not to be shown.
@@ -170,7 +171,8 @@ final class PartitionTraces extends PartitionScan {
     long at = Math.clamp(time, -1, LATEST_MILLIS);
     long from = within == null ? Long.MIN_VALUE : at - 1000 * within.inSeconds();
     long to = within == null ? Long.MAX_VALUE : at + 1000 * within.inSeconds();
-    Ends key = ends.id.isEmpty() ? new Ends(null, null, listedAs.toString(), ends.declared) : ends;
+    Ends key =
+        ends.id.isEmpty() ? new Ends(ends.person, null, listedAs.toString(), ends.declared) : ends;
     Link before = links.get(key);
     if (before == null) {
       bytes += BYTES_PER_TRACE + ends.declared.length();
@@ -189,6 +191,7 @@ final class PartitionTraces extends PartitionScan {
             List.copyOf(links.values()),
             List.copyOf(seen.values()),
             againFrom,
+            List.of(),
             List.of(),
             List.of()));
   }

@@ -147,10 +147,19 @@ public final class PersonSearch {
         found -> {
           Found first = everyPlace(rows, found, pass, traces);
           return traces
-              ? first.with(new Traces(List.of(), List.of(), null, found.found(), readmitted(ids)))
+              ? first.with(
+                  new Traces(
+                      List.of(), List.of(), null, found.found(), readmitted(ids), importing(rows)))
               : first;
         },
         bulk);
+  }
+
+  private List<String> importing(Rows rows) {
+    return rows.all(StreamInfo.TABLE).stream()
+        .filter(stream -> stream.policy() != null && node.streams().isMirror(rows, stream.name()))
+        .map(StreamInfo::name)
+        .toList();
   }
 
   private List<Readmitted> readmitted(List<String> ids) {

@@ -135,6 +135,68 @@ class WholePeopleTest {
   }
 
   @Test
+  void aReleaseLiftsWhatTheFolderHeldWhateverItsVerdictsAreNow() throws Exception {
+    shop.append(List.of(order(14, "flat@x", 1), order(15, "flat@x", 1), order(16, "stays@x", 1)));
+    Path found = find("released", 14, 16);
+    shredlog.run("hold", "add", "--people", found, "--ref", "C-3");
+    decide(found, "flat@x", "no");
+    Path file = found.resolve("people.csv");
+    Files.writeString(file, Files.readString(file).replace("16,16,yes", "16,16,no"));
+
+    assertThat(shredlog.run("hold", "release", "--people", found, "--ref", "C-3").err())
+        .contains("2 ids are not released");
+    shredlog.run("hold", "release", 16, "stays@x", "--ref", "C-3");
+    assertThat(shredlog.json("hold", "list", "--ref", "C-3")).isEmpty();
+  }
+
+  @Test
+  void anUnfinishedImportMayHaveALinkARivalOrAVisitToCome() throws Exception {
+    shop.append(List.of(order(73, "soon@x", 80)));
+    Path before = find("before-import", 73);
+    shredlog.run("stream", "create", "source", "--partitions", 1, "--no-personal-data");
+    Path login = cluster.folder().resolve("java.properties");
+    shredlog.run(
+        "stream",
+        "import",
+        "copy",
+        "--topic",
+        "source",
+        "--from",
+        cluster.bootstrap(),
+        "--source-config",
+        login,
+        "--policy",
+        shop.file("copy.yaml", POLICY));
+    Path found = find("importing", 73);
+    Path sweep = find("importing-sweep", 74, "--unless-seen-since", "2020-01-01");
+    Shredlog.Result late = erase(before, "--dry-run");
+    shredlog.run("stream", "delete", "copy", "--yes");
+    for (var copy : shredlog.json("copy", "list").findParents("kind")) {
+      if (copy.get("kind").asString().equals("import-source")) {
+        shredlog.run("copy", "write-off", copy.get("id").asString(), "--reason", "gone", "--yes");
+      }
+    }
+
+    assertThat(rows(found)).containsExactly("73 ? unchecked", "soon@x ? unchecked");
+    assertThat(rows(sweep)).containsExactly("74 ? unchecked");
+    assertThat(late.err()).contains("(unchecked)");
+  }
+
+  @Test
+  void aLinkThatIsTooLongToListIsADoubtAboutItsPersonAlone() throws Exception {
+    shop.append(List.of(order(76, "x".repeat(1200), 1), order(77, "short@x", 1)));
+
+    assertThat(rows(find("overlong", 76, 77)))
+        .containsExactly("76 ? unchecked", "77 yes", "short@x yes");
+  }
+
+  @Test
+  void noOptionTakesFormsThatNobodyHasReviewed() {
+    assertThat(erase(find("forms", 78), "--other-forms", "include").err())
+        .contains("only by its verdict");
+  }
+
+  @Test
   void eachIdGetsTheSameTermsAndAKeptLinkStays() throws Exception {
     shop.append(
         List.of(
@@ -294,6 +356,8 @@ class WholePeopleTest {
 
     shop.append(List.of(signup("woken@x", 0)));
     assertThat(erase(found, "--json").orThrow().json().get("left_active")).hasSize(3);
+    assertThat(rows(found)).containsExactly("91 yes", "idle@x yes");
+    assertThat(Files.readString(found.resolve("active.csv"))).contains("woken@x");
     assertThat(erased("91", "idle@x", "92", "93", "woken@x", "94")).containsExactly("91", "idle@x");
   }
 
