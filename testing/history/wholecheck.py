@@ -13,6 +13,7 @@ from wholemodel import FILTERS, KEPT, STREAMS, TABLES, spec
 NEVER, RANK = float("inf"), {"none": 0, "held": 1, "accepted": 2, "key-destroyed": 3, "erased-in-part": 4, "erased": 5}
 LOSS_ALARMS = {"mismatch", "erasure-held-by-mismatch", "finding", "erasure-held-by-finding", "missing-range", "damaged-range", "unreadable", "erased-key-lives",
                "keys-lost", "replica-contradicted", "transaction-lost", "consumer-wrong-stream", "consumer-missed-type", "scrub-failed", "disk-rolled-back"}
+WORK = ("appends", "commits", "events read", "people destroyed singly", "hidden own", "hidden ads", "holds", "exports", "lives ended", "later lives' values read", "linked ids erased", "exports of lists")
 
 
 def judge(rows):
@@ -289,6 +290,14 @@ def judge(rows):
     count.update({"appends": len(acked), "commits": len(committed), "not committed": len({t for _, t in sent.values()} - good), "faults": len(by["fault"]), "fetches": len(reads),
                   "people destroyed": len(destroyed), "holds": len(held), "exports": len(by["export"])})
     count.update(f"{kind} {str(row[-1]).split(',')[0][-40:]}" for kind in ("client-error", "teller-error", "copier-error") for row in by[kind])
+    # A worker whose calls are all refused breaks no other rule, and tests none.
+    for at, began, people, _, status, reply in by["erase-reply"]:
+        if status in (400, 401, 403, 404):
+            fail("run erasure-refused", at, people[:3], status, reply)
+    count["people destroyed singly"] = len({people[0] for _, _, people, purpose, status, _ in by["erase-reply"] if status == 200 and len(people) == 1 and not purpose} & destroyed.keys())
+    for work in WORK if by["end"] else ():
+        if not count[work]:
+            fail("run idle", t0, work)
     return broken, count
 
 

@@ -74,6 +74,7 @@ PLANTS = {
     "W1 other-id-shown": lambda: rows + [("link-read", end, "final", end - 0.1, of("link-ended")[0][2], {})],
     "W2 bystander-erased": lambda: rows + [("link-read", end, "final", end - 0.1, [], {0: 10**6, 1: 10**6})],
     "W3 wrong-export": lambda: rows + [("link-export", end, end - 0.1, {"link-0-shared-mail": ["link-0-shared-mail"]})],
+    "run erasure-refused": lambda: rows + [("erase-reply", end, end - 0.1, [2], None, 400, {})], "run idle": lambda: [r for r in rows if r[0] != "link-ended"],
     "V4 notices": lambda: rows + [("notices", end, [("Ada", None, None, 1, None, False)])],
     "A10 gave-up": lambda: rows + [("nack", end, plain, "X")], "B9 final-error": lambda: rows + [("fetch-error", end, 1)], "N4 died": lambda: rows + [("died", end)]}
 PLANTS = {rule: plant for rule, plant in PLANTS.items() if rule.split()[0] in sys.argv[2:] or not sys.argv[2:]}
