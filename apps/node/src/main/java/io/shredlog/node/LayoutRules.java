@@ -2,10 +2,10 @@ package io.shredlog.node;
 
 import io.netty.util.NetUtil;
 import io.shredlog.cluster.ClusterSettings;
-import io.shredlog.cluster.HomeZone;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.placement.Places;
+import io.shredlog.cluster.topology.HomeZone;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Words;
 import java.net.InetAddress;

@@ -2,8 +2,8 @@ package io.shredlog.reader;
 
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
-import io.shredlog.sealing.DecodableBlanks;
-import io.shredlog.sealing.ErasedBranches;
+import io.shredlog.sealing.blanks.DecodableBlanks;
+import io.shredlog.sealing.blanks.ErasedBranches;
 import io.shredlog.sealing.lending.Lending.Blank;
 import java.util.HashMap;
 import java.util.HexFormat;

@@ -1,8 +1,8 @@
 package io.shredlog.reader;
 
 import io.shredlog.records.Event;
-import io.shredlog.sealing.RowMarks;
 import io.shredlog.sealing.UnopenableException;
+import io.shredlog.sealing.blanks.RowMarks;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.List;

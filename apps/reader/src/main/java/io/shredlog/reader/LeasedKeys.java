@@ -3,7 +3,7 @@ package io.shredlog.reader;
 import io.shredlog.env.Clock;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.KeyBatch.Outcome;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.lending.Lending;
 import io.shredlog.sealing.lending.Lending.KeyReply;
 import io.shredlog.sealing.lending.Lending.Renewed;

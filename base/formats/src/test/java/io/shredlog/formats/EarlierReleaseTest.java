@@ -10,8 +10,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
-import io.shredlog.sealing.ErasedBranches;
 import io.shredlog.sealing.Form;
+import io.shredlog.sealing.blanks.ErasedBranches;
 import io.shredlog.sealing.lending.Lending.Blank;
 import java.util.HexFormat;
 import java.util.List;

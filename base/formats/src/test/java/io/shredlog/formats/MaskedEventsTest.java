@@ -7,11 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
-import io.shredlog.sealing.DecodableBlanks;
 import io.shredlog.sealing.Finding;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.SealCheck;
 import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.blanks.DecodableBlanks;
 import io.shredlog.sealing.schema.FramedJson;
 import io.shredlog.sealing.schema.Schema.Format;
 import java.util.ArrayList;

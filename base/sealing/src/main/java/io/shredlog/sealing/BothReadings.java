@@ -1,6 +1,7 @@
 package io.shredlog.sealing;
 
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.schema.Counting;
 import java.util.ArrayList;
 import java.util.List;

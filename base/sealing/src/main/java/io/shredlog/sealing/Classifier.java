@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * Finds a plaintext event's entity, and reads its value if paths lead into that: JSON as a known
  * shape if it can, and otherwise onto the tape.
  */
-final class Classifier {
+public final class Classifier {
   /** Learning a shape costs several scans, and some streams never repeat one. */
   private static final int SCANS_A_LESSON = 64;
 
@@ -45,7 +45,7 @@ final class Classifier {
     }
   }
 
-  final Payload value;
+  public final Payload value;
   final Skeletons.Fit fit = new Skeletons.Fit();
 
   /** How the scan of the last event's value ended, or null if it needed no scan. */
@@ -84,7 +84,7 @@ final class Classifier {
   private @Nullable Tape typeTape;
   private int typeInTape;
 
-  Classifier(StreamRules rules) {
+  public Classifier(StreamRules rules) {
     this.source = rules.policy();
     this.value = rules.payload(false);
     this.key = rules.payload(true);
@@ -113,7 +113,7 @@ final class Classifier {
   }
 
   /** With {@code needsTape}, even a known shape is scanned. */
-  Entity classify(EventBatch events, int event, int producerHeaders, boolean needsTape) {
+  public Entity classify(EventBatch events, int event, int producerHeaders, boolean needsTape) {
     result = null;
     unknownSchema = null;
     shape = null;

@@ -2,6 +2,7 @@ package io.shredlog.sealing;
 
 import io.shredlog.records.Bytes;
 import io.shredlog.sealing.cipher.Gcm;
+import io.shredlog.sealing.ids.KeyId;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashMap;

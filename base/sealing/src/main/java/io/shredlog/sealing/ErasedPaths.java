@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * size. Past a limit, a path is written as {@code ^N:} and what follows the N characters that it
  * shares with the one before. That goes by the paths alone, whatever order they were erased in.
  */
-final class ErasedPaths {
+public final class ErasedPaths {
   /** In a document, as a Unicode escape. */
   static final int MOST_BYTES_A_CHARACTER = 6;
 
@@ -41,7 +41,7 @@ final class ErasedPaths {
   private long chars;
 
   /** Reads the header at that position, if it isn't -1, with a tape that is free. */
-  ErasedPaths(EventBatch events, int event, int header, JsonTape spare) {
+  public ErasedPaths(EventBatch events, int event, int header, JsonTape spare) {
     read(events, event, header, spare);
   }
 
@@ -59,7 +59,7 @@ final class ErasedPaths {
   }
 
   /** Whether an opened or masked event says that a name in it is erased or lost. */
-  static boolean listsAName(EventBatch events, int event) {
+  public static boolean listsAName(EventBatch events, int event) {
     return listsAName(events, event, OwnHeaders.ERASED)
         || listsAName(events, event, OwnHeaders.LOST);
   }
@@ -77,7 +77,7 @@ final class ErasedPaths {
   }
 
   /** All that an opened or masked event says is erased or lost. */
-  static ErasedPaths goneFrom(EventBatch events, int event, JsonTape spare) {
+  public static ErasedPaths goneFrom(EventBatch events, int event, JsonTape spare) {
     int headers = OwnHeaders.producerHeaders(events, event, Form.MASKED);
     var gone =
         new ErasedPaths(
@@ -120,7 +120,7 @@ final class ErasedPaths {
     }
   }
 
-  boolean contains(String path) {
+  public boolean contains(String path) {
     return paths.contains(path);
   }
 
@@ -165,7 +165,7 @@ final class ErasedPaths {
    * Makes the listed values and names read as JSON's would: as nulls and placeholders. Otherwise an
    * erased id would name the person 0.
    */
-  void markGone(BinaryTape tape, int value, String path) {
+  public void markGone(BinaryTape tape, int value, String path) {
     visit(tape, value, path, tape::markGone, tape::markNameGone);
   }
 
@@ -191,7 +191,7 @@ final class ErasedPaths {
     }
   }
 
-  void addAllBut(String prefix, ErasedPaths others) {
+  public void addAllBut(String prefix, ErasedPaths others) {
     others.paths.forEach(
         (path, _) -> {
           if (path.indexOf(prefix) != 0) {
@@ -200,15 +200,15 @@ final class ErasedPaths {
         });
   }
 
-  boolean isEmpty() {
+  public boolean isEmpty() {
     return count == 0;
   }
 
-  boolean startsAny(String prefix) {
+  public boolean startsAny(String prefix) {
     return paths.hasPrefix(prefix);
   }
 
-  String toJson() {
+  public String toJson() {
     boolean whole = chars <= Math.min(MOST_CHARS, FREE_CHARS + MOST_CHARS_A_PATH * count);
     var list = new StringBuilder("[");
     paths.forEach(

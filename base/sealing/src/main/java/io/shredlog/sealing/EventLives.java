@@ -1,6 +1,8 @@
 package io.shredlog.sealing;
 
 import io.shredlog.sealing.StreamRules.ErasureEntries;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.Life;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

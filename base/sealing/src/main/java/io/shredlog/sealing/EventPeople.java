@@ -1,5 +1,6 @@
 package io.shredlog.sealing;
 
+import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.json.Tape;
 import io.shredlog.sealing.policy.Place;
 import java.util.ArrayList;

@@ -2,6 +2,7 @@ package io.shredlog.sealing;
 
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.PersonalSpans.Kind;
+import io.shredlog.sealing.ids.Purpose;
 import io.shredlog.sealing.json.Skeletons;
 import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.policy.PersonRule;

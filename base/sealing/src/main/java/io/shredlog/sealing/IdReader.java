@@ -1,6 +1,12 @@
 package io.shredlog.sealing;
 
 import io.shredlog.records.Bytes;
+import io.shredlog.sealing.ids.CaseFolding;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.PersonHasher;
+import io.shredlog.sealing.ids.PersonId;
+import io.shredlog.sealing.ids.Purpose;
+import io.shredlog.sealing.ids.SipHash;
 import io.shredlog.sealing.json.Document;
 import io.shredlog.sealing.json.JsonText;
 import io.shredlog.sealing.json.Tape;

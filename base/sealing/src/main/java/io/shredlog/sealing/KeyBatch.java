@@ -1,6 +1,8 @@
 package io.shredlog.sealing;
 
 import io.shredlog.records.CacheLines;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.KeyIds;
 import java.util.Arrays;
 import java.util.BitSet;
 

@@ -1,6 +1,8 @@
 package io.shredlog.sealing;
 
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.Purpose;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -5,6 +5,8 @@ import static java.util.stream.Collectors.joining;
 
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.Life;
 import java.util.Collections;
 import java.util.SortedMap;
 import java.util.TreeMap;

@@ -1,6 +1,7 @@
 package io.shredlog.sealing;
 
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.ids.PersonId;
 import io.shredlog.sealing.json.Document;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.NameTable;

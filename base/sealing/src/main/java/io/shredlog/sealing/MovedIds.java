@@ -2,6 +2,7 @@ package io.shredlog.sealing;
 
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.PersonalSpans.Kind;
+import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.json.Document;
 import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.json.Tape;

@@ -6,6 +6,7 @@ import io.shredlog.records.Cursor;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.cipher.Gcm;
+import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.schema.Wire;

@@ -1,6 +1,7 @@
 package io.shredlog.sealing;
 
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.blanks.RowMarks;
 import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.policy.CompiledPolicy;
 import java.nio.charset.StandardCharsets;
@@ -12,17 +13,17 @@ import java.util.stream.Stream;
  * Finds our own headers on one event. They come last, and a producer's header is renamed if it
  * starts like ours, so after {@link Form#PRODUCED} the two cannot be confused.
  */
-final class OwnHeaders {
+public final class OwnHeaders {
   static final byte[] SEALED = reserved("sealed");
-  static final byte[] ERASED = reserved("erased");
-  static final byte[] LOST = reserved("lost");
-  static final byte[] QUARANTINED = reserved("quarantined");
+  public static final byte[] ERASED = reserved("erased");
+  public static final byte[] LOST = reserved("lost");
+  public static final byte[] QUARANTINED = reserved("quarantined");
 
   /** The stored value of that header, in place of "true", where people have their own envelopes. */
   static final String PARTLY = "part";
 
   /** Keeps the entity type of an event whose whole value is gone. */
-  static final byte[] TYPE = reserved("type");
+  public static final byte[] TYPE = reserved("type");
 
   /** See {@link LifeStamp}. */
   static final byte[] LIFE = reserved("life");
@@ -49,7 +50,7 @@ final class OwnHeaders {
     return (CompiledPolicy.RESERVED_PREFIX + name).getBytes(StandardCharsets.UTF_8);
   }
 
-  static boolean isReserved(EventBatch events, int event, int header) {
+  public static boolean isReserved(EventBatch events, int event, int header) {
     return isReserved(
         events.bytes(),
         events.headerNameStart(event, header),
@@ -71,7 +72,7 @@ final class OwnHeaders {
   }
 
   /** How many of the event's headers, from the first, are the producer's. */
-  static int producerHeaders(EventBatch events, int event, Form form) {
+  public static int producerHeaders(EventBatch events, int event, Form form) {
     int count = events.headerCount(event);
     while (form != Form.PRODUCED && count > 0 && isReserved(events, event, count - 1)) {
       count--;
@@ -97,7 +98,7 @@ final class OwnHeaders {
   }
 
   /** The position of one of our headers, or -1. */
-  static int find(EventBatch events, int event, int producerHeaders, byte[] name) {
+  public static int find(EventBatch events, int event, int producerHeaders, byte[] name) {
     for (int header = producerHeaders; header < events.headerCount(event); header++) {
       if (events.headerIs(event, header, name)) {
         return header;
@@ -107,7 +108,7 @@ final class OwnHeaders {
   }
 
   /** The name that readers see for a producer's header. */
-  static String servedName(EventBatch events, int event, int header) {
+  public static String servedName(EventBatch events, int event, int header) {
     int start = events.headerNameStart(event, header);
     var name =
         new String(

@@ -1,6 +1,8 @@
 package io.shredlog.sealing;
 
 import io.shredlog.env.Refusal;
+import io.shredlog.sealing.ids.Lifetime;
+import io.shredlog.sealing.ids.Purpose;
 import io.shredlog.sealing.json.Skeletons;
 import io.shredlog.sealing.policy.Amendment;
 import io.shredlog.sealing.policy.CompiledPolicy;

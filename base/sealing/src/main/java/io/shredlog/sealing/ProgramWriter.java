@@ -9,6 +9,7 @@ import io.shredlog.sealing.EventProgram.Hole;
 import io.shredlog.sealing.PersonalSpans.Kind;
 import io.shredlog.sealing.block.Cuts;
 import io.shredlog.sealing.cipher.Gcm;
+import io.shredlog.sealing.ids.KeyId;
 
 /**
  * Seals an event that has a program in one pass, since its {@link SealedLayout} says beforehand

@@ -4,6 +4,7 @@ import io.shredlog.env.Release;
 import io.shredlog.records.Bytes;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.PersonalSpans.Kind;
+import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.json.Utf8Names;
 import io.shredlog.sealing.schema.Schemas;
 import java.nio.charset.StandardCharsets;

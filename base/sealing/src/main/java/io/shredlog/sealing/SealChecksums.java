@@ -4,6 +4,7 @@ import io.shredlog.records.BadBatchException;
 import io.shredlog.records.Cursor;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.cipher.Gcm;
+import io.shredlog.sealing.ids.KeyId;
 
 /**
  * Reads a seal's {@link RecordChecksum}, which ties it to its record with no key. A job may forward

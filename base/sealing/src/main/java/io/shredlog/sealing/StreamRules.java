@@ -2,6 +2,10 @@ package io.shredlog.sealing;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.Life;
+import io.shredlog.sealing.ids.PersonHasher;
+import io.shredlog.sealing.ids.Purpose;
 import io.shredlog.sealing.policy.Entity;
 import io.shredlog.sealing.schema.Payload;
 import io.shredlog.sealing.schema.Schemas;

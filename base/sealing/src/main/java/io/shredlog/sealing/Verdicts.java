@@ -2,6 +2,7 @@ package io.shredlog.sealing;
 
 import io.shredlog.env.Release;
 import io.shredlog.sealing.StreamRules.Assigned;
+import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.schema.SchemaId;
 import java.util.ArrayList;
 import java.util.BitSet;

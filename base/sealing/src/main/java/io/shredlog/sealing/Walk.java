@@ -4,6 +4,7 @@ import io.shredlog.env.Release;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding.Reason;
 import io.shredlog.sealing.PersonalSpans.Kind;
+import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.json.Document;
 import io.shredlog.sealing.json.JsonDocument;
 import io.shredlog.sealing.json.JsonRepair;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.ids.AnonymousKey;
+import io.shredlog.sealing.ids.KeyId;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

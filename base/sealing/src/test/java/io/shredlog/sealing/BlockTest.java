@@ -12,6 +12,7 @@ import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.block.BlockReader;
 import io.shredlog.sealing.block.BlockWriter;
+import io.shredlog.sealing.ids.KeyId;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;

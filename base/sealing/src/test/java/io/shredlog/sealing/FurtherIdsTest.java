@@ -2,6 +2,8 @@ package io.shredlog.sealing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.sealing.ids.PersonHasher;
+import io.shredlog.sealing.ids.PersonId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

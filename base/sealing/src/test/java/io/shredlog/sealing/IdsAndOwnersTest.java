@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding.Reason;
+import io.shredlog.sealing.ids.PersonId;
 import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,7 +17,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Ids in the places and forms where people really keep them. */
-class IdsAndOwnersTest {
+public class IdsAndOwnersTest {
   private static final String CHARGE =
       """
       entities:
@@ -38,7 +39,7 @@ class IdsAndOwnersTest {
       """;
 
   /** JSON that is written with single quotes. */
-  static String json(String singleQuoted) {
+  public static String json(String singleQuoted) {
     return singleQuoted == null ? null : singleQuoted.replace('\'', '"');
   }
 

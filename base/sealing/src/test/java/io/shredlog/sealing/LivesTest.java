@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.Life;
+import io.shredlog.sealing.ids.PersonId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;

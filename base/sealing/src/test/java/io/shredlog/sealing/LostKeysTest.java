@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.env.Release;
 import io.shredlog.records.Event;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.Purpose;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

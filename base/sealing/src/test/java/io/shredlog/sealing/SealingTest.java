@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Finding.Reason;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.PersonId;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;

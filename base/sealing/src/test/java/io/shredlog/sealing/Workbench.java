@@ -7,6 +7,9 @@ import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.block.BlockReader;
 import io.shredlog.sealing.block.BlockWriter;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.PersonHasher;
+import io.shredlog.sealing.ids.PersonId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +19,7 @@ import java.util.Random;
 import java.util.Set;
 
 /** A policy and an in-memory registry, for sealing single events in tests. */
-final class Workbench {
+public final class Workbench {
   static final PersonHasher HASHER = new PersonHasher(new byte[32]);
   static final KeyId QUARANTINE = HASHER.quarantine("orders", 0);
 
@@ -31,7 +34,7 @@ final class Workbench {
   Release release = Release.CURRENT;
   List<KeyId> assigned = List.of();
 
-  Workbench(String policy) {
+  public Workbench(String policy) {
     this(Policy.parse(policy));
   }
 
@@ -45,7 +48,7 @@ final class Workbench {
     return HASHER.hash(PersonId.parse(person));
   }
 
-  Workbench erase(String... people) {
+  public Workbench erase(String... people) {
     Arrays.stream(people).map(Workbench::id).forEach(erased::add);
     return this;
   }
@@ -110,7 +113,7 @@ final class Workbench {
     return new Misplacement(List.of(rules.policy()), true).isIn(rules, opening, opened);
   }
 
-  Event mask(Event event, Form form) {
+  public Event mask(Event event, Form form) {
     var out = new EventBatch();
     scan(event, form).mask(out);
     return out.event(0);

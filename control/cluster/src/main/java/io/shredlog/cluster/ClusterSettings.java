@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import io.shredlog.cluster.topology.HomeZone;
 import io.shredlog.env.NodeId;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import io.shredlog.cluster.keepers.KeeperDirectory;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.raft.GroupId;

@@ -2,6 +2,8 @@ package io.shredlog.cluster;
 
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.health.FitnessWatch;
+import io.shredlog.cluster.readers.Consumers;
+import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.Env;
 import io.shredlog.env.NodeMemory;

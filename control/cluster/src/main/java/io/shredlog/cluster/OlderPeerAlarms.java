@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import io.shredlog.cluster.keepers.KeeperDirectory;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.OlderPeers;
 import io.shredlog.env.Release;

@@ -119,7 +119,7 @@ public record PlaintextCopy(
     return "-" + streamId.substring(0, 8);
   }
 
-  boolean isBackupOf(String ofStream) {
+  public boolean isBackupOf(String ofStream) {
     return kind.equals(BACKUP)
         && (id.endsWith(suffixOf(ofStream)) || id.endsWith(suffixOf(ofStream) + "-" + UNSEARCHED));
   }

@@ -1,5 +1,6 @@
 package io.shredlog.cluster;
 
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.env.Refusal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ public record RestoredPartition(
   }
 
   /** The highest era of a stream's restored partitions, or 0. */
-  static long eraOf(Rows rows, String streamId) {
+  public static long eraOf(Rows rows, String streamId) {
     return of(rows, streamId).stream().mapToLong(RestoredPartition::era).max().orElse(0);
   }
 

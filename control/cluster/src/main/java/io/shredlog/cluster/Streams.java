@@ -1,5 +1,7 @@
 package io.shredlog.cluster;
 
+import io.shredlog.cluster.marks.Purge;
+import io.shredlog.cluster.marks.UsedOffsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.metadata.ImageCache;
+import io.shredlog.cluster.time.ClockPauseDetector;
+import io.shredlog.cluster.topology.RelayTree;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;

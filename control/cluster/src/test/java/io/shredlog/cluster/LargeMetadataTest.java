@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
+import io.shredlog.cluster.keepers.InheritedKeepers;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Method;

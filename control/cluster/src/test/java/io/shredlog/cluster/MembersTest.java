@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.audit.AuditTrail;
 import io.shredlog.cluster.audit.AuditedCall;
+import io.shredlog.cluster.keepers.KeeperDirectory;
 import io.shredlog.cluster.metadata.ImageCache;
 import io.shredlog.cluster.placement.LeaderFinder;
 import io.shredlog.cluster.placement.NodeRoutes;

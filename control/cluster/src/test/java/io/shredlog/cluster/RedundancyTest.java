@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.marks.KeptInPlace;
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimDisk;

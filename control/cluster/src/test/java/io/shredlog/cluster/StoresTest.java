@@ -7,6 +7,7 @@ import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.placement.NodeRoutes;
+import io.shredlog.cluster.topology.LeadRank;
 import io.shredlog.env.NodeId;
 import java.util.HashSet;
 import java.util.List;

@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.placement.NodeRoutes;
+import io.shredlog.cluster.topology.HomeZone;
+import io.shredlog.cluster.topology.ZoneLoss;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import java.util.ArrayList;

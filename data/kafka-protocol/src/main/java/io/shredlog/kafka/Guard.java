@@ -1,12 +1,12 @@
 package io.shredlog.kafka;
 
-import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.logins.TrustedIssuers;
 import io.shredlog.kafka.wire.Passwords;

@@ -1,8 +1,8 @@
 package io.shredlog.kafka;
 
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.LostOffsets;
 import java.util.HexFormat;
 import org.apache.kafka.common.Uuid;
 import org.jspecify.annotations.Nullable;

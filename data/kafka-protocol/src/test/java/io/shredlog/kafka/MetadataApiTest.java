@@ -3,13 +3,13 @@ package io.shredlog.kafka;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Tallies;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.topics.MetadataApi;

@@ -1,9 +1,9 @@
 package io.shredlog.partitions;
 
-import io.shredlog.cluster.Closing;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.Closing;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.raft.GroupId;

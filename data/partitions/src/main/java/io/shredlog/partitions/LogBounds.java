@@ -1,9 +1,9 @@
 package io.shredlog.partitions;
 
-import io.shredlog.cluster.Deputies;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.topology.Deputies;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
 import io.shredlog.raft.GroupId;

@@ -1,7 +1,7 @@
 package io.shredlog.partitions;
 
-import io.shredlog.cluster.ClockPauseDetector;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.time.ClockPauseDetector;
 import io.shredlog.env.Budget;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.ledger.LedgerCalls;
@@ -14,10 +14,10 @@ import io.shredlog.partitions.fetch.FetchPath;
 import io.shredlog.partitions.holds.DeletionCheck;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.holds.HoldSearch;
+import io.shredlog.partitions.producers.ProducerBudget;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.partitions.replica.PartitionParticipant;
 import io.shredlog.partitions.replica.Permit;
-import io.shredlog.partitions.replica.ProducerBudget;
 import io.shredlog.partitions.replica.Replicas;
 import io.shredlog.partitions.watch.ConsumerWatch;
 import io.shredlog.partitions.watch.StreamStatsHandler;

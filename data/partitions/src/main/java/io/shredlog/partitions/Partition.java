@@ -2,9 +2,9 @@ package io.shredlog.partitions;
 
 import io.shredlog.keyshards.Keys;
 import io.shredlog.raft.Replica;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.PersonHasher;
 import io.shredlog.sealing.policy.Amendment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,6 @@
 package io.shredlog.partitions;
 
-import io.shredlog.cluster.Purge;
+import io.shredlog.cluster.marks.Purge;
 import io.shredlog.partitions.Partition.Segment;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

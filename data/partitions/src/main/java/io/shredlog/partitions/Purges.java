@@ -1,8 +1,8 @@
 package io.shredlog.partitions;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.Purge;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.raft.GroupId;

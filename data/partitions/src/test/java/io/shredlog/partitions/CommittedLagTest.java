@@ -1,16 +1,16 @@
 package io.shredlog.partitions;
 
-import static io.shredlog.cluster.ConsumerInfo.Reads.OPEN;
+import static io.shredlog.cluster.readers.ConsumerInfo.Reads.OPEN;
 import static io.shredlog.partitions.LogWorld.POLICY;
 import static io.shredlog.partitions.LogWorld.event;
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.GroupOrigin;
-import io.shredlog.cluster.LostOffsets;
-import io.shredlog.cluster.Readerships;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.LostOffsets;
+import io.shredlog.cluster.readers.GroupOrigin;
+import io.shredlog.cluster.readers.Readerships;
 import io.shredlog.partitions.watch.GroupCommits;
 import io.shredlog.partitions.watch.LogRoutes;
 import java.time.Duration;

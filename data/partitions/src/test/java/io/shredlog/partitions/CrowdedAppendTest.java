@@ -8,7 +8,7 @@ import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.KeyBatch;
-import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.ids.PersonId;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Collectors;

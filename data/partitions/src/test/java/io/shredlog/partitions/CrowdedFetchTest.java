@@ -1,7 +1,7 @@
 package io.shredlog.partitions;
 
-import static io.shredlog.cluster.ConsumerInfo.Reads.OPEN;
-import static io.shredlog.cluster.ConsumerInfo.Reads.SEALED;
+import static io.shredlog.cluster.readers.ConsumerInfo.Reads.OPEN;
+import static io.shredlog.cluster.readers.ConsumerInfo.Reads.SEALED;
 import static io.shredlog.partitions.FetchCodec.GZIP;
 import static io.shredlog.partitions.FetchCodec.NONE;
 import static io.shredlog.partitions.LogWorld.batch;

@@ -7,7 +7,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.env.NodeId;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.raft.Replica;

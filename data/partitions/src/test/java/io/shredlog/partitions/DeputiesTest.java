@@ -5,12 +5,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Readerships;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.Readerships;
 import io.shredlog.env.Futures;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.partitions.watch.GroupCommits;

@@ -4,7 +4,7 @@ import static io.shredlog.partitions.LogWorld.batchOf;
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.records.Event;
 import org.junit.jupiter.api.Test;
 

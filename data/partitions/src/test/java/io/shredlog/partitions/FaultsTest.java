@@ -7,7 +7,7 @@ import static io.shredlog.partitions.LogWorld.fetchOf;
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.records.Event;

@@ -4,11 +4,11 @@ import static io.shredlog.partitions.LogWorld.batch;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.env.Nothing;

@@ -6,12 +6,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.ClusterSettings;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;

@@ -1,7 +1,7 @@
 package io.shredlog.partitions;
 
-import static io.shredlog.cluster.ConsumerInfo.Reads.OPEN;
-import static io.shredlog.cluster.ConsumerInfo.Reads.SEALED;
+import static io.shredlog.cluster.readers.ConsumerInfo.Reads.OPEN;
+import static io.shredlog.cluster.readers.ConsumerInfo.Reads.SEALED;
 import static io.shredlog.partitions.LogWorld.event;
 import static io.shredlog.partitions.LogWorld.nameless;
 import static java.nio.charset.StandardCharsets.UTF_8;

@@ -9,7 +9,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.keeper.KeyInspector;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.sealing.KeyBatch;
-import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.ids.PersonId;
 import java.nio.ByteBuffer;
 import java.util.Collections;
 import java.util.stream.IntStream;

@@ -2,7 +2,7 @@ package io.shredlog.partitions;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Budget;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Futures;

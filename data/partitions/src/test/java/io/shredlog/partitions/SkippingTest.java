@@ -1,6 +1,6 @@
 package io.shredlog.partitions;
 
-import static io.shredlog.cluster.ConsumerInfo.Reads.OPEN;
+import static io.shredlog.cluster.readers.ConsumerInfo.Reads.OPEN;
 import static io.shredlog.partitions.LogWorld.ORDERS;
 import static io.shredlog.partitions.LogWorld.at;
 import static io.shredlog.partitions.LogWorld.batch;
@@ -10,13 +10,13 @@ import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
-import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.cluster.marks.LostOffsets;
+import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.BatchHeader;

@@ -7,8 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.ConsumerInfo;
-import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
@@ -16,6 +14,8 @@ import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.Tears;
 import io.shredlog.env.Futures;

@@ -10,12 +10,12 @@ import static io.shredlog.partitions.LogWorld.order;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keyshards.Restoring;

@@ -1,6 +1,6 @@
 package io.shredlog.partitions;
 
-import static io.shredlog.cluster.ConsumerInfo.Reads.OPEN;
+import static io.shredlog.cluster.readers.ConsumerInfo.Reads.OPEN;
 import static io.shredlog.partitions.LogWorld.ORDERS;
 import static io.shredlog.partitions.LogWorld.POLICY;
 import static io.shredlog.partitions.LogWorld.batch;
@@ -10,8 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.partitions.watch.LogRoutes;
 import io.shredlog.partitions.watch.LogRoutes.TypeLag;
 import java.time.Duration;

@@ -1,13 +1,13 @@
 package io.shredlog.partitions;
 
-import static io.shredlog.cluster.ConsumerInfo.Reads.OPEN;
+import static io.shredlog.cluster.readers.ConsumerInfo.Reads.OPEN;
 import static io.shredlog.partitions.LogWorld.ORDERS;
 import static io.shredlog.partitions.LogWorld.event;
 import static io.shredlog.partitions.LogWorld.order;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo.Start;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.readers.ConsumerInfo.Start;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.records.Event;
 import java.time.Duration;

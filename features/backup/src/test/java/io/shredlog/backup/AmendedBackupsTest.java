@@ -8,10 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.client.Repository;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.keeper.ledger.LedgerCalls;

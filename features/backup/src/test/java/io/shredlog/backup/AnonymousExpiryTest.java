@@ -8,7 +8,7 @@ import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Outcome;
-import io.shredlog.sealing.AnonymousKey;
+import io.shredlog.sealing.ids.AnonymousKey;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

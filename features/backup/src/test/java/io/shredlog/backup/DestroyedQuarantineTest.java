@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.backup.api.BackupRoutes;
-import io.shredlog.cluster.SavedEvent;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.SavedEvent;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.api.ExportRoutes;

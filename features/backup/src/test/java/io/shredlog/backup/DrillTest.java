@@ -6,12 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.backup.api.BackupRoutes;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.recovery.Vouching;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.env.NodeId;
 import io.shredlog.keeper.Ledger;
 import java.time.Duration;

@@ -8,7 +8,7 @@ import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.Identity;
 import io.shredlog.raft.Replica;
 import io.shredlog.records.Event;
-import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.ids.PersonId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;

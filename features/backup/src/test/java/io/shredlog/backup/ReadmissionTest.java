@@ -9,9 +9,9 @@ import static io.shredlog.keeper.ErasureState.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;

@@ -3,11 +3,11 @@ package io.shredlog.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Image;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.access.Revocations;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;

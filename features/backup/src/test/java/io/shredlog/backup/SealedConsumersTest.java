@@ -5,7 +5,7 @@ import static io.shredlog.backup.SinceTheBackupTest.isServed;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.migration.api.Step;
 import org.junit.jupiter.api.Test;

@@ -4,7 +4,6 @@ import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
@@ -12,6 +11,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.audit.AuditTrail;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimDisk;

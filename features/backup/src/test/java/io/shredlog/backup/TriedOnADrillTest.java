@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.TakeoverJob;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.PurposeNames;
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.access.Quota;
 import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.RuleRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;

@@ -15,7 +15,7 @@ import io.shredlog.keeper.ledger.Erasures.Run;
 import io.shredlog.keeper.ledger.Erasures.Story;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerQueries;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.shredlog.imports;
 
-import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.Closing;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.RequestScope;

@@ -1,6 +1,6 @@
 package io.shredlog.imports;
 
-import static io.shredlog.cluster.LostOffsets.SKIP;
+import static io.shredlog.cluster.marks.LostOffsets.SKIP;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;

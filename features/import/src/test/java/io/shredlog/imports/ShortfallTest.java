@@ -1,6 +1,6 @@
 package io.shredlog.imports;
 
-import static io.shredlog.cluster.LostOffsets.SKIP;
+import static io.shredlog.cluster.marks.LostOffsets.SKIP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.partitions.watch.LogRoutes.PartitionStats;

@@ -1,11 +1,11 @@
 package io.shredlog.keylending;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
@@ -15,10 +15,10 @@ import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.schemas.HeldSchemas;
-import io.shredlog.sealing.ErasedBranches;
 import io.shredlog.sealing.KeyBatch;
-import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.blanks.ErasedBranches;
+import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.lending.Lending;
 import io.shredlog.sealing.lending.Lending.Blank;
 import io.shredlog.sealing.lending.Lending.KeyReply;

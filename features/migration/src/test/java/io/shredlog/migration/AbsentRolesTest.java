@@ -5,10 +5,10 @@ import static io.shredlog.migration.Quayside.LOG_NODES;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;

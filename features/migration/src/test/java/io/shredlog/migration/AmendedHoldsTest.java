@@ -19,7 +19,7 @@ import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.raft.GroupId;
 import io.shredlog.records.Event;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;

@@ -2,7 +2,7 @@ package io.shredlog.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.migration.api.Step;
 import io.shredlog.records.Event;
 import java.time.Duration;

@@ -5,7 +5,7 @@ import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.RefusalReason;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.PurposeHandler;

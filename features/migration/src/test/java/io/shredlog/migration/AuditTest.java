@@ -10,10 +10,10 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.keeper.ErasureState;

@@ -12,9 +12,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.AlteredNodes;
-import io.shredlog.cluster.ConsumerInfo;
-import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;

@@ -7,8 +7,8 @@ import io.shredlog.records.BadBatchException;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.BlockBatch;
 import io.shredlog.records.EventBatch;
-import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.block.BlockReader;
+import io.shredlog.sealing.ids.PersonHasher;
 import java.nio.ByteBuffer;
 
 /** Looks for text in every file of a disk, and in every Kafka batch that lies anywhere in one. */

@@ -2,12 +2,12 @@ package io.shredlog.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.migration.api.Estate;
 import io.shredlog.migration.api.Estate.Member;

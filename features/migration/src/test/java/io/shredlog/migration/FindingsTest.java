@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.FindingGroup;

@@ -3,8 +3,8 @@ package io.shredlog.migration;
 import static io.shredlog.migration.RemainsTest.sealed;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Switches;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.env.NodeId;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.Step;

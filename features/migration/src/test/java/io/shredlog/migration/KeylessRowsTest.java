@@ -9,7 +9,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.records.Event;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -4,7 +4,7 @@ import static io.shredlog.migration.Quayside.STREAM;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.Partition;

@@ -2,9 +2,9 @@ package io.shredlog.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;

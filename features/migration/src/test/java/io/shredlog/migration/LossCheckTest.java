@@ -5,8 +5,8 @@ import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.migration.api.EstateRoutes;

@@ -7,8 +7,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keyshards.ErasureGuard;

@@ -3,12 +3,12 @@ package io.shredlog.migration;
 import static io.shredlog.migration.Customers.record;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
+import io.shredlog.partitions.pages.Priority;
 import io.shredlog.partitions.replica.LocalPartition;
-import io.shredlog.partitions.replica.Priority;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import java.util.List;

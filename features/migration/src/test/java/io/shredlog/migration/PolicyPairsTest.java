@@ -4,7 +4,7 @@ import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.PurposeHandler;

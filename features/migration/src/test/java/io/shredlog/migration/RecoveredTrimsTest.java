@@ -5,7 +5,7 @@ import static io.shredlog.migration.Quayside.STREAM;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;

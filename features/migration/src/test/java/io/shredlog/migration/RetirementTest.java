@@ -7,12 +7,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.placement.NodeRoutes;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.NodeMemory;
 import io.shredlog.keeper.ErasureState;

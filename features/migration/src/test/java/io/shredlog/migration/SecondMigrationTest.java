@@ -4,10 +4,10 @@ import static io.shredlog.migration.Quayside.ORDERS;
 import static io.shredlog.migration.Quayside.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
-import io.shredlog.cluster.Consumers;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
+import io.shredlog.cluster.readers.Consumers;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;

@@ -2,7 +2,7 @@ package io.shredlog.migration;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.records.Event;
 import io.shredlog.schemas.Definition;

@@ -7,11 +7,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;

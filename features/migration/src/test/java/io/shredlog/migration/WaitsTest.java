@@ -4,7 +4,7 @@ import static io.shredlog.migration.Quayside.ORDERS;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.PartitionProgress;

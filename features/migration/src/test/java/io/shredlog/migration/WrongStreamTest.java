@@ -6,9 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.ConsumerInfo.Reads;
-import io.shredlog.cluster.Consumers.View;
 import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
+import io.shredlog.cluster.readers.Consumers.View;
 import io.shredlog.env.NodeId;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.partitions.Fetch;

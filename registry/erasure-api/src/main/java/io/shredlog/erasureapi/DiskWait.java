@@ -1,9 +1,9 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.ScrubTurn;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.Purge;
+import io.shredlog.cluster.marks.ScrubTurn;
 
 /** Why a stream's disks are not yet clean of someone. Those that need an operator come first. */
 enum DiskWait {

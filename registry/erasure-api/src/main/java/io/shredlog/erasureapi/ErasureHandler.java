@@ -24,7 +24,7 @@ import io.shredlog.keeper.ledger.LedgerQueries.Awaited;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
 import io.shredlog.keeper.ledger.Standing;
-import io.shredlog.sealing.Purpose;
+import io.shredlog.sealing.ids.Purpose;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -1,8 +1,8 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.keepers.InheritedKeepers;
 import io.shredlog.cluster.placement.OldImages;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;

@@ -1,6 +1,6 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.sealing.CaseFolding;
+import io.shredlog.sealing.ids.CaseFolding;
 import java.util.ArrayList;
 import java.util.List;
 

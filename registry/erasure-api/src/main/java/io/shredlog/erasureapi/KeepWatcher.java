@@ -2,10 +2,10 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
-import io.shredlog.cluster.KeyMove;
-import io.shredlog.cluster.MovingValues;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PurposeNames;
+import io.shredlog.cluster.marks.KeyMove;
+import io.shredlog.cluster.marks.MovingValues;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.keeper.NotedDays;

@@ -1,8 +1,6 @@
 package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.Grant;
-import io.shredlog.cluster.KeeperDirectory;
-import io.shredlog.cluster.KeepersOwner;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
@@ -11,6 +9,8 @@ import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.keepers.KeeperDirectory;
+import io.shredlog.cluster.keepers.KeepersOwner;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;

@@ -1,9 +1,9 @@
 package io.shredlog.erasureapi;
 
 import io.shredlog.keeper.client.LedgerClient;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.KeyIds;
-import io.shredlog.sealing.Life;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.KeyIds;
+import io.shredlog.sealing.ids.Life;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -1,13 +1,13 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.KeyMove;
-import io.shredlog.cluster.MovingValues.Pending;
+import io.shredlog.cluster.marks.KeyMove;
+import io.shredlog.cluster.marks.MovingValues.Pending;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
-import io.shredlog.sealing.KeyIds;
-import io.shredlog.sealing.Purpose;
+import io.shredlog.sealing.ids.KeyIds;
+import io.shredlog.sealing.ids.Purpose;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

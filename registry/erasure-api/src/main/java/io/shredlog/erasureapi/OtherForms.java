@@ -3,9 +3,9 @@ package io.shredlog.erasureapi;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Refusal;
-import io.shredlog.sealing.CaseFolding;
-import io.shredlog.sealing.NormalForms;
-import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.ids.CaseFolding;
+import io.shredlog.sealing.ids.NormalForms;
+import io.shredlog.sealing.ids.PersonId;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

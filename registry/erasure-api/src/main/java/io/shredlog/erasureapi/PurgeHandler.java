@@ -1,10 +1,10 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.ConsumerNotes;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.admin.AdminApi;
+import io.shredlog.cluster.readers.ConsumerNotes;
+import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.NotedConsumers;

@@ -1,13 +1,13 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.RestoreGuard;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.env.Nothing;
 import io.shredlog.keeper.NotedConsumers;
 import io.shredlog.keeper.NotedConsumers.Span;

@@ -1,14 +1,14 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.MovingValues;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.marks.MovingValues;
 import io.shredlog.env.Nothing;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.Purposes;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.KeyIds;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -20,7 +20,7 @@ import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.keeper.ledger.Standing;
-import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.ids.PersonHasher;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;

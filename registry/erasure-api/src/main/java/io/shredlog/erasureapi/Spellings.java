@@ -2,7 +2,7 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.keeper.keyring.Crypto;
 import io.shredlog.keeper.ledger.Command.Spelling;
-import io.shredlog.sealing.CaseFolding;
+import io.shredlog.sealing.ids.CaseFolding;
 import io.shredlog.sealing.json.JsonText;
 import java.nio.ByteBuffer;
 import java.util.Arrays;

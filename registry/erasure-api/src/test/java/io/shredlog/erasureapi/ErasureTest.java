@@ -16,7 +16,7 @@ import io.shredlog.erasureapi.ErasureRoutes.Person;
 import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Thief;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;

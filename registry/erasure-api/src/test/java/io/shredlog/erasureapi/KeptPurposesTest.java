@@ -8,7 +8,7 @@ import static io.shredlog.keeper.ErasureState.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.cluster.AgreedTime;
+import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.PurposeHandler.Row;
 import io.shredlog.keeper.ErasureState;

@@ -14,7 +14,7 @@ import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerQueries;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;

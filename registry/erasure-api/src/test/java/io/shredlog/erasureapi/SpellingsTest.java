@@ -7,9 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.KeyIds;
-import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.KeyIds;
+import io.shredlog.sealing.ids.PersonId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -3,10 +3,10 @@ package io.shredlog.erasureapi;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.StatusRoutes;
+import io.shredlog.cluster.keepers.InheritedKeepers;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;

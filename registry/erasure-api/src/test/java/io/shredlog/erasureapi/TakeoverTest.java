@@ -9,7 +9,7 @@ import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.keyring.Address;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 

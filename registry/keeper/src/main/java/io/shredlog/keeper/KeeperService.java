@@ -1,7 +1,6 @@
 package io.shredlog.keeper;
 
 import io.shredlog.cluster.GroupKind;
-import io.shredlog.cluster.Heirs;
 import io.shredlog.cluster.Hosting;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
@@ -9,6 +8,7 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.keepers.Heirs;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;

@@ -2,7 +2,7 @@ package io.shredlog.keeper;
 
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 

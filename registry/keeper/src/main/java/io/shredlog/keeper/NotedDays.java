@@ -1,14 +1,14 @@
 package io.shredlog.keeper;
 
-import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.Command;
-import io.shredlog.sealing.AnonymousKey;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.AnonymousKey;
+import io.shredlog.sealing.ids.KeyId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.shredlog.keyshards;
 
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.List;
 import java.util.stream.Stream;
 

@@ -2,7 +2,7 @@ package io.shredlog.keyshards;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -5,7 +5,7 @@ import io.shredlog.cli.cluster.ClusterFolder.Founding;
 import io.shredlog.cli.cluster.ClusterFolder.Machine;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
-import io.shredlog.cluster.ZoneLoss;
+import io.shredlog.cluster.topology.ZoneLoss;
 import io.shredlog.env.Refusal;
 import io.shredlog.envos.SystemEntropy;
 import java.io.IOException;

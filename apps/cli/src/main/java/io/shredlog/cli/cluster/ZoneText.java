@@ -1,7 +1,7 @@
 package io.shredlog.cli.cluster;
 
 import io.shredlog.cluster.Objections;
-import io.shredlog.cluster.ZoneLoss;
+import io.shredlog.cluster.topology.ZoneLoss;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package io.shredlog.cli.links;
 
 import io.shredlog.cli.links.Evidence.Claim;
 import io.shredlog.cli.links.Evidence.Span;
-import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.ids.PersonId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,8 +1,8 @@
 package io.shredlog.cli.migrate;
 
 import io.shredlog.cli.Confirmation;
-import io.shredlog.cluster.ConsumerInfo.Reads;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.migration.api.DiskNeeds;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.MigrationStatus;

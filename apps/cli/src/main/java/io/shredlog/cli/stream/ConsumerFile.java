@@ -2,9 +2,9 @@ package io.shredlog.cli.stream;
 
 import io.shredlog.cli.Durations;
 import io.shredlog.cli.Settings;
-import io.shredlog.cluster.ConsumerInfo.Compression;
-import io.shredlog.cluster.ConsumerInfo.Reads;
-import io.shredlog.cluster.ConsumerInfo.Start;
+import io.shredlog.cluster.readers.ConsumerInfo.Compression;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
+import io.shredlog.cluster.readers.ConsumerInfo.Start;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declarations;
 import io.shredlog.sealing.policy.Yaml;

@@ -1,11 +1,11 @@
 package io.shredlog.node.admin;
 
 import com.sun.net.httpserver.HttpExchange;
-import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.Users;
+import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.grantlease.GrantLease;

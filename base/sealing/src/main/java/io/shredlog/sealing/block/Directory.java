@@ -2,8 +2,8 @@ package io.shredlog.sealing.block;
 
 import io.shredlog.records.Cursor;
 import io.shredlog.records.EventBatch;
-import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.cipher.Gcm;
+import io.shredlog.sealing.ids.KeyId;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 

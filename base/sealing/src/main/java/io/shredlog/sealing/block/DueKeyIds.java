@@ -1,7 +1,7 @@
 package io.shredlog.sealing.block;
 
-import io.shredlog.sealing.IdHasher;
-import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.ids.IdHasher;
+import io.shredlog.sealing.ids.PersonHasher;
 import java.util.Arrays;
 
 /**

@@ -2,9 +2,9 @@ package io.shredlog.sealing.block;
 
 import io.shredlog.records.Bytes;
 import io.shredlog.records.Cursor;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.PersonHasher;
 import io.shredlog.sealing.cipher.Gcm;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.PersonHasher;
 import io.shredlog.sealing.schema.Wire;
 import java.util.Arrays;
 

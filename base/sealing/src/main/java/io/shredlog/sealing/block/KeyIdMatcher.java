@@ -1,8 +1,8 @@
 package io.shredlog.sealing.block;
 
-import io.shredlog.sealing.IdHasher;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.ids.IdHasher;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.PersonHasher;
 import java.util.Arrays;
 import java.util.List;
 

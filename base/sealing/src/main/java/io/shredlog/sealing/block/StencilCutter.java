@@ -1,7 +1,7 @@
 package io.shredlog.sealing.block;
 
 import io.shredlog.records.Bytes;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

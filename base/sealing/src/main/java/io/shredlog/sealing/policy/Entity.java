@@ -1,7 +1,7 @@
 package io.shredlog.sealing.policy;
 
-import io.shredlog.sealing.Lifetime;
-import io.shredlog.sealing.Purpose;
+import io.shredlog.sealing.ids.Lifetime;
+import io.shredlog.sealing.ids.Purpose;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.shredlog.sealing.policy;
 
-import io.shredlog.sealing.Lifetime;
+import io.shredlog.sealing.ids.Lifetime;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.policy.Claim.Use;
 import io.shredlog.sealing.policy.FieldPath.Area;

@@ -1,6 +1,6 @@
 package io.shredlog.sealing.policy;
 
-import io.shredlog.sealing.Lifetime;
+import io.shredlog.sealing.ids.Lifetime;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

@@ -3,9 +3,9 @@ package io.shredlog.sealing.policy;
 import static io.shredlog.sealing.policy.CompiledPolicy.NO_VALUE;
 import static io.shredlog.sealing.policy.CompiledPolicy.UNKNOWN_TYPE;
 
-import io.shredlog.sealing.CaseFolding;
-import io.shredlog.sealing.Lifetime;
-import io.shredlog.sealing.Purpose;
+import io.shredlog.sealing.ids.CaseFolding;
+import io.shredlog.sealing.ids.Lifetime;
+import io.shredlog.sealing.ids.Purpose;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.policy.Claim.Use;
 import io.shredlog.sealing.policy.CompiledPolicy.Unattributed;

@@ -1,6 +1,6 @@
 package io.shredlog.sealing.policy;
 
-import io.shredlog.sealing.Purpose;
+import io.shredlog.sealing.ids.Purpose;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;

@@ -1,8 +1,8 @@
 package io.shredlog.cluster.access;
 
-import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.env.Env;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;

@@ -2,8 +2,6 @@ package io.shredlog.cluster.access;
 
 import static io.shredlog.env.Nothing.NOTHING;
 
-import io.shredlog.cluster.AgreedTime;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
@@ -16,6 +14,8 @@ import io.shredlog.cluster.access.UserRoutes.Issued;
 import io.shredlog.cluster.access.UserRoutes.Shown;
 import io.shredlog.cluster.access.UserRoutes.Wanted;
 import io.shredlog.cluster.admin.AdminApi;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;

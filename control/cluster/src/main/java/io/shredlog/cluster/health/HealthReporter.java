@@ -2,12 +2,10 @@ package io.shredlog.cluster.health;
 
 import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
-import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.DiskReserve;
 import io.shredlog.cluster.Image;
-import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
@@ -19,6 +17,8 @@ import io.shredlog.cluster.health.HealthCalls.MemoryUse;
 import io.shredlog.cluster.health.HealthCalls.NodeHealth;
 import io.shredlog.cluster.health.HealthCalls.Overview;
 import io.shredlog.cluster.health.HealthCalls.Report;
+import io.shredlog.cluster.keepers.InheritedKeepers;
+import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.NodeId;

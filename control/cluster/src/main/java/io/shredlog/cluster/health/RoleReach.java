@@ -1,9 +1,9 @@
 package io.shredlog.cluster.health;
 
-import io.shredlog.cluster.Heirs;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.keepers.Heirs;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;

@@ -1,8 +1,8 @@
 package io.shredlog.cluster.metadata;
 
 import io.shredlog.cluster.Confirmations;
-import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.keepers.InheritedKeepers;
 import io.shredlog.cluster.metadata.ControllerCalls.Asker;
 import io.shredlog.cluster.metadata.ControllerCalls.Outcome;
 import io.shredlog.cluster.metadata.ControllerCalls.Proposal;

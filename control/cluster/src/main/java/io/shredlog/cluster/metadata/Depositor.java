@@ -1,8 +1,8 @@
 package io.shredlog.cluster.metadata;
 
-import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.keepers.InheritedKeepers;
 import io.shredlog.cluster.metadata.ControllerCalls.Deposit;
 import io.shredlog.cluster.metadata.ControllerCalls.Offer;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;

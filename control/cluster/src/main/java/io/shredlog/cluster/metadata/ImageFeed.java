@@ -4,13 +4,13 @@ import static io.shredlog.cluster.metadata.ControllerCalls.GROUP;
 
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.Leaders;
-import io.shredlog.cluster.LeaseGate;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
-import io.shredlog.cluster.RelayTree;
 import io.shredlog.cluster.metadata.ControllerCalls.Rumour;
 import io.shredlog.cluster.metadata.ControllerCalls.Update;
 import io.shredlog.cluster.metadata.ControllerCalls.Watch;
+import io.shredlog.cluster.time.LeaseGate;
+import io.shredlog.cluster.topology.RelayTree;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;

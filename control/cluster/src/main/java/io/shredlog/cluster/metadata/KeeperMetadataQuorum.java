@@ -2,11 +2,11 @@ package io.shredlog.cluster.metadata;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
-import io.shredlog.cluster.InheritedKeepers;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.keepers.InheritedKeepers;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;

@@ -2,7 +2,6 @@ package io.shredlog.cluster.placement;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.GroupKind;
-import io.shredlog.cluster.HomeZone;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
@@ -14,6 +13,7 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.HealthReporter;
+import io.shredlog.cluster.topology.HomeZone;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;

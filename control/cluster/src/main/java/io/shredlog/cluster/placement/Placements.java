@@ -1,13 +1,13 @@
 package io.shredlog.cluster.placement;
 
 import io.shredlog.cluster.MetadataEdit;
-import io.shredlog.cluster.MovingValues;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.MovingValues;
+import io.shredlog.cluster.marks.Purge;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import java.util.ArrayList;

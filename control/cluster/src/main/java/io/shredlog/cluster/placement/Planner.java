@@ -1,11 +1,11 @@
 package io.shredlog.cluster.placement;
 
 import io.shredlog.cluster.GroupKind;
-import io.shredlog.cluster.KeptInPlace;
-import io.shredlog.cluster.LeadRank;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.marks.KeptInPlace;
+import io.shredlog.cluster.topology.LeadRank;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;

@@ -1,14 +1,14 @@
 package io.shredlog.cluster.placement;
 
 import io.shredlog.cluster.GroupKind;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Purge;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.LostOffsets;
+import io.shredlog.cluster.marks.Purge;
 import io.shredlog.env.NodeId;
 import java.util.List;
 import java.util.Objects;

@@ -1,6 +1,5 @@
 package io.shredlog.cluster.recovery;
 
-import io.shredlog.cluster.EarlierGroups;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
@@ -12,6 +11,7 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.metadata.KeeperMetadataQuorum;
+import io.shredlog.cluster.readers.EarlierGroups;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;

@@ -1,11 +1,11 @@
 package io.shredlog.cluster.recovery;
 
 import io.shredlog.cluster.Grant;
-import io.shredlog.cluster.KeepersOwner;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.keepers.KeepersOwner;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;

@@ -1,8 +1,8 @@
 package io.shredlog.cluster.streams;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Refusal;
 import java.util.Collection;
 import java.util.HashMap;

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.ClusterSettings;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
@@ -20,6 +19,7 @@ import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.audit.AuditTrail;
 import io.shredlog.cluster.audit.AuditedCall;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declarations;

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.GroupKind;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Releases;
@@ -15,8 +14,9 @@ import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.UsedOffsets;
 import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.marks.LostOffsets;
+import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Release;

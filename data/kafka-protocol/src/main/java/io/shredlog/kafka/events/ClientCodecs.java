@@ -1,8 +1,8 @@
 package io.shredlog.kafka.events;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.kafka.wire.Peer;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.partitions.FetchCodec;

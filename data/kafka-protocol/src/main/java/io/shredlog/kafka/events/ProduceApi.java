@@ -1,12 +1,12 @@
 package io.shredlog.kafka.events;
 
-import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.env.Futures;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;

@@ -1,7 +1,7 @@
 package io.shredlog.kafka.groups;
 
-import io.shredlog.cluster.GroupOrigin;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
+import io.shredlog.cluster.readers.GroupOrigin;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;

@@ -2,8 +2,8 @@ package io.shredlog.kafka.groups;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Readerships;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.readers.Readerships;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;

@@ -1,14 +1,14 @@
 package io.shredlog.kafka.groups;
 
 import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.ConsumerInfo;
-import io.shredlog.cluster.ConsumerInfo.Start;
-import io.shredlog.cluster.GroupOrigin;
 import io.shredlog.cluster.Image;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
+import io.shredlog.cluster.marks.LostOffsets;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.ConsumerInfo.Start;
+import io.shredlog.cluster.readers.GroupOrigin;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.kafka.Topics;

@@ -1,12 +1,12 @@
 package io.shredlog.kafka.groups;
 
 import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.env.Futures;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.partitions.ReadSoFar;

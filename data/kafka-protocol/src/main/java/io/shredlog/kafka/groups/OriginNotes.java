@@ -1,13 +1,13 @@
 package io.shredlog.kafka.groups;
 
 import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.EarlierGroups;
-import io.shredlog.cluster.GroupOrigin;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.readers.EarlierGroups;
+import io.shredlog.cluster.readers.GroupOrigin;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;

@@ -1,8 +1,8 @@
 package io.shredlog.kafka.logins;
 
-import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.kafka.wire.Peer;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;

@@ -9,7 +9,7 @@ import static io.shredlog.kafka.groups.GroupPlaces.Lack.RESET;
 import static io.shredlog.kafka.groups.GroupPlaces.Lack.REWOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.GroupOrigin;
+import io.shredlog.cluster.readers.GroupOrigin;
 import io.shredlog.kafka.groups.GroupPlaces.Lack;
 import java.util.List;
 import java.util.Set;

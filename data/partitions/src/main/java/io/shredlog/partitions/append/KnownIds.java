@@ -1,10 +1,10 @@
 package io.shredlog.partitions.append;
 
 import io.shredlog.keyshards.Keys;
-import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.KeyBatch;
-import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.ids.AnonymousKey;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 

@@ -11,7 +11,7 @@ import io.shredlog.partitions.ServedEvents;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.append.ProducerTrails.Producer;
 import io.shredlog.partitions.append.Renumberings.Doubt;
-import io.shredlog.partitions.replica.LastBatches;
+import io.shredlog.partitions.producers.LastBatches;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.partitions.replica.Origin.Stretch;
 import io.shredlog.records.BadBatchException;

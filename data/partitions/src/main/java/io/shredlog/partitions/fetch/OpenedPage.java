@@ -3,7 +3,7 @@ package io.shredlog.partitions.fetch;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.partitions.FetchCodec;
 import io.shredlog.partitions.ViewPage;
-import io.shredlog.partitions.replica.UnknownSchemaTicket;
+import io.shredlog.partitions.pages.UnknownSchemaTicket;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.FilteredBatches;
 import java.nio.ByteBuffer;

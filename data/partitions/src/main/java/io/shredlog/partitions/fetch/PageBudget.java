@@ -6,7 +6,7 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Room;
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.partitions.LargeEvents;
-import io.shredlog.partitions.replica.Priority;
+import io.shredlog.partitions.pages.Priority;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;

@@ -9,7 +9,7 @@ import io.shredlog.keeper.LegalHolds;
 import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.partitions.holds.HoldSearch.Found;
 import io.shredlog.partitions.holds.HoldSearch.Stretch;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;

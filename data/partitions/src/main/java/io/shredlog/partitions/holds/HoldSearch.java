@@ -1,9 +1,9 @@
 package io.shredlog.partitions.holds;
 
-import io.shredlog.cluster.Closing;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.Closing;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Repeat;
@@ -14,8 +14,8 @@ import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.raft.GroupId;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.KeyIds;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;

@@ -3,9 +3,9 @@ package io.shredlog.partitions.quarantine;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.SavedEvent;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.marks.SavedEvent;
 import io.shredlog.env.Refusal;
 import java.util.stream.Stream;
 

@@ -1,7 +1,6 @@
 package io.shredlog.partitions.quarantine;
 
 import io.shredlog.cluster.Image;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
@@ -9,13 +8,14 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.keeper.NotedDays;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.CopyListings;
-import io.shredlog.sealing.AnonymousKey;
-import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.ids.AnonymousKey;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;

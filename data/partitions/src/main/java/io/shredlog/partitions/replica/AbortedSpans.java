@@ -12,7 +12,7 @@ import java.util.List;
  *
  * <p>It is immutable. A later version may share its array, and write past its end.
  */
-final class AbortedSpans {
+public final class AbortedSpans {
   static final AbortedSpans NONE = new AbortedSpans(new long[0]);
 
   private static final int ROW = 4;
@@ -60,7 +60,7 @@ final class AbortedSpans {
         && have(events.sequence().producerId(), events.baseOffset());
   }
 
-  boolean have(long producerId, long offset) {
+  public boolean have(long producerId, long offset) {
     for (int at = firstEndingPast(offset); at < to; at += ROW) {
       if (rows[at + PRODUCER] == producerId && rows[at + FIRST] <= offset) {
         return true;

@@ -5,6 +5,8 @@ import io.shredlog.env.Release;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.RefusalCause;
+import io.shredlog.partitions.producers.ProducerOrder;
+import io.shredlog.partitions.producers.ProducerWindow;
 import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

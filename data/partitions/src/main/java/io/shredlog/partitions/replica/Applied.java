@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
+import io.shredlog.partitions.compaction.CompactionState;
 import io.shredlog.raft.core.Terms;
 import io.shredlog.segmentlog.Span;
 import java.util.Arrays;
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  *     events
  * @param trimOwed whether events have been dropped since the files last were
  */
-record Applied(
+public record Applied(
     PartitionState state,
     long index,
     @JsonProperty("markerIndexes") List<Long> boundaryIndexes,
@@ -38,7 +39,7 @@ record Applied(
     CompactionState compaction,
     AbortedSpans aborted) {
   /** Release 0.1.0 stored no kept events, and none before 0.4.0 compacted. */
-  Applied {
+  public Applied {
     compaction = Objects.requireNonNullElse(compaction, CompactionState.NONE);
     kept = Objects.requireNonNullElse(kept, List.of());
     aborted = Objects.requireNonNullElse(aborted, AbortedSpans.NONE);
@@ -222,17 +223,17 @@ record Applied(
   }
 
   /** The copies of events that have expired, and that only a legal hold keeps. */
-  List<KeptEvents> held() {
+  public List<KeptEvents> held() {
     return kept.subList(0, Copies.firstPast(kept, state.expiredOffset()));
   }
 
   /** The other copies, which compaction made. */
-  List<KeptEvents> survivors() {
+  public List<KeptEvents> survivors() {
     return kept.subList(held().size(), kept.size());
   }
 
   /** How much each of the log's files takes, in order, without the copies in it. */
-  long[] appendedBytes(List<Span> files) {
+  public long[] appendedBytes(List<Span> files) {
     long[] bytes = files.stream().mapToLong(Span::bytes).toArray();
     long[] starts = files.stream().mapToLong(Span::firstIndex).toArray();
     copies()

@@ -9,7 +9,7 @@ import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -23,7 +23,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
  * generation seals it so itself. They are replicated state: the loop changes them, and any thread
  * reads.
  */
-final class Assignments {
+public final class Assignments {
   /** They are kept in memory and in every snapshot. */
   static final long MOST_BYTES = 16 << 20;
 
@@ -85,7 +85,7 @@ final class Assignments {
   }
 
   /** A page that was stored in a generation, as it is to be read. */
-  StoredPage applyTo(StoredPage page, int generation, int largestEventBytes) {
+  public StoredPage applyTo(StoredPage page, int generation, int largestEventBytes) {
     if (byOffset.isEmpty()) {
       return page;
     }

@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Changes and searches a partition's {@link KeptEvents}, which are in order and never overlap. */
-final class Copies {
+public final class Copies {
   private Copies() {}
 
   /** The place of the first copy that ends after an offset, or the number of copies. */
@@ -21,7 +21,7 @@ final class Copies {
   }
 
   /** Those that lie wholly between two offsets. */
-  static List<KeptEvents> within(List<KeptEvents> copies, long from, long to) {
+  public static List<KeptEvents> within(List<KeptEvents> copies, long from, long to) {
     return copies.subList(firstPast(copies, from), firstPast(copies, to));
   }
 

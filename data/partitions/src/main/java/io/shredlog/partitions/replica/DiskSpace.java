@@ -78,7 +78,7 @@ public final class DiskSpace {
     }
   }
 
-  boolean takesAppends() {
+  public boolean takesAppends() {
     return takesAppends;
   }
 
@@ -86,7 +86,7 @@ public final class DiskSpace {
    * Whether a leader needs a follower that has no room. An event would then stay uncommitted, and
    * so would the trim behind it that could make room.
    */
-  boolean needsFullFollower(ReplicaStatus leader) {
+  public boolean needsFullFollower(ReplicaStatus leader) {
     if (fullPeers.isEmpty()) {
       return false;
     }
@@ -97,7 +97,7 @@ public final class DiskSpace {
   }
 
   /** A voter that still stores events, if this leader doesn't. */
-  Optional<NodeId> roomierVoter(ReplicaStatus leader) {
+  public Optional<NodeId> roomierVoter(ReplicaStatus leader) {
     return storesEvents ? Optional.empty() : ableFollowers(leader).findFirst();
   }
 

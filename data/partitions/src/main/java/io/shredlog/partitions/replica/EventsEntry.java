@@ -5,7 +5,7 @@ import io.shredlog.partitions.StoredBatch;
 import io.shredlog.raft.Entry;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.sealing.Form;
-import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.ids.PersonHasher;
 import java.nio.ByteBuffer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -187,7 +187,7 @@ public final class EventsEntry {
     return payload.capacity();
   }
 
-  long baseOffset() {
+  public long baseOffset() {
     return payload.getLong(BASE_OFFSET_AT);
   }
 
@@ -195,11 +195,11 @@ public final class EventsEntry {
     return baseOffset() + payload.getLong(OFFSETS_AT);
   }
 
-  long maxTimestamp() {
+  public long maxTimestamp() {
     return payload.getLong(MAX_TIMESTAMP_AT);
   }
 
-  Sequence sequence() {
+  public Sequence sequence() {
     return new Sequence(
         payload.getLong(PRODUCER_AT),
         payload.getShort(EPOCH_AT),

@@ -10,12 +10,13 @@ package io.shredlog.partitions.replica;
  * @param maxTimestamp that of survivors
  * @param heldBytes the part of survivors' bytes that only a legal hold keeps; 0 before 0.5.0
  */
-record KeptEvents(long from, long to, long index, int bytes, long maxTimestamp, int heldBytes) {
+public record KeptEvents(
+    long from, long to, long index, int bytes, long maxTimestamp, int heldBytes) {
   /** A copy below this size is a negligible part of a file. */
-  static final int SMALL_BYTES = 64 << 10;
+  public static final int SMALL_BYTES = 64 << 10;
 
   /** What counts toward a limit of size, unless the copy has expired. */
-  int unheldBytes() {
+  public int unheldBytes() {
     return bytes - heldBytes;
   }
 

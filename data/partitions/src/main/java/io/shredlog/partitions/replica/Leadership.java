@@ -3,6 +3,9 @@ package io.shredlog.partitions.replica;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.PartitionState;
+import io.shredlog.partitions.producers.IdleProducers;
+import io.shredlog.partitions.producers.ProducerWindow;
+import io.shredlog.partitions.retention.Trimmer;
 import java.util.concurrent.CompletableFuture;
 
 /** What a replica does during one term as its partition's leader, on its loop. */

@@ -7,7 +7,7 @@ import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.raft.Entry;
-import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.ids.PersonHasher;
 import io.shredlog.segmentlog.SegmentLog;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,14 +17,14 @@ import java.util.function.Supplier;
  * Reads committed batches from a partition's Raft log by offset or time. It blocks on the disk. See
  * {@link LargeEvents} for the limit that each method takes.
  */
-final class LogReader {
+public final class LogReader {
   /** Enough to pass the distance between two points of the log's index in one read. */
   private static final int SEEK_BYTES = 64 << 10;
 
   private final SegmentLog log;
   private final Supplier<PersonHasher> hasher;
 
-  LogReader(SegmentLog log, Supplier<PersonHasher> hasher) {
+  public LogReader(SegmentLog log, Supplier<PersonHasher> hasher) {
     this.log = log;
     this.hasher = hasher;
   }
@@ -37,7 +37,7 @@ final class LogReader {
   /**
    * Batches from {@code offset}, stopping at the one that reaches {@code endOffset} or a boundary.
    */
-  StoredPage read(
+  public StoredPage read(
       Applied applied, long offset, long endOffset, int maxBytes, int largestEventBytes) {
     PartitionState state = applied.state();
     int generation = state.generationAt(offset);
@@ -76,7 +76,7 @@ final class LogReader {
   }
 
   /** The first copies that reach a moved offset, and the gap after them. */
-  StoredPage readKept(
+  public StoredPage readKept(
       Applied applied, long offset, long endOffset, int maxBytes, int largestEventBytes) {
     List<KeptEvents> copies = applied.kept();
     List<StoredBatch> batches = new ArrayList<>();
@@ -112,7 +112,7 @@ final class LogReader {
   }
 
   /** An offset before which no event in the log has this timestamp or a later one. */
-  long offsetNear(Applied applied, long timestamp, int largestEventBytes) {
+  public long offsetNear(Applied applied, long timestamp, int largestEventBytes) {
     long index = log.seekTime(timestamp);
     while (index <= applied.index()) {
       for (Entry entry : entries(index, applied, SEEK_BYTES, largestEventBytes)) {
@@ -160,7 +160,7 @@ final class LogReader {
     return entries;
   }
 
-  static Refusal lacking() {
+  public static Refusal lacking() {
     return Refusal.unavailable("This replica does not hold those events now. Try again.");
   }
 }

@@ -52,7 +52,7 @@ public final class Meter {
     sharedAnswers.increment();
   }
 
-  void soughtInMemory(boolean found) {
+  public void soughtInMemory(boolean found) {
     (found ? pagesFromMemory : pagesMissed).increment();
   }
 

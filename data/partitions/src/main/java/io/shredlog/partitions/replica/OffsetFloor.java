@@ -1,11 +1,11 @@
 package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.Image;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
-import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.cluster.marks.LostOffsets;
+import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.PartitionId;
 
@@ -14,7 +14,7 @@ import io.shredlog.partitions.PartitionId;
  * Consumers may stand at any offset that an earlier log gave out: that of a deleted stream of the
  * same name, of a copy's original, or of a partition that was lost.
  */
-final class OffsetFloor {
+public final class OffsetFloor {
   private final Image image;
   private final Streams streams;
   private final PartitionId id;
@@ -52,7 +52,7 @@ final class OffsetFloor {
   }
 
   /** Whether producers may have written to an earlier stream of this name. */
-  boolean hadNamesake() {
+  public boolean hadNamesake() {
     return UsedOffsets.hadNamesake(image, id.stream(), streamId);
   }
 }

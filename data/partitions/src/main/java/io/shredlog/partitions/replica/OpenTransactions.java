@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * A partition's open transactions, by producer. A batch belongs to one if its producer has one open
  * where it stands in the log, so entries need no mark. Changed on the loop, and read anywhere.
  */
-final class OpenTransactions {
+public final class OpenTransactions {
   /**
    * One of them.
    *
@@ -116,7 +116,7 @@ final class OpenTransactions {
   }
 
   /** A state in which reads see the partition as it was at a cut. */
-  static Applied asOf(LogCut cut, Applied applied) {
+  public static Applied asOf(LogCut cut, Applied applied) {
     PartitionState state = applied.state();
     if (cut.end() > state.appendedEnd()) {
       throw LogReader.lacking();

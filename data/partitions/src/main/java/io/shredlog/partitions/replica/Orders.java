@@ -1,11 +1,11 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.cluster.Closing;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.RestoredPartition;
-import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.marks.Closing;
+import io.shredlog.cluster.marks.SavedOffset;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionHistory;
 import io.shredlog.partitions.PartitionId;
@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param trimmedTo see {@link SavedOffset#TRIMMED}
  * @param expiredTo see {@link SavedOffset#EXPIRED}
  */
-record Orders(
+public record Orders(
     Image image,
     @Nullable StreamInfo stream,
     boolean closing,

@@ -6,7 +6,7 @@ import io.shredlog.segmentlog.Layout;
 /**
  * How a partition's commands are filed. A boundary starts a file, so retirement deletes whole ones.
  */
-record PartitionLayout(long segmentBytes, DiskSpace space) implements Layout {
+public record PartitionLayout(long segmentBytes, DiskSpace space) implements Layout {
   @Override
   public boolean indexed() {
     return true;

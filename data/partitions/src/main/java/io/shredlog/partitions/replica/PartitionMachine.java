@@ -4,6 +4,9 @@ import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.partitions.PartitionHistory;
 import io.shredlog.partitions.PartitionState;
+import io.shredlog.partitions.producers.ProducerBudget;
+import io.shredlog.partitions.producers.ProducerWindow;
+import io.shredlog.partitions.producers.Producers;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.LogStore;
 import io.shredlog.raft.Replica;
@@ -21,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Applies a partition's commands. The events themselves stay in the log, and are served from it.
  */
-final class PartitionMachine implements StateMachine<PartitionState> {
+public final class PartitionMachine implements StateMachine<PartitionState> {
   /** What the machine tells its partition, on the loop. */
   interface Owner {
     PartitionHistory history();
@@ -79,12 +82,12 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   }
 
   /** Any thread may ask. */
-  Applied applied() {
+  public Applied applied() {
     return applied;
   }
 
   /** Any thread may ask. */
-  Assignments assignments() {
+  public Assignments assignments() {
     return assignments;
   }
 
@@ -94,7 +97,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
   }
 
   /** Any thread may ask. */
-  StateChange.Absent absent() {
+  public StateChange.Absent absent() {
     return absent;
   }
 
@@ -108,7 +111,7 @@ final class PartitionMachine implements StateMachine<PartitionState> {
     return transactions;
   }
 
-  Producers producers() {
+  public Producers producers() {
     return producers;
   }
 

@@ -4,6 +4,7 @@ import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.LogCut;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.ProducerView;
+import io.shredlog.partitions.producers.ProducerWindow;
 import io.shredlog.raft.GroupId;
 import io.shredlog.raft.core.Terms;
 import io.shredlog.transactions.Ending;

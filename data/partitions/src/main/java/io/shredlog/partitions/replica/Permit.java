@@ -1,7 +1,7 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.cluster.ClockPauseDetector;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.time.ClockPauseDetector;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;

@@ -1,16 +1,16 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.cluster.AgreedTime;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
+import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.schemas.MissingSchemas;
-import io.shredlog.sealing.AnonymousKey;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.ids.AnonymousKey;
 import io.shredlog.sealing.policy.Amendment;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.stream.LongStream;
 
 /** Parses each policy once for all the partitions of its stream. Thread-safe. */
-final class PolicyCache {
+public final class PolicyCache {
   private static final Duration KEPT_UNUSED = Duration.ofMinutes(1);
 
   private final Keys keys;
@@ -88,7 +88,7 @@ final class PolicyCache {
   }
 
   /** Without what the policies before it add. */
-  Policy parsed(AttachedPolicy policy) {
+  public Policy parsed(AttachedPolicy policy) {
     return parsed.get(List.of(policy.text()), PolicyCache::parse);
   }
 
@@ -98,7 +98,7 @@ final class PolicyCache {
   }
 
   /** What an amended policy means for the events that an earlier version has sealed. */
-  Amendment.Effect effect(AttachedPolicy earlier, AttachedPolicy amended) {
+  public Amendment.Effect effect(AttachedPolicy earlier, AttachedPolicy amended) {
     if (earlier.version() == amended.version()) {
       return Amendment.Effect.NONE;
     }

@@ -18,8 +18,12 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.PartitionHistory;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.compaction.CompactedBatches;
 import io.shredlog.partitions.compaction.PassMemory;
 import io.shredlog.partitions.compaction.PassRoom;
+import io.shredlog.partitions.pages.JustSealed;
+import io.shredlog.partitions.pages.PageMaker;
+import io.shredlog.partitions.producers.ProducerBudget;
 import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
 import io.shredlog.sealing.StreamRules;
@@ -51,20 +55,20 @@ public final class Replicas {
   public final ProducerBudget producerRoom;
   public final Permit permit;
 
-  final NodeContext node;
+  public final NodeContext node;
   public final LegalHolds holds;
   private final OutboundScrub outbound;
   final LogLoads loads;
   final TermNotes termNotes;
-  final PartitionLayout layout;
-  final Keys keys;
+  public final PartitionLayout layout;
+  public final Keys keys;
   final JournaledLogs logs;
   public final JustSealed justSealed;
-  final PolicyCache policyCache;
-  final Pool<PageMaker> pageMakers;
+  public final PolicyCache policyCache;
+  public final Pool<PageMaker> pageMakers;
   public final LargeEvents largeEvents;
-  final PassMemory passMemory;
-  final PassRoom passRoom;
+  public final PassMemory passMemory;
+  public final PassRoom passRoom;
   volatile Runnable onEvents = () -> {};
 
   /** Is told of each transaction's end that a replica applies. */
@@ -170,7 +174,7 @@ public final class Replicas {
         .toList();
   }
 
-  int count() {
+  public int count() {
     return open.size();
   }
 

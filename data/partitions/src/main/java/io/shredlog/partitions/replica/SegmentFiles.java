@@ -1,12 +1,13 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.cluster.Purge;
+import io.shredlog.cluster.marks.Purge;
 import io.shredlog.env.Env;
 import io.shredlog.partitions.Partition.Segment;
 import io.shredlog.partitions.PartitionFiles;
 import io.shredlog.partitions.ScrubStamp;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.StoredPage;
+import io.shredlog.partitions.compaction.CompactionState;
 import io.shredlog.raft.Entry;
 import io.shredlog.segmentlog.Layout;
 import io.shredlog.segmentlog.SegmentLog;

@@ -1,6 +1,6 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.Appender.Result;
@@ -8,6 +8,8 @@ import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.compaction.Sieve;
+import io.shredlog.partitions.pages.JustSealed;
+import io.shredlog.partitions.producers.ProducerWindow;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.core.Terms;
 import io.shredlog.segmentlog.SegmentLog;
@@ -25,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * <p>It decides on the state that the log will have once all its proposals commit. That is safe
  * because no proposal of a term is skipped: if one fails, all later ones do.
  */
-final class Sequencer {
+public final class Sequencer {
 
   private static final Result UNCERTAIN =
       Result.failed(Outcome.TIMED_OUT, "The leader changed, and the batch may have been written.");
@@ -115,12 +117,12 @@ final class Sequencer {
     return window != null ? window : machine.producers().of(producerId);
   }
 
-  boolean hasUncommitted(long producerId) {
+  public boolean hasUncommitted(long producerId) {
     return uncommitted.containsKey(producerId);
   }
 
   /** Whether a recovery or a takeover came after that offset, and may have lost batches. */
-  boolean lostEventsSince(long offset) {
+  public boolean lostEventsSince(long offset) {
     return skipsOwed() > 0 || draft.appendedEnd() / LostOffsets.SKIP > offset / LostOffsets.SKIP;
   }
 
@@ -250,7 +252,7 @@ final class Sequencer {
   }
 
   /** Proposes a command, and gives the state just after it. */
-  CompletableFuture<PartitionState> propose(StateChange control) {
+  public CompletableFuture<PartitionState> propose(StateChange control) {
     draft = control.applyTo(draft);
     return propose(control.encode()).copy();
   }
@@ -259,14 +261,14 @@ final class Sequencer {
    * Refuses once a migration has begun to replace a generation. This check, made in log order,
    * keeps a pass's plaintext out of the log from a boundary on.
    */
-  void requireOnly(int generation) {
+  public void requireOnly(int generation) {
     if (draft.migrating() || draft.oldestGeneration() != generation) {
       throw Refusal.unavailable("A migration has begun.");
     }
   }
 
   /** Proposes what a pass has left of some offsets, once {@link #requireOnly} has let it. */
-  CompletableFuture<PartitionState> propose(Sieve.Piece piece) {
+  public CompletableFuture<PartitionState> propose(Sieve.Piece piece) {
     if (piece.from() > draft.movedOffset() || piece.to() > draft.stableEnd()) {
       throw new IllegalStateException("survivors must follow on, and lie below the stable end");
     }

@@ -8,9 +8,10 @@ import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.StoredPage;
+import io.shredlog.partitions.compaction.CompactionState;
 import io.shredlog.partitions.compaction.Sieve;
 import io.shredlog.raft.Entry;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.transactions.Ending;
 import io.shredlog.transactions.Opening;
 import java.nio.ByteBuffer;
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A command that takes no offsets. One that is repeated, or out of order, changes nothing. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
-sealed interface StateChange {
+public sealed interface StateChange {
   byte TYPE = 2;
 
   /** The type of a command that starts a file, which the store must tell without decoding. */
@@ -103,7 +104,7 @@ sealed interface StateChange {
    */
   record Trim(long offset, long index, boolean all) implements StateChange {
     /** Drops nothing, and starts a file. */
-    static final Trim NEW_FILE = new Trim(-1, 0, true);
+    public static final Trim NEW_FILE = new Trim(-1, 0, true);
 
     boolean fits(PartitionState state) {
       return offset >= state.expiredOffset() && offset <= state.stableEnd() && !state.migrating();
@@ -179,7 +180,7 @@ sealed interface StateChange {
 
   /**
    * Says, before events are dropped, from which offset on none of each of some entity types is, up
-   * to another. See {@link DeletedTypes}.
+   * to another. See {@code DeletedTypes}.
    *
    * @param fromByConsumer the same for what each consumer wanted when it was dropped, by its {@code
    *     filterKey}. It is null before 0.5.0.
@@ -192,7 +193,7 @@ sealed interface StateChange {
      * The lowest offset from which a consumer of these types is known to have missed nothing before
      * an end.
      */
-    long since(@Nullable String filterKey, List<String> types, long end) {
+    public long since(@Nullable String filterKey, List<String> types, long end) {
       long byType =
           types.stream().mapToLong(type -> fromByType.getOrDefault(type, end)).max().orElse(end);
       long own =
@@ -210,7 +211,7 @@ sealed interface StateChange {
    * Forgets the idempotent producers whose last batch began below an offset. Releases before 0.3.0
    * know of nothing more.
    *
-   * @param shelfMillis if not 0, they are first kept on the {@link ProducerShelf} for this long
+   * @param shelfMillis if not 0, they are first kept on the {@code ProducerShelf} for this long
    * @param passedMillis the time that has passed for those already there
    */
   record Forget(long offset, long shelfMillis, long passedMillis) implements StateChange {}

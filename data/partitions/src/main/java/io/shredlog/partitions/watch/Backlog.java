@@ -1,6 +1,6 @@
 package io.shredlog.partitions.watch;
 
-import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;

@@ -2,7 +2,7 @@ package io.shredlog.partitions.watch;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
-import io.shredlog.cluster.ConsumerInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.Partitions.FoundOffset;
 import io.shredlog.partitions.fetch.ConsumerProgress;

@@ -1,10 +1,10 @@
 package io.shredlog.partitions.watch;
 
-import io.shredlog.cluster.AskedGroups;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Readership;
-import io.shredlog.cluster.UnclaimedGroup;
+import io.shredlog.cluster.readers.AskedGroups;
+import io.shredlog.cluster.readers.Readership;
+import io.shredlog.cluster.readers.UnclaimedGroup;
 import io.shredlog.env.Method;
 import java.time.Duration;
 import java.util.List;

@@ -1,8 +1,8 @@
 package io.shredlog.partitions.watch;
 
-import io.shredlog.cluster.ConsumerInfo;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.marks.LostOffsets;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.partitions.fetch.ConsumerProgress;
 import io.shredlog.partitions.fetch.FetchPath;

@@ -1,8 +1,8 @@
 package io.shredlog.partitions.watch;
 
 import io.shredlog.cluster.Grant;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.marks.LostOffsets;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,7 +1,7 @@
 package io.shredlog.partitions.watch;
 
-import io.shredlog.cluster.Deputies;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.topology.Deputies;
 import io.shredlog.env.NodeId;
 import io.shredlog.partitions.replica.Replicas;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.shredlog.partitions.watch;
 
-import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.View;
 import io.shredlog.partitions.replica.LocalPartition;

@@ -1,10 +1,10 @@
 package io.shredlog.partitions.watch;
 
-import io.shredlog.cluster.AskedGroups;
-import io.shredlog.cluster.ConsumerInfo;
-import io.shredlog.cluster.Readership;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.UnclaimedGroup;
+import io.shredlog.cluster.readers.AskedGroups;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.Readership;
+import io.shredlog.cluster.readers.UnclaimedGroup;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.fetch.ConsumerProgress;
 import io.shredlog.partitions.fetch.RecentConsumers;

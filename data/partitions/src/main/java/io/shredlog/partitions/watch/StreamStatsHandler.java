@@ -1,11 +1,11 @@
 package io.shredlog.partitions.watch;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.UnclaimedGroup;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.UnclaimedGroup;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;

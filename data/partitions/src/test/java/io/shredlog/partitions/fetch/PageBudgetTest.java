@@ -8,7 +8,7 @@ import io.shredlog.env.NodeId;
 import io.shredlog.env.Room;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.partitions.ViewPage;
-import io.shredlog.partitions.replica.Priority;
+import io.shredlog.partitions.pages.Priority;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

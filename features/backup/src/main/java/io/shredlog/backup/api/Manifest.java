@@ -1,10 +1,10 @@
 package io.shredlog.backup.api;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.AnonymousTables;

@@ -1,9 +1,9 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.cluster.ConsumerNotes;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.readers.ConsumerNotes;
 import io.shredlog.env.Futures;
 import io.shredlog.keeper.Ledger;
 import java.util.List;

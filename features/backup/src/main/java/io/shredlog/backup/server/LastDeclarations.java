@@ -1,12 +1,12 @@
 package io.shredlog.backup.server;
 
 import io.shredlog.backup.server.BackupFact.Held;
-import io.shredlog.cluster.ConsumerInfo;
-import io.shredlog.cluster.LastSealedConsumers;
 import io.shredlog.cluster.MetadataEdit;
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.LastSealedConsumers;
+import io.shredlog.cluster.readers.Recipients;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 

@@ -1,13 +1,13 @@
 package io.shredlog.backup.server;
 
 import io.shredlog.backup.server.BackupFact.Held;
-import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.admin.OffsetRoutes;
+import io.shredlog.cluster.marks.CarriedRows;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Repeat;

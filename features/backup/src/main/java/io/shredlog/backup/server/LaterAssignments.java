@@ -10,7 +10,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.model.SavedAssignment;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

@@ -2,8 +2,8 @@ package io.shredlog.backup.server;
 
 import io.shredlog.backup.server.BackupFact.OffsetEra;
 import io.shredlog.cluster.Alarms;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.env.Loop;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keyshards.Keys;

@@ -1,12 +1,12 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.SavedEvent;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.health.LogDuty;
+import io.shredlog.cluster.marks.CarriedRows;
+import io.shredlog.cluster.marks.SavedEvent;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;

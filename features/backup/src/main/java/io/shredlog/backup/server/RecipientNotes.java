@@ -1,16 +1,16 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.cluster.ConsumerNotes;
-import io.shredlog.cluster.ConsumerNotes.Reader;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.health.LogDuty;
+import io.shredlog.cluster.readers.ConsumerNotes;
+import io.shredlog.cluster.readers.ConsumerNotes.Reader;
+import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.keeper.Ledger;

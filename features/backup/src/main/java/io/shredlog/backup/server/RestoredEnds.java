@@ -2,8 +2,8 @@ package io.shredlog.backup.server;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.SavedOffset;
 import io.shredlog.env.Futures;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.LogBounds;

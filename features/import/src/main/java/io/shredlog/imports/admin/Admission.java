@@ -9,7 +9,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.Streams.NewStream;
-import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.cluster.placement.Capacity;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.DeclaredLinks;

@@ -1,6 +1,5 @@
 package io.shredlog.imports.admin;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -9,6 +8,7 @@ import io.shredlog.cluster.access.TakenRights;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.access.UserRoutes.Change;
 import io.shredlog.cluster.access.Users;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Words;
 import io.shredlog.imports.SourceRoutes;
 import java.util.ArrayList;

@@ -1,13 +1,13 @@
 package io.shredlog.imports.admin;
 
 import io.shredlog.cluster.Image;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Objections;
-import io.shredlog.cluster.SavedOffset;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.access.NamePatterns;
+import io.shredlog.cluster.marks.LostOffsets;
+import io.shredlog.cluster.marks.SavedOffset;
 import io.shredlog.env.Refusal;
 import io.shredlog.imports.Credentials;
 import io.shredlog.imports.Import;

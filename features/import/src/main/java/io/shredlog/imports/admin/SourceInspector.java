@@ -18,7 +18,7 @@ import io.shredlog.imports.source.Source;
 import io.shredlog.imports.source.SourceCatalog;
 import io.shredlog.imports.source.TopicSettings;
 import io.shredlog.schemas.HeldSchemas;
-import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.ids.PersonHasher;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

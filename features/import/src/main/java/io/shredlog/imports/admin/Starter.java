@@ -8,7 +8,7 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
-import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.env.Refusal;
 import io.shredlog.imports.Credentials;
 import io.shredlog.imports.Import;

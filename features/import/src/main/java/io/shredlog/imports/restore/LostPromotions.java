@@ -4,7 +4,7 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.imports.CheckProgress;
 import io.shredlog.imports.Import;
 import io.shredlog.imports.ImportStopped;

@@ -1,11 +1,11 @@
 package io.shredlog.imports.restore;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.MetadataEdit;
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.cluster.streams.StreamCatalog;
 import io.shredlog.imports.MovedGroups;
 import java.util.List;

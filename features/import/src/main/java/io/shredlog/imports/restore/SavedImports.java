@@ -1,11 +1,11 @@
 package io.shredlog.imports.restore;
 
-import io.shredlog.cluster.CarriedRows;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.cluster.marks.CarriedRows;
+import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Refusal;
 import io.shredlog.imports.CheckProgress;

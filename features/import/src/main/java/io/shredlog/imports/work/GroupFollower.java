@@ -3,8 +3,8 @@ package io.shredlog.imports.work;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.admin.OffsetRoutes.Committed;
+import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.env.Refusal;
 import io.shredlog.imports.Import;
 import io.shredlog.imports.MovedGroups;

@@ -2,7 +2,7 @@ package io.shredlog.imports.work;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.env.Refusal;
 import io.shredlog.imports.Import;
 import io.shredlog.imports.Setbacks;

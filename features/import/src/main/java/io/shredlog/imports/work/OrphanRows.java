@@ -3,8 +3,8 @@ package io.shredlog.imports.work;
 import io.shredlog.imports.source.SourceReader.Run;
 import io.shredlog.partitions.compaction.KeyMap;
 import io.shredlog.records.EventBatch;
-import io.shredlog.sealing.RowMarks;
-import io.shredlog.sealing.SipHash;
+import io.shredlog.sealing.blanks.RowMarks;
+import io.shredlog.sealing.ids.SipHash;
 import java.security.SecureRandom;
 import java.util.function.Consumer;
 

@@ -1,7 +1,7 @@
 package io.shredlog.imports.work;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Recipients;
+import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.imports.Import;
 import io.shredlog.imports.Setbacks;
 import io.shredlog.imports.StrandedGroups;

@@ -1,8 +1,8 @@
 package io.shredlog.imports.work;
 
 import io.shredlog.cluster.Image;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.imports.Import;
 import io.shredlog.imports.Setbacks;
 import io.shredlog.imports.Sighting;

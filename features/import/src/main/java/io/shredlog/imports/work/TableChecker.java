@@ -1,9 +1,9 @@
 package io.shredlog.imports.work;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Objections;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Budget;
 import io.shredlog.env.Refusal;
 import io.shredlog.imports.CheckProgress;

@@ -2,15 +2,15 @@ package io.shredlog.imports.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.Closing;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.cluster.marks.Closing;
+import io.shredlog.cluster.marks.UsedOffsets;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Release;
 import io.shredlog.imports.CheckProgress;
 import io.shredlog.imports.Import;

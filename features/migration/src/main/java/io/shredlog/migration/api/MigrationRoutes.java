@@ -1,8 +1,8 @@
 package io.shredlog.migration.api;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

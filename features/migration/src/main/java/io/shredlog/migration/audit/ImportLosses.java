@@ -10,8 +10,8 @@ import io.shredlog.partitions.Partitions;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyChanges;
-import io.shredlog.sealing.Life;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.ids.Life;
 import java.util.List;
 import java.util.Optional;
 

@@ -1,7 +1,7 @@
 package io.shredlog.migration.audit;
 
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;

@@ -1,6 +1,5 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
@@ -11,6 +10,7 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.access.NamePatterns;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.migration.api.Estate;

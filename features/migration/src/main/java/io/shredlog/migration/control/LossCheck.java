@@ -1,13 +1,13 @@
 package io.shredlog.migration.control;
 
 import io.shredlog.cluster.HoldStamp;
-import io.shredlog.cluster.KeyMove;
-import io.shredlog.cluster.LostOffsets;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PurposeNames;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.cluster.marks.KeyMove;
+import io.shredlog.cluster.marks.LostOffsets;
+import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;

@@ -1,9 +1,9 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.migration.api.FindingGroup;
 import io.shredlog.migration.api.MigrationStatus;
 import io.shredlog.migration.api.MigrationStatus.State;

@@ -2,8 +2,8 @@ package io.shredlog.migration.control;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Sha256;
 import io.shredlog.env.Words;
 import io.shredlog.migration.api.MigrationReport;

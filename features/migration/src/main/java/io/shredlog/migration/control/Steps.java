@@ -1,18 +1,18 @@
 package io.shredlog.migration.control;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Grant;
-import io.shredlog.cluster.KeptInPlace;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.PurposeNames;
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.RestoreGuard;
 import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.ScrubTurn;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.KeptInPlace;
+import io.shredlog.cluster.marks.ScrubTurn;
 import io.shredlog.cluster.placement.Placements;
+import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.DeclaredLinks;

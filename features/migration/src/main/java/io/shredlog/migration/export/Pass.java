@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.migration.api.ExportRoutes;
-import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.ids.PersonHasher;
 import java.security.MessageDigest;
 import java.time.Duration;
 import java.util.List;

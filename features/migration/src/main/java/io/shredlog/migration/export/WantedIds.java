@@ -1,12 +1,12 @@
 package io.shredlog.migration.export;
 
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.KeyIds;
-import io.shredlog.sealing.Life;
-import io.shredlog.sealing.PersonHasher;
-import io.shredlog.sealing.PersonId;
-import io.shredlog.sealing.Purpose;
 import io.shredlog.sealing.StreamRules.ErasureEntries;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.KeyIds;
+import io.shredlog.sealing.ids.Life;
+import io.shredlog.sealing.ids.PersonHasher;
+import io.shredlog.sealing.ids.PersonId;
+import io.shredlog.sealing.ids.Purpose;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntConsumer;

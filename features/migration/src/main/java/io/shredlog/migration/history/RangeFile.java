@@ -11,7 +11,7 @@ import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.sealing.Form;
-import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.ids.PersonHasher;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.function.IntConsumer;

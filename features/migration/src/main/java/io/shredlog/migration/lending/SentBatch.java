@@ -3,7 +3,7 @@ package io.shredlog.migration.lending;
 import io.shredlog.partitions.StoredBatch;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.sealing.Form;
-import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.ids.PersonHasher;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,10 +2,10 @@ package io.shredlog.migration.model;
 
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Recipients;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.env.Release;
 import io.shredlog.partitions.GuessedKeys;
 import io.shredlog.partitions.quarantine.OldDisks;

@@ -1,11 +1,11 @@
 package io.shredlog.migration.model;
 
-import io.shredlog.cluster.KeyMove;
 import io.shredlog.cluster.MetadataEdit;
-import io.shredlog.cluster.MovingValues;
 import io.shredlog.cluster.PurposeNames;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.KeyMove;
+import io.shredlog.cluster.marks.MovingValues;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.sealing.Policy;
 import java.util.ArrayList;

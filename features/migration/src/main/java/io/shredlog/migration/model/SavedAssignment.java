@@ -5,7 +5,7 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.List;
 
 /**

@@ -9,8 +9,8 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.Partition;
 import io.shredlog.raft.GroupId;
 import io.shredlog.sealing.KeyBatch;
-import io.shredlog.sealing.KeyId;
 import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.ids.KeyId;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 

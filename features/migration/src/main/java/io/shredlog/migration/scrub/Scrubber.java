@@ -1,11 +1,11 @@
 package io.shredlog.migration.scrub;
 
 import io.shredlog.cluster.Alarm;
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.keyshards.Keys;

@@ -1,7 +1,7 @@
 package io.shredlog.migration.upgrade;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.UsedOffsets;
+import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import java.time.Duration;

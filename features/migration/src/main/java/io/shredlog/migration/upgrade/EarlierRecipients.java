@@ -3,7 +3,7 @@ package io.shredlog.migration.upgrade;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
-import io.shredlog.cluster.Recipients;
+import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.migration.model.MisplacedValues;

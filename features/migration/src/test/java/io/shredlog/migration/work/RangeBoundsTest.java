@@ -1,6 +1,6 @@
 package io.shredlog.migration.work;
 
-import static io.shredlog.cluster.LostOffsets.SKIP;
+import static io.shredlog.cluster.marks.LostOffsets.SKIP;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.migration.work.RangeBounds.File;

@@ -2,7 +2,7 @@ package io.shredlog.policytools.survey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shredlog.sealing.CaseFolding;
+import io.shredlog.sealing.ids.CaseFolding;
 import java.math.BigInteger;
 import java.util.Base64;
 import java.util.HexFormat;

@@ -1,7 +1,7 @@
 package io.shredlog.policytools.survey;
 
-import io.shredlog.sealing.PersonHasher;
-import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.ids.PersonHasher;
+import io.shredlog.sealing.ids.PersonId;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.OptionalLong;

@@ -2,9 +2,9 @@ package io.shredlog.policytools.survey;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shredlog.sealing.CaseFolding;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealedPlaces;
+import io.shredlog.sealing.ids.CaseFolding;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.JsonText;
 import io.shredlog.sealing.policy.CompiledPolicy;

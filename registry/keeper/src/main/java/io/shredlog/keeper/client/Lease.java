@@ -1,6 +1,6 @@
 package io.shredlog.keeper.client;
 
-import io.shredlog.cluster.LeaseGate;
+import io.shredlog.cluster.time.LeaseGate;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;

@@ -7,7 +7,7 @@ import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.keeper.ledger.PurposeStates;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

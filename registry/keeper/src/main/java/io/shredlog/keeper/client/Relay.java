@@ -3,7 +3,7 @@ package io.shredlog.keeper.client;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
-import io.shredlog.cluster.RelayTree;
+import io.shredlog.cluster.topology.RelayTree;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;

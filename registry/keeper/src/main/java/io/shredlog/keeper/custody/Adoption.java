@@ -1,13 +1,13 @@
 package io.shredlog.keeper.custody;
 
 import io.shredlog.cluster.Grant;
-import io.shredlog.cluster.KeeperDirectory.Roll;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.keepers.KeeperDirectory.Roll;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.KeeperService;

@@ -1,7 +1,7 @@
 package io.shredlog.keeper.custody;
 
-import io.shredlog.cluster.KeeperDirectory;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.keepers.KeeperDirectory;
 import io.shredlog.env.Env;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;

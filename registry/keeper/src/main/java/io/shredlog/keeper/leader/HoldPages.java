@@ -9,7 +9,7 @@ import io.shredlog.keeper.ledger.LedgerQueries.HeldPage;
 import io.shredlog.keeper.ledger.LedgerQueries.HoldsAfter;
 import io.shredlog.keeper.ledger.LedgerQueries.SummaryPage;
 import io.shredlog.keeper.ledger.Purposes;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,13 +1,13 @@
 package io.shredlog.keeper.ledger;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
-import io.shredlog.cluster.KeyMove;
+import io.shredlog.cluster.marks.KeyMove;
 import io.shredlog.env.Codec;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.ShardExtent;
-import io.shredlog.sealing.AnonymousKey;
-import io.shredlog.sealing.KeyIds;
-import io.shredlog.sealing.Lifetime;
+import io.shredlog.sealing.ids.AnonymousKey;
+import io.shredlog.sealing.ids.KeyIds;
+import io.shredlog.sealing.ids.Lifetime;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

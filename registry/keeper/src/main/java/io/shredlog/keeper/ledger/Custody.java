@@ -1,6 +1,6 @@
 package io.shredlog.keeper.ledger;
 
-import io.shredlog.cluster.ZoneLoss;
+import io.shredlog.cluster.topology.ZoneLoss;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import java.util.Collection;

@@ -7,7 +7,7 @@ import static java.nio.ByteOrder.BIG_ENDIAN;
 
 import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Identity;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
 import java.io.IOException;

@@ -5,7 +5,7 @@ import io.shredlog.keeper.ledger.Command.Spelling;
 import io.shredlog.keeper.ledger.Holds.Asker;
 import io.shredlog.keeper.ledger.Holds.HeldId;
 import io.shredlog.keeper.ledger.Holds.Waiting;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;

@@ -1,9 +1,9 @@
 package io.shredlog.keeper.ledger;
 
 import io.shredlog.keeper.ledger.Command.Spelling;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.KeyIds;
-import io.shredlog.sealing.Purpose;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.KeyIds;
+import io.shredlog.sealing.ids.Purpose;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

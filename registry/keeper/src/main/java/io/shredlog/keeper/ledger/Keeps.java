@@ -1,6 +1,6 @@
 package io.shredlog.keeper.ledger;
 
-import io.shredlog.cluster.KeyMove;
+import io.shredlog.cluster.marks.KeyMove;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;

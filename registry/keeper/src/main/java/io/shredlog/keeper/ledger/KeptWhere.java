@@ -1,7 +1,7 @@
 package io.shredlog.keeper.ledger;
 
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.Life;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.Life;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -3,15 +3,15 @@ package io.shredlog.keeper.ledger;
 import static io.shredlog.env.Method.Lane.CONTROL;
 import static io.shredlog.env.Method.Lane.LIVE;
 
-import io.shredlog.cluster.KeyMove;
+import io.shredlog.cluster.marks.KeyMove;
 import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.custody.Wrapping;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.KeyIds;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SortedMap;

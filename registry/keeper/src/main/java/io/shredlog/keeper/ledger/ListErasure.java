@@ -2,7 +2,7 @@ package io.shredlog.keeper.ledger;
 
 import io.shredlog.keeper.ledger.Holds.Waiting;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;

@@ -1,7 +1,7 @@
 package io.shredlog.keeper.ledger;
 
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.KeyIds;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -1,12 +1,12 @@
 package io.shredlog.keeper.ledger;
 
-import io.shredlog.cluster.KeyMove;
+import io.shredlog.cluster.marks.KeyMove;
 import io.shredlog.keeper.ledger.Command.Context;
 import io.shredlog.keeper.ledger.Holds.Asker;
 import io.shredlog.keeper.ledger.Keeps.Keep;
 import io.shredlog.keeper.ledger.LedgerCalls.Outcome;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.Purpose;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.Purpose;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package io.shredlog.keeper.ledger;
 
 import io.shredlog.keeper.ErasureState;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.Purpose;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.Purpose;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;

@@ -2,9 +2,9 @@ package io.shredlog.keeper.ledger;
 
 import io.shredlog.cluster.PurposeNames;
 import io.shredlog.env.Refusal;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.Lifetime;
-import io.shredlog.sealing.Purpose;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.Lifetime;
+import io.shredlog.sealing.ids.Purpose;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;

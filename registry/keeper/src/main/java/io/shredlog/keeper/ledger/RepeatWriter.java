@@ -1,6 +1,6 @@
 package io.shredlog.keeper.ledger;
 
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;

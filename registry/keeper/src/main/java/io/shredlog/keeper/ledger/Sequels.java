@@ -1,9 +1,9 @@
 package io.shredlog.keeper.ledger;
 
-import io.shredlog.cluster.KeyMove;
+import io.shredlog.cluster.marks.KeyMove;
 import io.shredlog.keeper.ledger.Erasures.Sequel;
 import io.shredlog.keeper.ledger.Keeps.Keep;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;

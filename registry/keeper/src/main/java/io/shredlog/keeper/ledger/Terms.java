@@ -1,6 +1,6 @@
 package io.shredlog.keeper.ledger;
 
-import io.shredlog.sealing.Purpose;
+import io.shredlog.sealing.ids.Purpose;
 import org.jspecify.annotations.Nullable;
 
 /**

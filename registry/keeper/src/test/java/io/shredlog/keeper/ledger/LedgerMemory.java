@@ -1,6 +1,6 @@
 package io.shredlog.keeper.ledger;
 
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.lang.management.BufferPoolMXBean;

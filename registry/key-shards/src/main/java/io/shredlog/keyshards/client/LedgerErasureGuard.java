@@ -2,7 +2,7 @@ package io.shredlog.keyshards.client;
 
 import io.shredlog.keyshards.ErasureGuard;
 import io.shredlog.keyshards.ledger.LedgerView;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 
 /** A look-up's ids, and how far the ledger has been searched for them. */
 final class LedgerErasureGuard implements ErasureGuard {

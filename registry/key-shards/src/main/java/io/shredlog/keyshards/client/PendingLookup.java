@@ -2,7 +2,7 @@ package io.shredlog.keyshards.client;
 
 import io.shredlog.keyshards.shard.LookupRequest;
 import io.shredlog.keyshards.shard.LookupResults;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.shredlog.keyshards.Keys.Urgency;
 import io.shredlog.keyshards.shard.ByShard;
 import io.shredlog.keyshards.shard.LookupRequest;
 import io.shredlog.keyshards.shard.LookupResults;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -13,7 +13,7 @@ import io.shredlog.keyshards.Keys.Urgency;
 import io.shredlog.keyshards.shard.LookupRequest;
 import io.shredlog.keyshards.shard.LookupResults;
 import io.shredlog.raft.GroupId;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;

@@ -9,7 +9,7 @@ import io.shredlog.env.RequestScope;
 import io.shredlog.keyshards.TableMark;
 import io.shredlog.keyshards.shard.LookupRequest;
 import io.shredlog.keyshards.shard.TableRows;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;

@@ -3,7 +3,7 @@ package io.shredlog.keyshards.ledger;
 import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keyshards.table.IdHash;
 import io.shredlog.keyshards.table.RowTable;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.nio.ByteBuffer;
 import java.util.concurrent.atomic.AtomicLongArray;
 

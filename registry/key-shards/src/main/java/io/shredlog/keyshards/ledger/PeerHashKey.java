@@ -7,7 +7,7 @@ import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.sealing.PersonHasher;
+import io.shredlog.sealing.ids.PersonHasher;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package io.shredlog.keyshards.shard;
 
 import io.shredlog.keeper.Identity;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 
 /** Sorts the people of a look-up by their shards. */
 public final class ByShard {

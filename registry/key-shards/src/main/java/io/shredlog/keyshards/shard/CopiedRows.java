@@ -3,7 +3,7 @@ package io.shredlog.keyshards.shard;
 import static io.shredlog.keyshards.shard.ShardTable.ROW_BYTES;
 
 import io.shredlog.keeper.Ledger;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.nio.ByteBuffer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;

@@ -7,7 +7,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.Identity;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -10,7 +10,7 @@ import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keeper.keyring.Cover;
 import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.keyshards.table.RowTable;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;

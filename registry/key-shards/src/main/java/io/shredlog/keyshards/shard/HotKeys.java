@@ -1,7 +1,7 @@
 package io.shredlog.keyshards.shard;
 
 import io.shredlog.env.Method;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.time.Duration;
 import java.util.BitSet;
 

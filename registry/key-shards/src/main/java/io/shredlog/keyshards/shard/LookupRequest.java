@@ -4,8 +4,8 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Method;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.KeyIds;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 

@@ -10,7 +10,7 @@ import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.keyshards.shard.LookupResults.Verdict;
 import io.shredlog.keyshards.table.ReadAhead;
 import io.shredlog.keyshards.table.RowTable;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;

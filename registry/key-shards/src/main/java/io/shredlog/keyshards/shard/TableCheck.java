@@ -11,7 +11,7 @@ import io.shredlog.keyshards.TableMark;
 import io.shredlog.keyshards.ledger.ErasedPeople;
 import io.shredlog.keyshards.table.ReadAhead;
 import io.shredlog.keyshards.table.RowTable;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ArrayBlockingQueue;

@@ -1,7 +1,7 @@
 package io.shredlog.keyshards.shard;
 
 import io.shredlog.env.Method;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 
 /** Lists the people in a shard's table, in the order of their rows. Releases before 0.6.0 don't. */
 public final class TableRows {

@@ -12,7 +12,7 @@ import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keyshards.table.RowTable;
 import io.shredlog.raft.StateMachine;
-import io.shredlog.sealing.KeyIds;
+import io.shredlog.sealing.ids.KeyIds;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

@@ -6,7 +6,7 @@ import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keyshards.KeyProof;
 import io.shredlog.keyshards.TableMark;
 import io.shredlog.keyshards.ledger.ErasedPeople;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,7 +2,6 @@ package io.shredlog.scenarios.scale;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Role;
@@ -10,6 +9,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.placement.Balancer;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Futures;

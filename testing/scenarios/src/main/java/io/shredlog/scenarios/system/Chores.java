@@ -1,7 +1,7 @@
 package io.shredlog.scenarios.system;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.migration.api.MigrationRoutes;

@@ -3,7 +3,7 @@ package io.shredlog.scenarios.system;
 import io.shredlog.keeper.ShardKeyring;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.shard.ShardTable;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;

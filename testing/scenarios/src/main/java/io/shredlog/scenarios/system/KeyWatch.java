@@ -7,7 +7,7 @@ import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keyshards.shard.LookupRequest;
 import io.shredlog.keyshards.shard.LookupResults;
 import io.shredlog.raft.ReplicaStatus;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

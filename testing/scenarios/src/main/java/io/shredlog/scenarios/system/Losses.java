@@ -2,7 +2,7 @@ package io.shredlog.scenarios.system;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.shredlog.cluster.LostOffsets;
+import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.records.Event;
 import io.shredlog.scenarios.Violations;
 import java.util.HashMap;

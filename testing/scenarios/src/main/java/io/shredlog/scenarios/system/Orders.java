@@ -1,9 +1,9 @@
 package io.shredlog.scenarios.system;
 
 import io.shredlog.records.Event;
-import io.shredlog.sealing.KeyId;
-import io.shredlog.sealing.PersonHasher;
-import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.PersonHasher;
+import io.shredlog.sealing.ids.PersonId;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,10 +2,10 @@ package io.shredlog.scenarios.system;
 
 import static io.shredlog.scenarios.system.PurposeClients.secretOf;
 
-import io.shredlog.cluster.ConsumerInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Futures;

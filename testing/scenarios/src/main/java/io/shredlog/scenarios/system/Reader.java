@@ -1,6 +1,6 @@
 package io.shredlog.scenarios.system;
 
-import io.shredlog.cluster.ConsumerInfo.Reads;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.cluster.streams.ConsumerRoutes.Declaration;
 import io.shredlog.node.Node;
 import io.shredlog.partitions.Fetch;

@@ -12,7 +12,7 @@ import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.sealing.KeyBatch;
-import io.shredlog.sealing.PersonId;
+import io.shredlog.sealing.ids.PersonId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

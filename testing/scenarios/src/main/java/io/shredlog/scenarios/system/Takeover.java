@@ -21,7 +21,7 @@ import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.scenarios.Fault;
 import io.shredlog.scenarios.Nemesis;
-import io.shredlog.sealing.KeyId;
+import io.shredlog.sealing.ids.KeyId;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;

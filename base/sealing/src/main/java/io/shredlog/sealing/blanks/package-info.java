@@ -1,0 +1,2 @@
+/** Mends erased values' placeholders, so that readers' own decoders take them. */
+package io.shredlog.sealing.blanks;

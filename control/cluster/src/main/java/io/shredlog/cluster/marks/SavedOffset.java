@@ -1,0 +1,56 @@
+package io.shredlog.cluster.marks;
+
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Table;
+import java.util.List;
+
+/**
+ * An offset of each partition that the metadata keeps, since its log may not. It only rises. No
+ * later event gets a lower offset, whatever is recovered.
+ */
+public final class SavedOffset {
+  /** How far an operator has trimmed. A recovery can take that out of the log. */
+  public static final SavedOffset TRIMMED = new SavedOffset("trims");
+
+  /** How far a restored partition's original had expired, but for what a legal hold kept. */
+  public static final SavedOffset EXPIRED = new SavedOffset("inherited-expiries");
+
+  /** Where a restore or an import ended, if sealing may have taken it past a limit of size. */
+  public static final SavedOffset RESTORED = new SavedOffset("restored-ends");
+
+  private record Row(int partition, long offset) {}
+
+  /** By stream id and partition. */
+  private final Table<Row> table;
+
+  private SavedOffset(String tableName) {
+    table = new Table<>(tableName, Row.class);
+  }
+
+  /** 0 if there is none. It is quick enough for every fetch. */
+  public long of(Image image, String streamId, int partition) {
+    Row saved = image.sizeOf(table) == 0 ? null : image.get(table, keyOf(streamId, partition));
+    return saved == null ? 0 : saved.offset;
+  }
+
+  public void raise(MetadataEdit tx, String streamId, int partition, long offset) {
+    Row before = tx.get(table, keyOf(streamId, partition));
+    if (StreamInfo.withId(tx, streamId) != null && (before == null || before.offset < offset)) {
+      tx.put(table, keyOf(streamId, partition), new Row(partition, offset));
+    }
+  }
+
+  /** For a stream that is deleted. */
+  public static void forget(MetadataEdit tx, String streamId) {
+    for (Table<Row> table : List.of(TRIMMED.table, EXPIRED.table, RESTORED.table)) {
+      tx.withPrefix(table, streamId + "/")
+          .forEach(saved -> tx.delete(table, keyOf(streamId, saved.partition)));
+    }
+  }
+
+  private static String keyOf(String streamId, int partition) {
+    return streamId + "/" + partition;
+  }
+}

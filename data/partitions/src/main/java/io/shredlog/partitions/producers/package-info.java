@@ -1,0 +1,2 @@
+/** What a partition remembers of idempotent producers, to know a repeat. */
+package io.shredlog.partitions.producers;
