@@ -19,4 +19,5 @@
 
 **Cost.** Nothing until someone is readmitted. Then each batch is read twice while a policy changes, and an event that only names her is refused too.
 
-**Limit.** The expectation is in the leader's memory. By reading, an event could pass if a new leader is elected and takes it between the search's end and the order's arrival, which are milliseconds apart.
+**Still open,** by reading. Such an event can pass between the search's end and the order's arrival, which are usually milliseconds apart, in two cases. One is that a new leader takes it, since the expectation is in the old one's memory. The other is that the cluster's first readmission came during that very request, which then expects nothing.
+Keeping the expectation in the metadata would close the first, for one more table. The second needs every readmission to change the holds' stamp, which would void operators' overrides.
