@@ -68,6 +68,6 @@ Of 55 spreadsheet variants of `people.csv`, 50 were read rightly, and of 37 of a
 
 - The verdicts are the command's. A caller of the API gets the traces, and must judge them.
 - One pass for all rounds would bring 200,000 people under the aim. It needs more room for lists on each leader.
-- Someone who returns, or a rival who turns up, between the last look and the request is missed. With a long list that is many seconds, since the holds are asked about in between.
+- Someone who returns, or a rival who turns up, between the last look and the request is missed. With 60,000 people on a crowded machine, that was 8.6, 9.0 and 8.6 s. Asking about holds before that look made it 6.3, 7.0 and 7.6 s, in alternate runs. Since the look is now never skipped, the command took 18 to 25 s, against 10 to 20. Saving the evidence, reviewing it and committing the list are still inside the gap. A look for each part of the list would narrow it further.
 - We have not timed a search beside the live load, or over migrated history.
 - A person whose id has a `*` can't have links.
