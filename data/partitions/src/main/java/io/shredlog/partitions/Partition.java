@@ -31,7 +31,8 @@ public interface Partition extends PartitionEvents {
   /**
    * Whether it leads, and its log has passed the offsets that deleted streams of its name used.
    * Until then it would call their consumers out of range, and give others a start that is to move.
-   * One that is being restored in place has not begun until it has all of its backup.
+   * One that is being restored in place has not begun until it has all of its backup, and the log
+   * that this replaced never has.
    */
   boolean hasBegun();
 

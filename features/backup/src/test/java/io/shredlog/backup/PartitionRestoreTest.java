@@ -15,22 +15,27 @@ import io.shredlog.backup.api.PartitionRestoreRoutes;
 import io.shredlog.backup.api.PartitionRestoreRoutes.Target;
 import io.shredlog.backup.client.PartitionRestoreJob;
 import io.shredlog.backup.client.Repository;
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.marks.LostOffsets;
+import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.CopyHandler;
+import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.erasureapi.ReadmitHandler;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.compaction.CompactionRoutes;
 import io.shredlog.partitions.holds.EventDeletion;
@@ -42,6 +47,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -416,5 +422,236 @@ class PartitionRestoreTest {
     assertThatThrownBy(job::finish).hasMessageContaining("being restored");
     assertThat(lastOffset(site.visit("ben"))).isGreaterThan(LostOffsets.SKIP);
     assertThat(names(site)).containsExactly("BEN");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oldDisksThatAreFoundWaitForARecoveryAndThenPassTheRestoredLog(boolean recoveredBefore) {
+    Site site = site(POLICY).visit("ada");
+    site.backUp(store);
+    if (recoveredBefore) {
+      recoverFrom(site, 1);
+    }
+    List<SimDisk> found = site.visit("ben").images();
+    loseAndRestore(site);
+    long used = lastOffset(site.visit("cy"));
+
+    site.putBack(found);
+    site.cluster.awaitJoined();
+    site.sleep(ofSeconds(15));
+    assertThat(site.tryVisit("early")).isEqualTo(Outcome.TRY_AGAIN);
+    assertThat(site.fetch(site.leader(), 0).outcome()).isEqualTo(Outcome.NOT_LEADER);
+    assertThat(site.hasAlarm("partition-replaced")).isTrue();
+    assertThatThrownBy(() -> site.backUp(new MemoryStore())).hasMessageContaining("replaced");
+    recoverFrom(site, 1);
+
+    assertThat(lastOffset(site.visit("di"))).isGreaterThan(used + LostOffsets.SKIP / 2);
+    assertThat(names(site)).containsExactly("ADA", "BEN", "DI");
+  }
+
+  private static void recoverFrom(Site site, int survivor) {
+    site.logNodes().stream()
+        .filter(node -> node != survivor)
+        .forEach(node -> site.cluster.machine(node).kill());
+    site.sleep(ofSeconds(10));
+    site.call(PartitionRecovery.RECOVER_ALL, NOTHING);
+    site.cluster.startAll();
+    site.cluster.awaitJoined();
+    site.sleep(ofSeconds(15));
+  }
+
+  @Test
+  void norDoTheyTakeAnythingOnceTheyHaveHeardOfTheRestoresTerm() {
+    Site site = site(POLICY).visit("ada");
+    site.backUp(store);
+    List<SimDisk> found = site.visit("ben").images();
+    loseAndRestore(site);
+    site.visit("cy").sleep(ofSeconds(2));
+    SimDisk restored = site.images().getLast();
+    site.loseLogNodes();
+    site.putBack(found);
+    site.cluster.awaitJoined();
+    site.sleep(ofSeconds(15));
+    assertThat(site.tryVisit("early")).isEqualTo(Outcome.TRY_AGAIN);
+
+    site.cluster.machine(3).replaceDisk(restored);
+    site.cluster.startAll();
+    site.cluster.awaitJoined();
+    site.sleep(ofSeconds(20));
+
+    assertThat(site.tryVisit("early")).isEqualTo(Outcome.TRY_AGAIN);
+    recoverFrom(site, 3);
+    assertThat(names(site.visit("di"))).containsExactly("ADA", "CY", "DI");
+  }
+
+  @Test
+  void aHostCannotBeRemovedAndItsDrainWaitsForTheRestore() {
+    Site site = Site.withBareLogNodes(1, 6).withStream(POLICY).visit("ada");
+    site.backUp(store);
+    NodeId host = hosts(site).getFirst();
+    String name = NodeInfo.nameOf(site.rows(), host);
+    loseEveryReplica(site);
+    site.call(NodeRoutes.DRAIN, new NodeRoutes.Drain(name, false));
+    site.sleep(ofSeconds(30));
+    assertThatThrownBy(() -> site.call(NodeRoutes.REMOVE, new NodeRoutes.Named(name)))
+        .hasMessageContaining("still holds data");
+
+    restore(site, store, 0);
+
+    site.eventually("the replica has moved", () -> !hosts(site).contains(host));
+    assertThat(names(site.visit("ben"))).containsExactly("ADA", "BEN");
+  }
+
+  @Test
+  void aTransactionThatWasOpenAtTheLossCommitsNowhere() {
+    Site site = Site.withBareLogNodes(1, 6).withStream(POLICY).visit("ada");
+    var other = new PartitionId(STREAM, 1);
+    site.backUp(store);
+    Writer writer = new Writer(site).visit("ben");
+    writer.write(other, "{\"type\":\"visit\",\"id\":\"cy\",\"name\":\"CY\"}");
+    loseEveryReplica(site);
+
+    restore(site, store, 0);
+
+    site.sleep(ofSeconds(10));
+    assertThat(names(site.visit("di"))).containsExactly("ADA", "DI");
+    Partition kept = site.services(site.leader(other)).partitions().find(other).orElseThrow();
+    assertThat(kept.files().hasAbortedEvents()).isTrue();
+  }
+
+  @Test
+  void oneOldDiskThatComesBackCopiesTheRestoredLog() {
+    Site site = site(POLICY).visit("ada");
+    site.backUp(store);
+    SimDisk found = site.visit("ben", "bo", "bea").images().getFirst();
+    loseAndRestore(site);
+    site.visit("cy");
+
+    site.cluster.machine(1).replaceDisk(found);
+    site.cluster.startAll();
+    site.cluster.awaitJoined();
+    site.sleep(ofSeconds(20));
+
+    site.eventually("it leads", () -> site.handOverTo(new NodeId(1)));
+    assertThat(names(site.visit("di"))).containsExactly("ADA", "CY", "DI");
+  }
+
+  @Test
+  void aReadmissionSinceTheBackupBringsNoEarlierLifeBack() {
+    Site site = site(POLICY).visit("ada", "ben");
+    site.backUp(store);
+    site.erase("ada", ErasureState.ERASED);
+    site.call(ReadmitHandler.READMIT, new ReadmitHandler.Readmit(List.of("ada"), "BACK"));
+
+    loseAndRestore(site);
+
+    assertThat(names(site)).containsExactly("null", "BEN");
+  }
+
+  @Test
+  void anAssignmentOfAnEventThatIsLostHoldsNothingUp() {
+    Site site = site(QUARANTINING).visit("ada");
+    site.backUp(store);
+    site.tryAppend(List.of(CALL.formatted("BEN")));
+    site.call(
+        QuarantineRoutes.ASSIGN, new QuarantineRoutes.Assignment(STREAM, 0, 1, List.of("ben")));
+
+    loseAndRestore(site);
+
+    assertThat(names(site.visit("cy"))).containsExactly("ADA", "CY");
+    var later = new MemoryStore();
+    site.backUp(later);
+    loseEveryReplica(site);
+    restore(site, later, 0);
+    assertThat(names(site.visit("di"))).containsExactly("ADA", "CY", "DI");
+  }
+
+  @Test
+  void aQuarantineThatWasDestroyedSinceStaysSo() {
+    Site site = site(QUARANTINING).visit("ada");
+    site.tryAppend(List.of(CALL.formatted("BEN")));
+    site.backUp(store);
+    site.destroyQuarantineKey();
+
+    loseAndRestore(site);
+
+    assertThat(names(site.visit("cy"))).doesNotContain("BEN").contains("ADA", "CY");
+  }
+
+  @Test
+  void aTrimPastTheBackupsEndLeavesNothingOfItButForSomeoneHeldSince() {
+    Site site = site(POLICY).visit("ada").visit("ben");
+    site.backUp(store);
+    site.visit("cy").visit("di");
+    site.call(EventDeletion.TRIM, new EventDeletion.Trim(STREAM, 0, 3, null));
+    site.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("ben"), "CASE"));
+
+    loseAndRestore(site);
+
+    site.visit("eve").sleep(ofSeconds(5));
+    assertThat(eventsFrom(site, 1)).map(Site::nameIn).containsExactly("BEN", "EVE");
+  }
+
+  @Test
+  void theNextBackupSharesNothingThatTheRestoreGaveUp() {
+    Site site = site(POLICY).visit("ada");
+    site.backUp(store);
+    var later = new MemoryStore();
+    site.visit("ben").backUp(later);
+    loseAndRestore(site);
+    site.visit("cy").backUp(later);
+
+    loseEveryReplica(site);
+    restore(site, later, 0);
+
+    assertThat(names(site)).containsExactly("ADA", "CY");
+  }
+
+  @Test
+  void aPartitionThatWasAddedSinceComesBackEmpty() {
+    Site site = site(null).visit("ada");
+    site.migrate(POLICY, Step.READERS, Step.RETIRE);
+    site.backUp(store);
+    site.call(StreamRoutes.ALTER, new Streams.Alteration(STREAM, 3, null, null, null, null));
+    site.sleep(ofSeconds(5));
+    loseAndRestore(site);
+
+    restore(site, store, 2);
+
+    var added = new PartitionId(STREAM, 2);
+    new Writer(site).write(added, "{\"type\":\"visit\",\"id\":\"cy\",\"name\":\"CY\"}").end(true);
+    assertThat(site.services(site.leader(added)).partitions().find(added).orElseThrow().state())
+        .satisfies(state -> assertThat(state.appendedEnd()).isGreaterThan(LostOffsets.SKIP))
+        .satisfies(state -> assertThat(state.generation()).isOne());
+  }
+
+  @Test
+  void aStreamThatHadANamesakeComesBackAtItsOwnOffsets() {
+    Site site = site(POLICY).visit("old", "older");
+    site.world.await(site.node().streams().delete(STREAM));
+    site.withStream(POLICY).visit("ada").backUp(store);
+
+    loseAndRestore(site);
+
+    assertThat(eventsFrom(site.visit("ben"), 2)).map(Site::nameIn).containsExactly("ADA", "BEN");
+  }
+
+  @Test
+  void blocksComeBackThroughASecondMigration() {
+    String[] many = IntStream.range(0, 30).mapToObj(n -> "p" + n).toArray(String[]::new);
+    Site site = site(null).visit(many);
+    site.migrate(POLICY, Step.READERS, Step.WRITERS);
+    site.visit(many).visit(many).erase("p1", ErasureState.KEY_DESTROYED);
+    site.migrate(POLICY, Step.BACKFILL, Step.RETIRE);
+    site.visit(many).migrate(STRICTER, Step.READERS, Step.WRITERS);
+    site.visit(many).erase("p2", ErasureState.KEY_DESTROYED);
+    site.migrate(STRICTER, Step.BACKFILL, Step.RETIRE);
+    site.awaitErasure("p2", ErasureState.ERASED);
+    List<String> before = names(site);
+    site.backUp(store);
+
+    loseAndRestore(site);
+
+    assertThat(names(site)).isEqualTo(before).hasSize(150).doesNotContain("P1", "P2");
   }
 }

@@ -24,13 +24,16 @@ import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionCommands;
 import io.shredlog.records.BatchWriter;
+import io.shredlog.records.BlockBatch;
 import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -72,6 +75,34 @@ class ReadmissionTest {
     assertThat(show(site, "ada").pastLives()).hasSize(1);
     site.migrateAgain(POLICY);
     assertThat(site.names()).containsExactly("null", "null", "BACK", "null");
+  }
+
+  @Test
+  void herNewLifeKeepsItsKeyInABatchThatIsStoredAsABlock() {
+    Site site = back(1, POLICY);
+    site.erase("ben", ERASED);
+    var events = new EventBatch();
+    var expected = new ArrayList<>(List.of("null", "null", "BACK"));
+    for (int n = 0; n < 60; n++) {
+      String id = n % 10 == 5 ? "ada" : n % 10 == 7 ? "ben" : "p" + n;
+      String json =
+          "{\"type\":\"visit\",\"id\":\"%s\",\"city\":\"Hull\",\"name\":\"N\"}".formatted(id);
+      byte[] value = Event.of(0, null, json).value();
+      events.add(new Event(n, now(site) + 1000, null, value, List.of()));
+      expected.add(id.equals("ben") ? "null" : "N");
+    }
+
+    assertThat(site.tryAppend(events)).isEqualTo(Outcome.OK);
+
+    site.sleep(Duration.ofSeconds(2));
+    int leader = site.leader();
+    site.cluster.machine(leader).kill();
+    Partition partition =
+        site.services(site.leader()).partitions().find(Site.PARTITION).orElseThrow();
+    assertThat(site.world.await(partition.readStored(1, 3, 1 << 20, 1 << 20)).batches())
+        .singleElement()
+        .matches(batch -> BlockBatch.isBlock(batch.bytes()));
+    assertThat(site.names()).isEqualTo(expected);
   }
 
   @Test

@@ -673,7 +673,7 @@ final class Site implements AdminCalls, JobHost {
     return tryAppend(EventBatch.of(List.of(event)));
   }
 
-  private Outcome tryAppend(EventBatch events) {
+  Outcome tryAppend(EventBatch events) {
     var bytes = ByteBuffer.wrap(new BatchWriter(Compression.ZSTD).addAll(events).toArray());
     var appender = services(leader()).partitions.appender();
     appendersKeys = services(leader()).keys;

@@ -37,6 +37,8 @@ final class Admission {
       Result.failed(Outcome.TRY_AGAIN, "The stream is about to be deleted or promoted.");
   private static final Result RESTORING =
       Result.failed(Outcome.TRY_AGAIN, "The partition is being restored from a backup.");
+  private static final Result REPLACED =
+      Result.failed(Outcome.TRY_AGAIN, "The leader's log is from before the partition's restore.");
   private static final Result UNREGISTERED =
       Result.failed(
               Outcome.TRY_AGAIN, "The keepers have yet to register the partition's new leader.")
@@ -109,6 +111,9 @@ final class Admission {
       Offer.Content content,
       @Nullable ProducerWindow window,
       Offer.Sender sender) {
+    if (sequencer.isReplaced()) {
+      return new Refuse(REPLACED);
+    }
     ProducerWindow.Written repeated = window == null ? null : window.find(sequence);
     if (repeated != null) {
       return new Repeated(repeated.baseOffset());

@@ -36,11 +36,19 @@ public final class OffsetFloor {
 
   /** How many times a log that ends there must skip {@link LostOffsets#SKIP} offsets. */
   long skipsFrom(long endOffset) {
-    RestoredPartition restored = RestoredPartition.find(image, streamId, id.index());
-    long ownSkips = restored == null ? 0 : restored.era() - endOffset / LostOffsets.SKIP;
     return Math.max(
-        Math.max(ownSkips, LostOffsets.skipsFrom(image, streamId, endOffset)),
+        Math.max(ownSkipsFrom(endOffset), LostOffsets.skipsFrom(image, streamId, endOffset)),
         UsedOffsets.skipsPastLostNames(image, streamId, id.index(), endOffset));
+  }
+
+  /** Whether the partition has been restored in place, to go on from beyond a log's end. */
+  boolean restoreHasPassed(long endOffset) {
+    return ownSkipsFrom(endOffset) > 0;
+  }
+
+  private long ownSkipsFrom(long endOffset) {
+    RestoredPartition restored = RestoredPartition.find(image, streamId, id.index());
+    return restored == null ? 0 : restored.era() - endOffset / LostOffsets.SKIP;
   }
 
   /** Whether another log's events may yet be loaded, at their own offsets. */

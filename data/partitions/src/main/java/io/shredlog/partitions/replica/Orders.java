@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param stream null once it has been deleted
  * @param closing whether the stream is about to be deleted or promoted
  * @param restoring whether a backup is being loaded into it alone
+ * @param leastRecoveries see {@link RestoredPartition#leastRecoveries}
  * @param policyVersion see {@link PartitionHistory#orderedVersion}
  * @param trimmedTo see {@link SavedOffset#TRIMMED}
  * @param expiredTo see {@link SavedOffset#EXPIRED}
@@ -28,6 +29,7 @@ public record Orders(
     @Nullable StreamInfo stream,
     boolean closing,
     boolean restoring,
+    long leastRecoveries,
     int policyVersion,
     long trimmedTo,
     long expiredTo,
@@ -43,6 +45,7 @@ public record Orders(
         stream,
         image.get(Closing.TABLE, streamId) != null,
         RestoredPartition.loadingInto(image, streamId, id.index()) != null,
+        stream == null ? 0 : RestoredPartition.leastRecoveries(image, stream, id.index()),
         partition.history().orderedVersion(image),
         SavedOffset.TRIMMED.of(image, streamId, id.index()),
         SavedOffset.EXPIRED.of(image, streamId, id.index()),

@@ -35,6 +35,7 @@ public final class Sequencer {
   private final Replica<PartitionState> replica;
   private final long term;
   private final long termStart;
+  private final long lastRecovery;
   private final Clock clock;
   private final long electedAtNanos;
   private final PartitionMachine machine;
@@ -65,6 +66,7 @@ public final class Sequencer {
     // The draft leaves transactions out: whatever must stop at them goes by what is applied.
     draft = machine.applied().state().openFrom(null);
     termStart = draft.appendedEnd();
+    lastRecovery = LastRecovery.of(partition.log());
     electedAtNanos = clock.nanos();
     hasClientEvents = machine.applied().hasClientEvents();
     recoveries = machine.applied().recoveriesBy(term);
@@ -127,7 +129,13 @@ public final class Sequencer {
   }
 
   private long skipsOwed() {
-    return recoveries + (hasClientEvents ? 0 : firstSkips());
+    if (!hasClientEvents) {
+      return recoveries + firstSkips();
+    }
+    // A log that was lost, and then found and recovered, must pass the one that replaced it.
+    return recoveries > 0 && floor().restoreHasPassed(draft.appendedEnd())
+        ? Terms.recoveries(term) + floor().skipsFrom(draft.appendedEnd())
+        : recoveries;
   }
 
   /** A log that began with a recovery replaces a forgotten one, which may have skipped too. */
@@ -216,6 +224,11 @@ public final class Sequencer {
     Applied applied = machine.applied();
     return applied.hasClientEvents()
         || (owedBeginning(applied.state().appendedEnd()) == 0 && !beginning);
+  }
+
+  /** Whether this log was given up for a backup. Any thread may ask. */
+  boolean isReplaced() {
+    return lastRecovery < partition.orders().leastRecoveries();
   }
 
   /** Where a log with no clients' events has yet to begin, or 0. A leader may have got half way. */

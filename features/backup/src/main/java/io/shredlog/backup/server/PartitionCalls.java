@@ -430,12 +430,18 @@ final class PartitionCalls {
         && (policy == null ? 0 : policy.version()) == OrderedPolicy.versionOf(rows, stream);
   }
 
-  /** The leader, unless a backup of it would have only part of another. */
+  /** The leader, unless a backup of it would have only part of another, or a replaced log. */
   private CompletableFuture<Partition> whole(Place place) {
     return leading(place)
         .thenApply(
             partition -> {
-              RestoredPartition.requireNoneLoading(node.metadata().image(), place.stream().info());
+              Rows rows = node.metadata().image();
+              RestoredPartition.requireNoneLoading(rows, place.stream().info());
+              if (RestoredPartition.find(rows, partition.streamId(), place.partition()) != null
+                  && !partition.hasBegun()) {
+                throw Refusal.unavailable(
+                    "A partition's leader may have the log that a restore replaced. See `shredlog cluster status`.");
+              }
               return partition;
             });
   }

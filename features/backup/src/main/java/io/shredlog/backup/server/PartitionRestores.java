@@ -17,6 +17,7 @@ import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.cluster.marks.SavedOffset;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.PartitionRecovery.Survey;
+import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
@@ -129,7 +130,8 @@ final class PartitionRestores {
             stream,
             Math.max(source.end(), noted * LostOffsets.SKIP),
             node.groups().rollbacksMet());
-    new RestoredPartition(stream.id(), partition, source.backup(), era).save(tx);
+    long recoveries = RecoveryCount.of(tx, stream.group(partition));
+    new RestoredPartition(stream.id(), partition, source.backup(), era, recoveries).save(tx);
     if (stream.policy() != null && stream.keptBytes() > 0) {
       SavedOffset.RESTORED.raise(tx, stream.id(), partition, source.end());
     }
