@@ -5,12 +5,12 @@
 The aim was twice the score of `4eb5f2e4`. Changes to appends, fetches and the backfill had each gained alone before, and nothing together. So the merged builds were compared as they came, by [what binds them](what-binds-a-run.md).
 
 Unless it says otherwise, each table is `bench main-job --size machine --events 6000000`, with three runs of each build in turn under the newer one's checker. Each had its own idle 32-core AMD EPYC virtual machine, so **compare only within a table**.
-*Waiting for the host* is in core-seconds, and over 30 means a busy host. In every run that finished, every answer was right and no append was retried.
+*Waiting for the host* is in core-seconds, and over 30 means a busy host. In every run that finished, every answer was right and no append was retried. The sections are in the order of the runs.
 
 ## The result
 
-**On disk, no gain in the score is shown. With the data in memory, the rate is 1.24 times what it was.** There the median append fell to about a third, and the storm to three fifths. On disk, five of the last six runs passed every gate.
-These machines' disks take only about 450 MB/s for much of a run, and live events, written twice, need 420 of that.
+**At the headline size the score is 1.4 times what it was, with every gate passed in all three runs. The aim of twice is missed.** An event costs 0.68 of the cores' time that it did, and 0.57 of the disk's bytes.
+The disk still binds. These machines' disks take only 350 to 500 MB/s of fresh blocks for half of a run, and live events need 170 of that. [The last comparison](#the-headline-size) has the figures.
 
 ## No throttle, a direct journal, tallies and cohorts
 
@@ -109,7 +109,7 @@ That leaves a second reading of our own runs: a spell caps *all* writes at about
 **In a spell, history got two to three times as much.** So the second reading looks right, and the table above was wrong to clear the journal's second write. The looser pace was not tried alone, so the gain isn't split between the two changes.
 The score's median is 1.41 times as high, but lies inside the other's range, since one run met almost no spell. One run missed the gate on lag, and the median append is slower.
 
-It has met no fault test, so `b88faa79` reverts it. **This is the next thing to try.**
+It had met no fault test, so `b88faa79` reverts it. [Splitting the two changes](sharing-a-slow-disk.md) later showed that this reading was wrong too: the gain was the pace's.
 
 ## With the data in memory
 
@@ -163,9 +163,62 @@ The disk bound all five. The unfinished run's clock stopped at 311 s, and its ch
 | Lag p99, ms | 3,703 | 5,833 |
 | The storm, s | 11.6 | 10.9 |
 
+## Sharing the disk
+
+With [the journal's entries in one write](sharing-a-slow-disk.md#the-gain), `27484d07` scored 10,930; 11,432; 12,066 in turn with the trial's 9,180; 7,004; 8,174. The first run of each missed the gate on lag.
+
+The runs below had no other build beside them, and each row had its own machine. All but the first row's changed the disk's settings every few seconds. Bold runs passed every gate.
+
+| what had come | events | events a second for each core | lag p99, ms | core-µs an event | waiting for the host |
+|---|---|---|---|---|---|
+| `27484d07`, with its disk traced | 9M | 11,833; **12,112; 9,889** | 4,227; 979; 995 | 65; 63; 69 | 923; 3; 1 |
+| [Live events in blocks](live-blocks.md) | 12M | unfinished; 6,914; 11,854 | 4,227; 1,221 | 95; 62 | 2,871; 713; 132 |
+| [The slow beat](a-slow-beat.md) | 10M | **13,360**; 11,791; 11,621 | 991; 2,073; 1,016 | 57; 63; 59 | 89; 184; 18 |
+| A short queue at the disk, and cheaper cutovers | 10M | **16,294; 11,352; 10,743** | 766; 803; 733 | 49; 60; 62 | 11; 8; 3 |
+| A core for each idle thread, and no beat while syncs are slow | 12M | unfinished; 12,388; 14,276 | 1,098; 1,393 | 56; 51 | 671; 81; 44 |
+
+The disk bound all that finished, but for two of the fourth row that read `waiting`. Our own time limits cut the unfinished ones short: the first had retried appends, and their clocks had stopped at 186 and 52 s.
+The run of 16,294 had 11 s of spells, and the two beside it had 29 and 31.
+
+## The headline size
+
+`--events 12000000`, on disk, in turn. Bold runs passed every gate, and the others missed only that on lag.
+
+| | `4eb5f2e4` | `f98bb41a` |
+|---|---|---|
+| Events a second for each core | 10,333; **10,772**; 8,950 | **14,466; 14,432; 14,676** |
+| Append p50, ms | 171; 173; 198 | 147; 139; 151 |
+| Append p99, ms | 799; 692; 905 | 647; 606; 541 |
+| Lag p99, ms | 1,147; 967; 1,262 | 954; 922; 844 |
+| The storm, s | 6.5; 7.0; 10.3 | 3.5; 4.4; 4.7 |
+| The backfill, s | 56.9; 59.5; 63.7 | 41.4; 45.2; 42.6 |
+| Cutovers, s | 9.1; 5.7; 10.1 | 5.3; 3.3; 3.7 |
+| Retirement, s | 6.6; 4.5; 9.9 | 5.2; 3.5; 4.8 |
+| Seconds with the disk over 90% busy | 24; 36; 36 | 32; 32; 24 |
+| In those: history, MB/s | 88; 168; 105 | 220; 190; 195 |
+| Disk bytes an event: history | 1,028; 1,041; 1,032 | 1,040; 1,042; 1,035 |
+| Live events and keys | 3,202; 3,063; 3,560 | 1,386; 1,370; 1,343 |
+| Read | 106; 82; 102 | 380; 664; 383 |
+| What binds | disk; disk; disk | disk; disk; disk |
+| Waiting for the host | 28; 2; 29 | 1; 1; 9 |
+
+| core-µs an event | `4eb5f2e4` | `f98bb41a` | roofline |
+|---|---|---|---|
+| Sealing, auditing and the replay | 20.5; 18.8; 21.8 | 14.8; 15.2; 16.2 | 3.5 |
+| Shipping, and the threads that write files | 7.0; 6.4; 7.9 | 5.4; 5.4; 5.9 | 0.5 |
+| Appends | 15.0; 13.8; 17.4 | 9.3; 9.4; 10.0 | 11.7 for these three, in the newer runs |
+| Fetches | 14.0; 12.8; 16.7 | 6.9; 6.9; 7.4 | |
+| Keepers | 5.8; 5.3; 6.5 | 3.9; 3.9; 4.3 | |
+| Compiling | 4.9; 4.4; 5.2 | 4.2; 4.3; 4.6 | |
+| Control, collecting and the rest | 5.0; 4.4; 5.7 | 3.7; 3.8; 3.6 | |
+| **All** | **72.2; 66.0; 81.2** | **48.2; 48.9; 52.0** | **15.7** |
+
+The live load's part of that falls with a run's length too. Against the old build's one run that passed, the gain is 1.34 times.
+
 ## What stands in the way
 
-1. **The disk,** on these machines. Three replicas share it, and each writes every live event twice.
-2. **The live load,** which still takes half of the cores, against a roofline of 2.7. The backfill gets 5 to 7 at best.
-3. **The background threads,** at five times the roofline for each event. They also serve the replay and audit live events.
-4. **A short run's fixed costs.** Compilers take 3 or 4 cores for its first 4 s, and a fifth of the clock seals nothing.
+1. **The disk,** on these machines. A quarter of the cores are idle over a backfill. Outside the spells history is written at 450 to 800 MB/s, and in them at 200.
+2. **The gate on lag has little to spare.** The worst seconds are the backfill's first five, at 1.1 to 1.4 s, and a storm that meets a spell. Appends' p50 and p99 are far from the aims of 30 and 200 ms.
+3. **History is read back from the disk,** at four to six times the old build's bytes. We guess that ranges leave memory before their audits and third copies, and have not checked.
+4. **The background threads,** at four times the roofline for each event. They also serve the replay and audit live events.
+5. **A sixth of the clock seals nothing.** It goes on cutovers, and on discarding the old stream.
