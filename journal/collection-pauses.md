@@ -52,7 +52,7 @@ With the servers' p99 at 140 ms, one half-size run still lagged by 3 s. The benc
 ## Touching the heap
 
 `-XX:+AlwaysPreTouch` halved the time stopped (10.7 s to 5.7 s in 60 node-seconds), but makes an idle three-node cluster hold 6 GB and start seconds later.
-`HeapPages` waits until a third of the heap has been used. On [a crowded machine](small-machines.md) a small part is touched at the start instead.
+`HeapPages` waits until a quarter of the heap has been used ([at first a third](what-a-short-run-wastes.md#fresh-memory)). On [a crowded machine](small-machines.md) a small part is touched at the start instead.
 
 ## Wrong guesses
 

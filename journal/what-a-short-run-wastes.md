@@ -24,11 +24,42 @@ We timed each step of an append in the server, and sampled waits for locks. Thes
 Applying new keys took at most 13% of a Raft loop, safepoints were reached within 16 ms, and waits for locks were few. So here the first seconds are the live load's cost in cold code, and each slow sync counts several times over.
 
 **At full size they still decide the gate.** With 12 million events, two runs had a lag of 1.4 and 2.2 s in them, with pauses of up to 209 ms. We met that once at half size, with the clients' cores 85% busy, and not in the next run, which logged its collections.
-Three things were not tried, in the order that we would try them:
 
-- Opening one shard's keys at a time. Each node unwraps all three at once, on threads that compete with appends, and those took 0.9 to 1.9 of twelve cores for 3 s.
-- Starting with one task. All of a node's first ranges now end together, and write 660 MB in one second.
-- Lowering the keepers' compilers, which take a core in a storm.
+## Fresh memory
+
+We suspected the loading of key tables, since 12 million events have 1.8 million people. **That guess was wrong, as far as we could test it.** The same history on 9 or 11 cores never showed the lag.
+Cells are the worst second of the first eight, in ms, with 100,000 appends a second unless said.
+
+| | lag p99 | append p99 |
+|---|---|---|
+| 11 cores | 434 | 212 |
+| The same, starting from one task and adding one each 0.4 s | 498 | 283 |
+| 9 cores, 130,000 appends a second | 498 | 279 |
+| 11 cores, with 20 to 60 ms added to every sync | 942 | 733 |
+| The same, starting from one task | 1,098 | 823 |
+
+So a slow start gains nothing, and was not kept. Slow syncs hurt the later seconds nearly as much, at 770 to 880.
+
+What did stand out was memory. Each node grows by 300 MB in the first 3 s, and the full-size runs were on fresh virtual machines with a busy host, where a first touch costs most.
+
+**The journal's writer was touching a third of it.** It copied each write through `Parcel`s, from the same pool as ranges' files. Those take every idle parcel until they hold their 200 MB, so the writer kept finding none, and made another while every append waited.
+A profile of one node's page faults counted 19,300 there in the first 4 s. `Stage` now keeps its own parcels, and the count is 0.
+
+A parcel's fresh pages have cost up to 2.4 ms here. To stand in for a worse host, a trial build spent 15 ms on each new one. Runs were in turn.
+
+| with dear memory | lag p99 | append p99 | append p50 in seconds 1 to 3 |
+|---|---|---|---|
+| One pool | 782; 627 | 508; 463 | 206 to 226; 194 to 251 |
+| **The writer's own** | 485; 692 | 262; 473 | 102 to 127; 139 to 150 |
+
+The 692 and 473 are from second 0, and that run's next worst were 606 and 332. History had sealed 9% and 2% less by second 11, which is under a second's work.
+**This is a model, and it never reached the 1.4 s seen at full size.** So the cause there is likely, but not shown.
+
+**Heaps were also backed late.** [`HeapPages`](collection-pauses.md#touching-the-heap) waited for a third of the heap to be used, which is just where a log node collects. It looks four times a second, and mostly missed the moment.
+With 4 million events, five nodes of six were backed only once sealing had begun, and three of them paused for 69 to 100 ms, mostly in the kernel. Another run had such a pause of 173 ms. It now waits for a quarter, and six of six were backed while history was loaded.
+The first eight seconds' lag did not gain by that: 758 and 729 before, and 655 and 877 after.
+
+Still not tried: opening one shard's keys at a time, and lowering the keepers' compilers, which take a core in a storm.
 
 ## Idle cores
 

@@ -40,7 +40,8 @@ public final class HeapPages {
   @SuppressWarnings("restricted")
   private static void run() {
     Runtime jvm = Runtime.getRuntime();
-    while (jvm.freeMemory() > jvm.maxMemory() * 2 / 3) {
+    // A log node collects once a third is used, so a look would seldom find that much.
+    while (jvm.freeMemory() > jvm.maxMemory() * 3 / 4) {
       LockSupport.parkNanos(LOOK_EVERY.toNanos());
     }
     // A heap that may shrink could be unmapped under the touch.

@@ -1,12 +1,20 @@
 package io.shredlog.envos;
 
 import io.shredlog.env.Parcel;
+import io.shredlog.env.Pool;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Copies the parts of a write into aligned native memory, a few chunks at a time. */
 final class Stage implements AutoCloseable {
+  /**
+   * Never closed, since a backfill's {@link Spool}s begin by taking every idle parcel. Appends
+   * would then wait for fresh memory at each write: see {@code journal/what-a-short-run-wastes.md}.
+   */
+  private static final Pool<Parcel> ROOMS =
+      new Pool<>(Integer.MAX_VALUE, () -> Parcel.take(Parcel.MOST_BYTES));
+
   private final List<ByteBuffer> parts;
   private final int mostChunks;
   private final List<Parcel> rooms = new ArrayList<>();
@@ -26,7 +34,7 @@ final class Stage implements AutoCloseable {
     filledBytes = 0;
     while (nextPart < parts.size() && chunks.size() < mostChunks) {
       if (rooms.size() == chunks.size()) {
-        rooms.add(Parcel.take(Parcel.MOST_BYTES));
+        rooms.add(ROOMS.take());
       }
       ByteBuffer chunk = rooms.get(chunks.size()).bytes();
       copyInto(chunk);
@@ -63,6 +71,7 @@ final class Stage implements AutoCloseable {
 
   @Override
   public void close() {
-    rooms.forEach(Parcel::close);
+    rooms.forEach(room -> ROOMS.giveBack(room, Parcel.MOST_BYTES));
+    rooms.clear();
   }
 }
