@@ -42,11 +42,12 @@ Our windows and the kernel's bound at the same place, so widening either alone g
 
 **A migration did not need them.** 3M events took 31 s over the links and 37 s without, and a storm of 100,000 erasures 8.6 and 12.2 s, all before these changes. The cores bound both, at about 100,000 events a second, so that shows only that the links don't bind there. The throttle that was expected to cost fifteen sixteenths had already gone. By reckoning, three nodes reach the default buffer's limit at about 350,000 events a second.
 
-Snapshots still go one piece of 2 MB a round trip. So do the probes that find a lossy leader: with machines 24 ms apart, `system` seed 631119 had not moved one after 5 s. That calm now runs without the distance, as it always had.
+Snapshots still go one piece of 2 MB a round trip. So do the probes that find a lossy leader: with machines 24 ms apart, `system` seed 631119 had not moved one after 5 s. That calm now runs without the distance, and the case is open as [sites-2](bugs/cluster/sites-2-a-distant-lossy-leader.md).
 
 ## Losing a site
 
-`testing/history/run sites` found [one bug](bugs/kafka-protocol/sites-1-two-cut-off-nodes-kept-their-clients.md).
+Two seeds of `testing/history/run sites` failed at first. 6303 found [a bug](bugs/kafka-protocol/sites-1-two-cut-off-nodes-kept-their-clients.md), of which [one case is open](bugs/kafka-protocol/sites-3-nodes-that-reach-only-the-keepers.md), and its backfill's limit was too low for six nodes.
+In 6306 no key was destroyed late in an outage, because every eraser was dialling the dark node. The rule stays, and the run now also erases through a surviving node.
 
 | the site that was lost | first `key-destroyed`, s |
 |---|---|

@@ -90,6 +90,18 @@ class LargePatchesTest {
   }
 
   @Test
+  void aDiskThatIsOnlyBusyKeepsItsWritesInTheJournal() {
+    machine.slowDisk(Duration.ofMillis(50));
+    // Each of the larger is too large for its file's backlog to be what keeps it there.
+    for (int kibibytes : List.of(30, 60, 120, 240)) {
+      for (int n = 0; n < 10; n++) {
+        isJournaled(1);
+      }
+      assertThat(isJournaled(kibibytes)).isTrue();
+    }
+  }
+
+  @Test
   void theJournalIsTriedAgainThoughNoSmallWriteShowsThatTheDiskIsQuick() {
     slowDown();
     machine.slowDisk(Duration.ofMillis(2));

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.raft.Replica;
 import java.time.Duration;
@@ -123,8 +124,19 @@ class SlowNodesTest {
 
   @Test
   void lossIsActedOnWithinFiveSeconds() {
+    demandLossIsActedOn(Duration.ZERO);
+  }
+
+  @Test
+  @KnownBug("sites-2")
+  void lossIsActedOnWithinFiveSecondsAmongDistantMachines() {
+    demandLossIsActedOn(ofMillis(12));
+  }
+
+  private static void demandLossIsActedOn(Duration distance) {
     for (int seed = 0; seed < 100; seed++) {
       var other = new SimWorld(seed);
+      other.network().stretch(distance);
       var lossy = new SimCluster<>(other, Tallies::new);
       other.runFor(ofSeconds(5));
       other.network().slow(new NodeId(1), Duration.ZERO, 0.05);

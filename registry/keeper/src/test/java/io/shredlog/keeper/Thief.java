@@ -29,7 +29,7 @@ public final class Thief {
 
   private UnaryOperator<byte[]> unwrap = _ -> new byte[32];
 
-  /** From now on it can also ask the keepers' KMS, which gives some bytes for any question. */
+  /** From now on it can also ask the keepers' KMS, which throws if it lacks the key. */
   public Thief whoCanUnwrap(UnaryOperator<byte[]> kms) {
     unwrap = kms;
     return this;
@@ -109,16 +109,29 @@ public final class Thief {
   private void takeShares(byte[] file) {
     ShareFile.Contents contents;
     try {
-      byte[] clear =
-          ShareFile.locked(file)
-              .map(locked -> locked.open(unwrap.apply(locked.keys().getFirst().bytes())))
-              .orElse(file);
+      byte[] clear = inTheClear(file);
+      if (clear == null) {
+        return;
+      }
       contents = ShareFile.FORMAT.decode("a stolen file", clear);
-    } catch (StoredFormat.DamagedException | IllegalArgumentException halfWrittenOrLocked) {
+    } catch (StoredFormat.DamagedException halfWritten) {
       return;
     }
     for (ShareFile.Held held : contents.held()) {
       shares.computeIfAbsent(held.root(), _ -> new TreeMap<>()).put(held.share().x(), held.share());
+    }
+  }
+
+  /** Null if the file is wrapped, and the thief lacks its key. */
+  private byte[] inTheClear(byte[] file) {
+    var locked = ShareFile.locked(file).orElse(null);
+    if (locked == null) {
+      return file;
+    }
+    try {
+      return locked.open(unwrap.apply(locked.keys().getFirst().bytes()));
+    } catch (IllegalArgumentException refusedOrWrongKey) {
+      return null;
     }
   }
 

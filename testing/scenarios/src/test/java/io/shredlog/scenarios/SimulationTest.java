@@ -86,7 +86,7 @@ class SimulationTest {
 
   @Test
   void aDisasterInAMigrationCostsOnlyWhatTheManualSays() {
-    assertThat(Main.run(Scenario.RECOVERY, 0, 24, coverage)).isEmpty();
+    assertThat(Main.run(Scenario.RECOVERY, 0, 28, coverage)).isEmpty();
 
     for (String disaster :
         List.of("all nodes were restored", "two nodes were lost", "a cluster was taken over")) {

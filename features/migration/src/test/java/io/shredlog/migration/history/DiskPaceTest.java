@@ -30,7 +30,7 @@ class DiskPaceTest {
 
   @Test
   void aDiskThatAppendsFillStillTakesSome() {
-    assertThat(rateOn(400, 400, _ -> 2)).isBetween(3.0, 15.0);
+    assertThat(rateOn(400, 400, _ -> 2)).isBetween(3.7, 4.1);
   }
 
   @Test
@@ -48,6 +48,11 @@ class DiskPaceTest {
   void slowSyncsThatDraftsDidNotCauseDoNotStarveThem() {
     assertThat(rateOn(1200, 400, _ -> 35)).isEqualTo(WANTED);
     assertThat(rateOn(1200, 400, _ -> 300)).isGreaterThan(0.99 * WANTED);
+  }
+
+  @Test
+  void slowSyncsLeaveDraftsAQuarterOfAnIdleDisk() {
+    assertThat(rateOn(600, 0, _ -> 300)).isBetween(140.0, 160.0);
   }
 
   @Test

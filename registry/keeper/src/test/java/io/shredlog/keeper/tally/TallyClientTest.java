@@ -9,7 +9,6 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
-import io.shredlog.env.RoundOverlap;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ledger.TallyBook;
@@ -107,7 +106,7 @@ class TallyClientTest {
     assertThat(waitedMillis()).allMatch(waited -> waited <= 16);
     // Once many rounds have been slow, the keepers count as far, and rounds overlap further.
     assertThat(rounds.headMap(480)).hasSizeBetween(28, 32);
-    assertThat(rounds).hasSizeLessThan(1200 / (int) RoundOverlap.GAP.toMillis());
+    assertThat(rounds).hasSizeBetween(209, 239);
   }
 
   @Test

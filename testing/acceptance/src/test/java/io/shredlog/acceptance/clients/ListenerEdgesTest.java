@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.benchmark.operator.Server;
+import io.shredlog.envsim.KnownBug;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -299,13 +301,34 @@ class ListenerEdgesTest extends SharedCluster {
       }
       // The keepers have kept it informed so far.
       keepers.forEach(Server::freeze);
-      var greeting =
-          new ApiVersionsRequestData().setClientSoftwareName("bare").setClientSoftwareVersion("1");
-      Program.await(() -> ask(0, "bare", greeting, 3).isEmpty(), () -> "no greeting");
+      Program.await(ListenerEdgesTest::refusesGreeting, () -> "no greeting");
     } finally {
       keepers.forEach(Server::thaw);
       others.forEach(Server::thaw);
     }
     assertThat(ask(requests.fetch(), 11).errorCounts()).containsOnlyKeys(Errors.NONE);
+  }
+
+  @Test
+  @KnownBug("sites-3")
+  void aNodeThatReachesOnlyTheKeepersGreetsNobody() {
+    create("only-keepers");
+    List<Server> others = cluster.nodes().subList(1, 3);
+    others.forEach(Server::freeze);
+    try {
+      Instant late = Instant.now().plusSeconds(15);
+      Program.await(() -> refusesGreeting() || Instant.now().isAfter(late), () -> "no greeting");
+      assertThat(refusesGreeting()).as("it hangs up at a greeting").isTrue();
+    } finally {
+      others.forEach(Server::thaw);
+      // The next test needs leaders.
+      ask(new Requests("only-keepers", "g").fetch(), 11);
+    }
+  }
+
+  private static boolean refusesGreeting() {
+    var greeting =
+        new ApiVersionsRequestData().setClientSoftwareName("bare").setClientSoftwareVersion("1");
+    return ask(0, "bare", greeting, 3).isEmpty();
   }
 }

@@ -57,9 +57,7 @@ final class SlowMachines {
     return Arrays.stream(Ailment.values()).map(Ailment::label);
   }
 
-  /**
-   * The limits are for one site. A peer has one probe at a time, so distance finds losses later.
-   */
+  /** Without the run's distance, at which losses are found too late: see sites-2. */
   void slowLeader() {
     Duration distance = world.network().distance();
     world.network().stretch(Duration.ZERO);
