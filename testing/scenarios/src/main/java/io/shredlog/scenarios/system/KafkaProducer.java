@@ -85,6 +85,7 @@ final class KafkaProducer {
   private final Client client;
   private final List<Lane> lanes;
   private final long deliveryLimitNanos;
+  private final Bursts bursts = new Bursts(16);
   private long id = RecordBatch.NO_PRODUCER_ID;
   private short epoch;
   private int lastAcknowledged = -1;
@@ -161,7 +162,7 @@ final class KafkaProducer {
       // The manual has kafkajs await each send before the next to its partition.
       if (lane.batches.size() < (dialect == Dialect.KAFKAJS ? 1 : MOST_QUEUED)) {
         List<Integer> events =
-            Stream.generate(truth::newEvent).limit(random.nextInt(1, 4)).toList();
+            Stream.generate(truth::newEvent).limit(random.nextInt(1, 4) + bursts.extraEvents()).toList();
         lane.batches.add(new Batch(events, site.world().nanos()));
       }
     }

@@ -26,10 +26,6 @@ final class Producer {
   /** The most events in a batch, unless it is told otherwise. */
   static final int USUAL_BATCH = 5;
 
-  // Now and then a batch has enough more events to be stored as a templated block.
-  private static final int BATCHES_A_BURST = 32;
-  private static final int BURST_EVENTS = 12;
-
   private static final int MAX_IN_FLIGHT = 3;
   private static final Set<Outcome> RETRIABLE =
       Set.of(Outcome.NOT_LEADER, Outcome.TIMED_OUT, Outcome.TRY_AGAIN, Outcome.DISK_FULL);
@@ -44,8 +40,8 @@ final class Producer {
   private final PartitionId partition;
   private final long id;
   private final ArrayDeque<Pending> pending = new ArrayDeque<>();
+  private final Bursts bursts = new Bursts(32);
   private int largestBatch = USUAL_BATCH;
-  private int batchesMade;
   private int sequence;
   private long nextOffset;
   private int lastAcknowledged = -1;
@@ -146,8 +142,7 @@ final class Producer {
   }
 
   private Pending newBatch() {
-    int count = 1 + site.world().random().nextInt(largestBatch);
-    count += ++batchesMade % BATCHES_A_BURST == 0 ? BURST_EVENTS : 0;
+    int count = 1 + site.world().random().nextInt(largestBatch) + bursts.extraEvents();
     int first = truth.events();
     List<Event> events =
         IntStream.range(0, count).mapToObj(i -> Orders.event(truth.newEvent(), i)).toList();

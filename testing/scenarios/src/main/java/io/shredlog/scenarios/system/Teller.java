@@ -12,6 +12,7 @@ import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.Compression;
+import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import io.shredlog.transactions.Caller;
 import io.shredlog.transactions.ProducerEpoch;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A transactional producer. It repeats a request until it has a final answer. */
@@ -109,7 +111,7 @@ final class Teller {
     Transfers.Part part = transfer.parts.get(sent);
     return added == sent && added < sequences.length
         ? add(id, producer, part.partition)
-        : send(producer, part);
+        : send(producer, transfer.batchFrom(sent));
   }
 
   private CompletableFuture<?> add(String as, ProducerEpoch producer, int partition) {
@@ -124,12 +126,14 @@ final class Teller {
         .thenAccept(verdict -> heed(verdict, () -> added++));
   }
 
-  private CompletableFuture<?> send(ProducerEpoch producer, Transfers.Part part) {
-    PartitionId partition = Transfers.PARTITIONS.get(part.partition);
+  private CompletableFuture<?> send(ProducerEpoch producer, List<Transfers.Part> parts) {
+    int number = parts.getFirst().partition;
+    PartitionId partition = Transfers.PARTITIONS.get(number);
+    List<Event> events = IntStream.range(0, parts.size()).mapToObj(n -> parts.get(n).event(n)).toList();
     ByteBuffer bytes =
         new BatchWriter(Compression.NONE)
-            .addAll(EventBatch.of(List.of(part.event())))
-            .producer(producer.id(), producer.epoch(), sequences[part.partition])
+            .addAll(EventBatch.of(events))
+            .producer(producer.id(), producer.epoch(), sequences[number])
             .buffer();
     var batches = List.of(new Appender.Batch(partition, bytes, null, id));
     return ask(site.pickFor(partition), line -> line.appender.append(batches))
@@ -137,9 +141,11 @@ final class Teller {
         .thenAccept(
             result -> {
               if (result.outcome() == Outcome.OK) {
-                book.place(part, result.baseOffset());
-                sequences[part.partition]++;
-                sent++;
+                for (int n = 0; n < parts.size(); n++) {
+                  book.place(parts.get(n), result.baseOffset() + n);
+                }
+                sequences[number] += parts.size();
+                sent += parts.size();
               } else if (FENCED.contains(result.outcome())) {
                 restart();
               }

@@ -21,6 +21,16 @@ final class Transfers {
     final List<Part> parts = new ArrayList<>();
     boolean commitAsked;
     boolean acknowledged;
+    private final int batches;
+
+    private Transfer(int batches) {
+      this.batches = batches;
+    }
+
+    /** The batch that starts with a part. Only the last may have more than one. */
+    List<Part> batchFrom(int part) {
+      return parts.subList(part, part + 1 < batches ? part + 1 : parts.size());
+    }
   }
 
   /** One event, whose key is its number. */
@@ -38,9 +48,9 @@ final class Transfers {
       this.secret = secret;
     }
 
-    Event event() {
+    Event event(int offset) {
       return Event.of(
-          0, "" + number, "{\"id\":%d,\"name\":\"%s\"}".formatted(secret.person(), secret.text()));
+          offset, "" + number, "{\"id\":%d,\"name\":\"%s\"}".formatted(secret.person(), secret.text()));
     }
   }
 
@@ -51,6 +61,7 @@ final class Transfers {
   private final boolean mostlyNarrow;
   private final List<Transfer> transfers = new ArrayList<>();
   private final List<Part> parts = new ArrayList<>();
+  private final Bursts bursts = new Bursts(6);
   private int orders;
 
   Transfers(Site site, boolean mostlyNarrow) {
@@ -59,13 +70,15 @@ final class Transfers {
   }
 
   Transfer draw() {
-    var transfer = new Transfer();
     int size = site.world().random().nextInt(2, 5);
+    var transfer = new Transfer(size);
+    int burst = bursts.extraEvents();
     int width = mostlyNarrow && site.world().random().nextInt(4) > 0 ? 1 : PARTITIONS.size();
-    while (transfer.parts.size() < size) {
+    while (transfer.parts.size() < size + burst) {
       Orders.Secret secret = Orders.secretsOf(orders++).getFirst();
       if (!doomed.contains(secret.person())) {
-        parts.add(new Part(parts.size(), parts.size() % width, transfer, secret));
+        int partition = transfer.parts.size() < size ? parts.size() % width : parts.getLast().partition;
+        parts.add(new Part(parts.size(), partition, transfer, secret));
         transfer.parts.add(parts.getLast());
       }
     }
@@ -92,7 +105,7 @@ final class Transfers {
     site.violations()
         .require(
             doomed.contains(part.secret.person())
-                || Objects.equals(event.valueText(), part.event().valueText()),
+                || Objects.equals(event.valueText(), part.event(0).valueText()),
             () -> "P2: event " + part.number + " has changed");
     place(part, event.offset());
     return part.number;
