@@ -37,9 +37,11 @@ import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.compaction.CompactionRoutes;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.BatchHeader;
+import io.shredlog.records.BlockBatch;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
@@ -144,6 +146,23 @@ class PartitionRestoreTest {
     assertThat(eventsFrom(site.visit("di"), 3)).map(Site::nameIn).containsExactly("DI");
     site.erase("ada", ErasureState.ERASED);
     assertThat(names(site)).containsExactly("null", "null", "DI");
+  }
+
+  @Test
+  void soDoThoseWhoseBatchWasStoredAsABlock() {
+    String[] crowd = IntStream.range(0, 200).mapToObj(n -> "p" + n).toArray(String[]::new);
+    Site site = site(POLICY).visit(crowd);
+    Partition led =
+        site.services(site.leader()).partitions().find(new PartitionId(STREAM, 0)).orElseThrow();
+    StoredPage stored = site.world.await(led.readStored(1, 0, 1, Integer.MAX_VALUE));
+    assertThat(BlockBatch.isBlock(stored.batches().getFirst().bytes())).isTrue();
+    site.backUp(store);
+    site.erase("p150", ErasureState.ERASED);
+
+    loseAndRestore(site);
+
+    assertThat(names(site))
+        .isEqualTo(IntStream.range(0, 200).mapToObj(n -> n == 150 ? "null" : "P" + n).toList());
   }
 
   @Test

@@ -162,7 +162,9 @@ final class KafkaProducer {
       // The manual has kafkajs await each send before the next to its partition.
       if (lane.batches.size() < (dialect == Dialect.KAFKAJS ? 1 : MOST_QUEUED)) {
         List<Integer> events =
-            Stream.generate(truth::newEvent).limit(random.nextInt(1, 4) + bursts.extraEvents()).toList();
+            Stream.generate(truth::newEvent)
+                .limit(random.nextInt(1, 4) + bursts.extraEvents())
+                .toList();
         lane.batches.add(new Batch(events, site.world().nanos()));
       }
     }

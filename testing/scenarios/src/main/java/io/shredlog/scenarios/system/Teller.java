@@ -129,7 +129,8 @@ final class Teller {
   private CompletableFuture<?> send(ProducerEpoch producer, List<Transfers.Part> parts) {
     int number = parts.getFirst().partition;
     PartitionId partition = Transfers.PARTITIONS.get(number);
-    List<Event> events = IntStream.range(0, parts.size()).mapToObj(n -> parts.get(n).event(n)).toList();
+    List<Event> events =
+        IntStream.range(0, parts.size()).mapToObj(n -> parts.get(n).event(n)).toList();
     ByteBuffer bytes =
         new BatchWriter(Compression.NONE)
             .addAll(EventBatch.of(events))

@@ -50,7 +50,9 @@ final class Transfers {
 
     Event event(int offset) {
       return Event.of(
-          offset, "" + number, "{\"id\":%d,\"name\":\"%s\"}".formatted(secret.person(), secret.text()));
+          offset,
+          "" + number,
+          "{\"id\":%d,\"name\":\"%s\"}".formatted(secret.person(), secret.text()));
     }
   }
 
@@ -77,7 +79,8 @@ final class Transfers {
     while (transfer.parts.size() < size + burst) {
       Orders.Secret secret = Orders.secretsOf(orders++).getFirst();
       if (!doomed.contains(secret.person())) {
-        int partition = transfer.parts.size() < size ? parts.size() % width : parts.getLast().partition;
+        int partition =
+            transfer.parts.size() < size ? parts.size() % width : parts.getLast().partition;
         parts.add(new Part(parts.size(), partition, transfer, secret));
         transfer.parts.add(parts.getLast());
       }
