@@ -553,7 +553,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [gales-3: on a thin link, a consumer never advanced beside steady erasures](kafka-protocol/gales-3-slow-reader-beside-erasures.md)
 - [gates-1: librdkafka's admin calls failed for minutes after the last log node died](kafka-protocol/gates-1-librdkafka-waited-for-a-dead-controller.md)
 - [gates-2: an idle kafka-python client could not delete a busy stream](kafka-protocol/gates-2-second-try-doubted-too.md)
-- [gauges-1: a right password was refused once (open)](kafka-protocol/gauges-1-a-right-password-refused.md)
+- [gauges-1: a Java client sometimes blanks its own password (open, in the JDK)](kafka-protocol/gauges-1-a-right-password-refused.md)
 - [guilds-1: kafka-python's deserializer is handed a record that nobody sent (partly open)](kafka-protocol/guilds-1-placeholder-reaches-a-deserializer.md)
 - [guilds-2: while a transaction was open, resetting a group to a time skipped events](kafka-protocol/guilds-2-reset-to-a-time.md)
 - [guilds-7: a new Streams job that is declared with `--start` stalls in its first rebalance](kafka-protocol/guilds-7-streams-first-rebalance.md)
