@@ -143,7 +143,7 @@ Nodes that took ranges again after the audit count as still sealing, so the firs
 - **A slow key shard stalled the backfill.** In the first 40 s, 721 sealing tasks failed because one of two shards didn't answer in time. Only 25 million events were sealed in the first 36 s, against 67 million in the run above.
 - **Producers retried 36,190 records.** Nearly all refusals were `NOT_LEADER_OR_FOLLOWER`. Four nodes were found slow, and `log-33` four times.
 - **The median append took 300 to 800 ms for most of the backfill's first 100 s,** when most keys are made, and about 100 ms after it. We don't know how much of that was the slow shard's, and how much the missing throttle's.
-- **One right password was refused.** Before the clock began, `log-26` logged that `consumer-279`'s SCRAM proof was wrong. The user existed, and it was the only failed login in the servers' logs of either run. That failed poll is the one case that missed `once_and_in_order`, and the checker saw no event lost, repeated or out of order. We found no cause.
+- **One right password was refused.** Before the clock began, `log-26` logged that `consumer-279`'s SCRAM proof was wrong. The user existed, and it was the only failed login in the servers' logs of either run. That failed poll is the one case that missed `once_and_in_order`, and the checker saw no event lost, repeated or out of order. The cause was [the client's JDK](bugs/kafka-protocol/gauges-1-a-right-password-refused.md).
 
 The live load alone still took 38 cores. It wrote 470 MB/s, where it had written 760.
 
@@ -193,3 +193,62 @@ At this length the rate is about 6,100 events a second for each server core. It 
 ## After the cheaper live load
 
 **With a slower beat for Raft, live events in blocks, and quicker cutovers, does the stand-in pass every gate in 120 s on 192 cores?** One machine can't say, since its disk binds there and it has no network. The layout and the command are the same.
+
+**At `7d2df1c55` it passed every gate, for the first time, in 120.5 s.** That is 12,962 events a second for each core, and half a second over the aim. The hosts took 8% of the log machines, as in the first run above, but these were other machines.
+
+**It took 120.5 s, or 13.3 times the limit of 9.0 s.** The limit is the longer of these two, and 3 ms for each of 300 cutovers:
+
+- Cores, 6.3 s: 300,000,000 events at 4 µs, on 192 cores less 2.7 for the live load.
+- Disks, 8.1 s: 1052 bytes an event on all replicas, live events too, at 38,940 MB/s. That is what the disks wrote for each busy second, when fullest.
+
+| phase, in seconds of the clock | began | half | 90% | all | the long tail |
+|---|---|---|---|---|---|
+| Sealing: log nodes | 0.0 | 89.0 | 97.2 | 103.8 | 6.6 |
+| Sealing: events | 0.0 | 45.7 | 80.1 | 97.3 | 17.2 |
+| Audit: events | 0.0 | 46.7 | 81.1 | 98.2 | 17.0 |
+| Cutover: consumers | 98.2 | 105.6 | 109.8 | 110.5 | 0.7 |
+| Retirement: log nodes | 110.5 | 118.1 | 118.1 | 120.5 | 2.4 |
+
+| request, ms | typical | slowest 1% | slowest |
+|---|---|---|---|
+| Append | 96 | 340 | 1,057 |
+| Append until delivered | 303 | 639 | 2,933 |
+| Cutover | 22 | 78 | 127 |
+| Erasure | 160 | 9,110 | 10,027 |
+
+| % of the log machines' cores | sealing to 90% | its tail, and the audit's | cutover to 90% | retirement to 90% | controller and keeper machines, sealing to 90% | key-shard machines, sealing to 90% |
+|---|---|---|---|---|---|---|
+| computing | 40 | 21 | 22 | 21 | 17 | 29 |
+| sending | 10 | 7 | 8 | 8 | 0 | 0 |
+| kernel, other programs | 27 | 25 | 26 | 25 | 21 | 19 |
+| on disk | 1 | 3 | 3 | 6 | 0 | 0 |
+| waiting: disk | 0 | 1 | 1 | 4 | 2 | 1 |
+| waiting: host | 8 | 2 | 2 | 2 | 1 | 2 |
+| waiting: pauses | 0 | 0 | 0 | 0 | 0 | 0 |
+| waiting: other machines | 4 | 39 | 0 | 0 | 0 | 0 |
+| waiting: replies or work | 8 | 1 | 38 | 35 | 60 | 49 |
+
+| machine | done, s | history, GB | bulk CPU-s a GB | cores busy, % | host took, % | a write, ms | why |
+|---|---|---|---|---|---|---|---|
+| The median | 89.0 | 8.7 | 11.3 | 91.2 | 8.7 | 0.2 |  |
+| log-32 | 103.8 | 8.7 | 6.0 | 94.1 | 12.3 | 0.7 | a slower disk |
+| log-26 | 97.8 | 8.7 | 10.5 | 93.1 | 11.0 | 0.3 | full cores |
+| log-4 | 97.4 | 8.7 | 11.5 | 93.7 | 10.8 | 0.3 | full cores |
+| log-25 | 97.2 | 8.7 | 12.3 | 92.6 | 9.6 | 0.3 | full cores |
+
+| core-µs an event, over the whole clock | `9c29f308` | `7d2df1c55` | roofline |
+|---|---|---|---|
+| Sealing, auditing and the replay; shipping | 14.1; 1.6 | 12.6; 2.9 | 4 |
+| Appends; fetches; the threads that write files | 5.3; 5.4; 3.0 | 4.0; 4.1; 1.0 | 1.1 |
+| Key shards and keepers | 4.3 | 4.4 | |
+| Control; compiling; the rest | 1.8; 1.7; 0.2 | 1.5; 1.7; 0.2 | |
+| **All the servers' processes** | **37.7** | **32.3** | **5.1** |
+
+- **The machines were still busy.** Only 12% of the log machines' cores waited for work or for others until 90% was sealed. The kernel and the tunnel took 27%, sending 10 and the host 8.
+- **The live load is no cheaper here.** Alone it took 42 server cores, where it took 36, and wrote 545 MB/s, where it wrote 760. Its share for each event fell because the clock is shorter.
+- **The last tenth of the events again took 17 s,** where the others took 9 a tenth. Three of the last four machines had full cores, and the same work as the rest.
+- **Cutovers and retirement took 22 s,** where they took 30. Telling the benchmark's checkers was 4.2 s of that, the key shards' proofs 5.2, and deleting 4.4.
+- **The storm took 14 s,** against an aim of 10.
+
+**A second run on the same machines took 148.7 s, and has no score.** From second 35 the host took 70 to 88% of one client machine, whose appends and consumers fell over a minute behind. Telling its checker of the cutovers took 36.9 s.
+The servers' parts were as before: 95 s for the backfill and audit, 7.6 for the cutovers themselves, and 9.5 for retirement. We ended it while that machine was still catching up, so nothing was read back or scanned. It would have missed the gates on lag and retries.
