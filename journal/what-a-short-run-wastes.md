@@ -59,6 +59,18 @@ The 692 and 473 are from second 0, and that run's next worst were 606 and 332. H
 With 4 million events, five nodes of six were backed only once sealing had begun, and three of them paused for 69 to 100 ms, mostly in the kernel. Another run had such a pause of 173 ms. It now waits for a quarter, and six of six were backed while history was loaded.
 The first eight seconds' lag did not gain by that: 758 and 729 before, and 655 and 877 after.
 
+With both changes and real memory, the half-size runs show no difference. These are in the order run, with 12 million events. A second run of the old build was cut short by a time limit.
+
+| | lag p99 | append p99 | the fullest heap, of 2,048 MB |
+|---|---|---|---|
+| Both changes | 651 | 377 | 1,789 |
+| Neither | 729 | 586 | 1,840 |
+| Both, and marking from 33% of the heap, in two runs | 856; 457 | 528; 261 | 1,746; 1,804 |
+
+**One pause of 170 ms was a full collection,** on one node in one of about twenty runs, in second 7. Marking begins when the old generation has 45% of the heap, the young one keeps a third, and three more collections promote up to 180 MB each before any is freed.
+[Others were seen](raft-packets-and-garbage.md) 13 to 15 s after sealing began, which is the backfill's first seconds. So the long pauses at full size may be these, but those runs did not log their collections.
+An earlier start of marking, `InitiatingHeapOccupancyPercent=33`, left the heaps about as full, and was not kept. A smaller young generation was not tried.
+
 Still not tried: opening one shard's keys at a time, and lowering the keepers' compilers, which take a core in a storm.
 
 ## Idle cores
