@@ -10,6 +10,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Layers, names and the manual](layers-and-the-manual.md)
 - [Live upgrades only from 0.5.0](live-upgrades-only-from-0.5.0.md)
 - [One small runtime under all logic](injected-runtime.md)
+- [Tables' owners, smaller packages, and the admin port's server](tables-and-packages.md)
 - [Upgrading one node at a time](upgrading.md)
 - [What the code assumes of others, and what their sources say](assumptions.md)
 - [Which of the manual's warnings were faults](stated-limits.md)
@@ -28,6 +29,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Keeping the Raft thread off the disk](busy-logs.md)
 - [One journal for all partitions' syncs](shared-sync.md)
 - [One write or two](one-write-or-two.md)
+- [Sharing a slow disk](sharing-a-slow-disk.md)
 - [Telling an unfinished write from damage](torn-or-damaged.md)
 - [What an append waits for](one-raft-loop.md)
 
@@ -37,6 +39,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [A machine that is slow](slow-machines.md)
 - [A node that is unfit to lead](unfit-to-lead.md)
 - [Fronts and stores](fronts-and-stores.md)
+- [Long links](long-links.md)
 - [Metadata as tables with optimistic transactions](metadata-as-tables.md)
 - [Placing replicas in cells: not built](cells.md)
 - [Replacing a killed leader sooner](quick-fail-over.md)
@@ -50,6 +53,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [A ledger of 45 million erasures](ledger-memory.md)
 - [A long list is one job](long-lists.md)
 - [A shorter storm](a-shorter-storm.md)
+- [Erasing a person, and not an id](whole-people.md)
 - [Every node holds every tombstone](tombstones-on-every-node.md)
 - [Holds and retention](holds-and-retention.md)
 - [How a root is replaced](root-changes.md)
@@ -63,6 +67,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [One pass for a list of access requests](exporting-lists.md)
 - [Purposes: a key for each, with the ledger doing the arithmetic](purposes.md)
 - [Recording new keys](recording-new-keys.md)
+- [Shares under a KMS](shares-under-a-kms.md)
 - [Tallies](tallies.md)
 - [The erasure topic is a sealed stream whose people are days](erasure-topic.md)
 - [The master key is a puncturable tree](master-key-that-forgets.md)
@@ -91,6 +96,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 
 - [A consumer that falls behind is no replay](late-readers.md)
 - [A fetch waits for memory, so its state is kept together](a-cheaper-fetch.md)
+- [A slow beat beside a backfill](a-slow-beat.md)
 - [Answering a patient crowd together](answering-together.md)
 - [Compressing pages for consumers](compressed-fetches.md)
 - [Gathering only when the cores are wanted](gathering-when-wanted.md)
@@ -104,6 +110,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Rounds that follow packets](counting-packets.md)
 - [Serving a crowd: phases, pages from memory and cohorts](cohorts.md)
 - [Serving hundreds of consumers from one opening of the tail](shared-tail.md)
+- [Storing appended batches as templated blocks](live-blocks.md)
 - [The tail's open pages come from what the leader has just sealed](the-tails-pages.md)
 
 ## Kafka's features and clients
@@ -136,7 +143,9 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [A backfill that takes what is left](taking-what-is-left.md)
 - [A cheaper backfill, beyond the sealer](a-cheaper-backfill.md)
 - [A cheaper event](a-cheaper-event.md)
+- [A cutover by the millisecond](a-cutover-by-the-millisecond.md)
 - [A cutover in one round trip](a-cutover-in-one-round-trip.md)
+- [A cutover that skips the stores](a-cutover-past-the-stores.md)
 - [Filling the cores during a backfill](filling-the-cores.md)
 - [Keeping bulk work out of appends' pauses](bulk-work-and-pauses.md)
 - [Loading whole tables of keys](loading-key-tables.md)
@@ -146,9 +155,11 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Templated blocks](templated-blocks.md)
 - [The backfill's first seconds on two cores](the-backfills-first-seconds.md)
 - [The part of the clock that seals nothing](the-part-that-seals-nothing.md)
+- [What a short run wastes](what-a-short-run-wastes.md)
 - [What binds the main job at `machine` size](what-binds-the-main-job.md)
 - [What one event of history costs](cost-of-an-event.md)
 - [What the backfill waits for on 99 machines](what-the-backfill-waits-for.md)
+- [Where an event of history goes](where-an-event-of-history-goes.md)
 
 ## Imports and backups
 
@@ -158,13 +169,16 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Not reading the last backup](trusting-the-store.md)
 - [Partition leaders import with Kafka's own consumer, and check with a second one](importing.md)
 - [Restoring from the keepers' metadata](restoring-from-the-keepers.md)
+- [Restoring one partition](restoring-one-partition.md)
 - [The command moves a backup's bytes, and every chunk is encrypted](backups-through-the-command.md)
 
 ## Access and operations
 
 - [A node writes its own JSON log lines](json-logs.md)
 - [Logins that applications already have](logins.md)
+- [Operators sign on](operators-sign-on.md)
 - [Revoking a grant on a node that is cut off](revoking.md)
+- [The company's certificate](the-companys-certificate.md)
 - [What the console knows](what-the-console-knows.md)
 
 ## The JVM and small machines
@@ -220,6 +234,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Faults at peak load, on real machines](faults-at-peak-load.md)
 - [Following the bottleneck to 300 machines](hundreds-of-machines.md)
 - [Getting the stand-in through its gates](the-stand-in.md)
+- [Stores on real machines](stores-on-real-machines.md)
 - [The curve at 300 machines](the-curve-at-300.md)
 - [The first release on many machines](first-release-at-scale.md)
 - [The first runs on real machines](real-machines.md)

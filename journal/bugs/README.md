@@ -90,6 +90,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [masons-2: a takeover forgot an import by pattern](backup/masons-2-takeover-forgot-a-pattern.md)
 - [masons-6: a resumed import gave acknowledged offsets to other events](backup/masons-6-takeover-forgot-a-promotion.md)
 - [masons-7: retention waited for an import that had been finished](backup/masons-7-retention-waited-for-a-finished-import.md)
+- [menders-1: lost disks that came back undid a partition's restore](backup/menders-1-lost-disks-undid-a-restore.md)
 - [operations-7: a drill lost the keepers after `keeper replace`](backup/operations-7-drill-loses-keepers.md)
 - [operator-1: a backup from before an amendment kept an erased person readable](backup/operator-1-backup-before-amendment.md)
 - [operator-2: a takeover on a drill lacked the stream that the drill had skipped](backup/operator-2-takeover-lacks-skipped-stream.md)
@@ -169,6 +170,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [vaults-3: a takeover ended the wait for a `sealed` consumer's wrongly sealed records](backup/vaults-3-takeover-forgot-a-sealed-consumer.md)
 - [vaults-4: a takeover on a drill forgot the consumers that the drill had given personal data](backup/vaults-4-consumers-of-a-drill.md)
 - [vaults-5: a stream that was deleted just as the keepers returned left its outdated backup unlisted](backup/vaults-5-deleted-before-its-policy-was-noted.md)
+- [wardens-1: a takeover could leave nobody who can get in](backup/wardens-1-a-takeover-left-no-administrator.md)
 - [watches-3: in a secure drill, a removed administrator ran `node vouch` on a node that was cut off](backup/watches-3-vouch-on-a-drill.md)
 
 ## cli
@@ -178,6 +180,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [history-6: a list with a stray quotation mark was taken](cli/history-6-stray-quote.md)
 - [hunch-73: `cluster init` accepted one zone if the first node was on loopback](cli/hunch-73-first-node-on-loopback.md)
 - [hunch-200: the manual's inventory could not hold its 45 million people](cli/hunch-200-example-inventory-too-small.md)
+- [kin-2: `hold release --people` left an id held](cli/kin-2-a-release-left-an-id-held.md)
+- [kin-3: `erase --people` could leave someone out in silence](cli/kin-3-left-out-in-silence.md)
+- [kin-5: someone who was spared still had `yes` in `people.csv`](cli/kin-5-the-active-stayed-in-the-file.md)
 - [ladders-4: a node of 0.3.0 took `--compact` unchecked](cli/ladders-4-compact-through-an-old-node.md)
 - [ladders-6: 0.3.0's command wrote receipts that don't verify](cli/ladders-6-old-command-spoils-receipts.md)
 - [ladders-7: `migrate run --again` was refused without a file](cli/ladders-7-again-needs-a-file.md)
@@ -192,6 +197,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [operator-6: `erase --file` took `12.000` for customer 12](cli/operator-6-grouped-digits.md)
 - [rescue-9: during an upgrade from 0.2.0, `hold add` crashed](cli/rescue-9-hold-add-through-old-node.md)
 - [tenants-2: `node add` ignored the inventory's data folder](cli/tenants-2-node-add-ignored-the-data-folder.md)
+- [wardens-6: a renewal undid `shredlog logout`](cli/wardens-6-a-renewal-undid-logout.md)
 - [zones-1: a Java producer waits out a zone's cut](cli/zones-1-producer-dials-its-old-leader.md)
 
 ## cluster
@@ -277,6 +283,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [rows-9: with every replica of a shard of the consumer groups lost, its groups and all backups were stuck](cluster/rows-9-shard-of-groups-lost.md)
 - [rows-10: nobody could run `cluster recover` if the survivor had missed a reset of the only administrator](cluster/rows-10-reset-administrator-locked-out.md)
 - [shifts-2: the cluster was `healthy` for a moment after a keeper started on an empty disk](cluster/shifts-2-healthy-before-any-replica-opened.md)
+- [sites-2: a distant leader that loses packets is moved late](cluster/sites-2-a-distant-lossy-leader.md)
 - [skips-1: a restoration allowed for only 32 skips](cluster/skips-1-a-restoration-allowed-for-32.md)
 - [stewards-3: `node remove` took a zone's last running node if the zone also had a dead one](cluster/stewards-3-dead-zone-mate.md)
 - [storage-1: after a restore, the keepers kept the lost metadata](cluster/storage-1-versions-used-twice.md)
@@ -302,6 +309,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [vigil-2: a leader that woke from a paused machine wrote plaintext after `migrate writers`](cluster/vigil-2-woken-leader-writes-plaintext.md)
 - [vigil-3: a coordinator that woke from a paused machine gave out an old committed offset](cluster/vigil-3-woken-coordinator.md)
 - [vigil-5: nodes that were restored from images, and started before the keepers, served removed users](cluster/vigil-5-restored-before-the-keepers.md)
+- [wardens-7: an administrator who was also in another group could not bring the keepers back](cluster/wardens-7-a-second-group-barred-a-rescue.md)
 - [wards-1: one zone's clocks destroyed kept values and live events](cluster/wards-1-one-zone-decided-the-time.md)
 - [wards-2: with two nodes down, two wrong clocks of seven expired events](cluster/wards-2-silent-clocks-lost-their-votes.md)
 - [wards-3: one wrong clock kept a replaced password working, or refused it early](cluster/wards-3-overlap-by-one-clock.md)
@@ -361,6 +369,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [cellars-5: 0.4.0's command erased the other form of a held id](erasure/cellars-5-earlier-command-and-a-held-form.md)
 - [checks-2: an upgraded node asked old keepers about a state that they lack](erasure/checks-2-a-state-that-old-keepers-lack.md)
 - [checks-3 and annals-1: people were called erased while a node ran on an old image](erasure/checks-3-erased-beside-an-old-image.md)
+- [comers-4: a receipt counted two lives as two people](erasure/comers-4-lives-counted-as-people.md)
 - [comers-5: a returning customer's kept values were said to be kept only in some streams](erasure/comers-5-kept-only-where-case-matches.md)
 - [defaults-4: `POST /v1/erase` skipped the search for other forms](erasure/defaults-4-other-forms-over-http.md)
 - [drifts-2: with one log node, a slow clock still destroyed erasure notices just after a start](erasure/drifts-2-one-log-node-and-a-slow-clock.md)
@@ -382,6 +391,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [forms-3: an erasure that waited for a migration missed the forms in its history](erasure/forms-3-a-form-in-unsealed-history.md)
 - [forms-5: other forms were missed while a key shard was away](erasure/forms-5-missed-while-a-shard-is-away.md)
 - [gales-2: with 70 ms between zones, a list of 200,000 erased nobody](erasure/gales-2-long-list-on-slow-links.md)
+- [kin-1: a search took an unfinished import for the whole stream](erasure/kin-1-a-search-beside-an-import.md)
+- [kin-4: a link to a very long id was dropped](erasure/kin-4-a-long-link-dropped.md)
 - [laggards-2: someone was `erased` beside an event that came after the request](erasure/laggards-2-erased-while-its-stream-was-empty.md)
 - [lead-21, defaults-2: any commit was certified as a purge](erasure/lead-21-commit-taken-for-a-purge.md)
 - [leads-8: the erasure topic could not be recovered](erasure/leads-8-refilled-topic.md)
@@ -589,6 +600,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [relays-2, lead-5, lead-6: a filtered group with no commit skipped events](kafka-protocol/relays-2-rebalance-before-first-commit.md)
 - [relays-3: a static member that came back under the newer protocol left partitions with no reader](kafka-protocol/relays-3-static-member-goes-on.md)
 - [relays-4: a member on the newer protocol kept a classic group from forming](kafka-protocol/relays-4-newcomer-stops-a-forming-group.md)
+- [sites-1: two cut-off nodes kept their clients between them](kafka-protocol/sites-1-two-cut-off-nodes-kept-their-clients.md)
+- [sites-3: nodes that reach only the keepers can keep their clients](kafka-protocol/sites-3-nodes-that-reach-only-the-keepers.md)
 - [specs-1: a franz-go producer stalled for good after two changes of leader](kafka-protocol/specs-1-no-epoch-check.md)
 - [specs-5: tokens of Cognito and of a default Kubernetes couldn't log in](kafka-protocol/specs-5-cognito-and-kubernetes.md)
 - [specs-9: kafka-go may reconnect at each empty fetch below the end](kafka-protocol/specs-9-empty-fetch-below-the-end.md)
@@ -636,6 +649,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [heaps-3: long lists of erasures that are repeated stop appends on starved cores (open)](keeper/heaps-3-repeated-lists-stop-appends.md)
 - [history-9: `lost-shares` named every keeper's disk after one was replaced](keeper/history-9-false-lost-shares.md)
 - [keepsakes-4: a held request destroyed invoices that had moved to a newly kept purpose](keeper/keepsakes-4-held-terms-missed-a-move.md)
+- [kin-6: restarted keepers gave no leases for over a minute, once](keeper/kin-6-no-leases-after-a-restart.md)
 - [known-3: losing exactly half of the keepers could lock the master key](keeper/known-3-half-of-the-keepers.md)
 - [leads-5: two survivors held one root, and the ledger named the next](keeper/leads-5-earlier-root.md)
 - [ledger-3: a request that 0.2.0 kept missed the person's newer key](keeper/ledger-3-old-kept-request.md)
@@ -658,6 +672,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [trials-9: a held request ran on the settings of its release](keeper/trials-9-held-request-lost-its-terms.md)
 - [trials-10: an erased purpose was `held` when asked for again](keeper/trials-10-erased-purpose-became-held.md)
 - [trials-11: `erasure/wait` went back from `erased` to `erased-in-part`](keeper/trials-11-wait-went-back.md)
+- [wardens-2: a keeper that had waited long for its KMS never started](keeper/wardens-2-a-long-wait-for-the-kms.md)
 
 ## key-shards
 
@@ -692,6 +707,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [cinders-1: receipts left out the consumers of a stream that was deleted before the switch](migration/cinders-1-stream-deleted-before-the-switch.md)
 - [comers-1: `--drop-readmitted` destroyed values under a legal hold](migration/comers-1-dropping-a-held-returner.md)
 - [comers-2: with the keepers away, a new policy dropped a returning customer's values unasked](migration/comers-2-unsearched-without-the-keepers.md)
+- [comers-3: a returning customer's values were lost while a policy was changing](migration/comers-3-lost-between-readers-and-writers.md)
 - [core-2: a leader with no room for the new stream stranded its consumers](migration/core-2-leader-without-ranges.md)
 - [core-4: an amendment between two replicas' scrubs made them differ for good](migration/core-4-scrubs-under-two-versions.md)
 - [crates-2: in a second migration, an `open` consumer began to get nulls at its cutover](migration/crates-2-nulls-at-a-second-cutover.md)
@@ -800,6 +816,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [registry-15: a person whose id has half a surrogate pair could not be erased](node/registry-15-half-a-surrogate.md)
 - [stevedores-1: a backup of large events failed over a slow link](node/stevedores-1-a-slow-reader-was-cut-off.md)
 - [stokers-1: a backup of large events stopped small nodes](node/stokers-1-a-backup-of-large-events.md)
+- [wardens-3: an unverified address passed for a user on the admin API](node/wardens-3-an-unverified-address-named-a-user.md)
+- [wardens-4: tokens that were meant for Kafka or another application worked on the admin API](node/wardens-4-tokens-meant-for-others.md)
+- [wardens-5: a renewed certificate could shut every client out, with no alarm](node/wardens-5-certificates-as-people-save-them.md)
 - [wards-4: a cut-off node showed its status to a removed administrator](node/wards-4-cut-off-node-answered-a-removed-user.md)
 - [wards-8: `/metrics/cluster` showed a stream without `monitor`](node/wards-8-metrics-without-monitor.md)
 
