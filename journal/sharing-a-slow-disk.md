@@ -104,3 +104,4 @@ None of this has met a cloud volume with a true cap on bytes, where [one write](
 
 `JournalCrashTest` cuts the power at every change of the disk while writes go by turns to the journal and to their own file. It catches a large write that is acknowledged unsynced.
 `OwnSyncsTest` holds a worker in a checkpoint's sync, which the simulation's one thread never does.
+80 `system` seeds passed on the way, and so did a recorded history of two rounds on real processes, while the pace yielded at 25 ms. No seed was made to switch paths by a write's size.

@@ -9,8 +9,8 @@ Unless it says otherwise, each table is `bench main-job --size machine --events 
 
 ## The result
 
-**At the headline size the score is 1.4 times what it was, with every gate passed in all three runs. The aim of twice is missed.** An event costs 0.68 of the cores' time that it did, and 0.57 of the disk's bytes.
-The disk still binds. These machines' disks take only 350 to 500 MB/s of fresh blocks for half of a run, and live events need 170 of that. [The last comparison](#the-headline-size) has the figures.
+**At the headline size the score is 1.4 times what it was, and 1.6 on a busier host. All six runs passed every gate. The aim of twice is missed.** An event costs 0.68 of the cores' time that it did, and 0.57 of the disk's bytes.
+The disk still binds. These machines' disks take only 350 to 500 MB/s of fresh blocks for half of a run, and live events need 170 of that. With no disk, the rate is 19,000 to 29,000. [The last comparisons](#the-headline-size) have the figures.
 
 ## No throttle, a direct journal, tallies and cohorts
 
@@ -215,10 +215,49 @@ The run of 16,294 had 11 s of spells, and the two beside it had 29 and 31.
 
 The live load's part of that falls with a run's length too. Against the old build's one run that passed, the gain is 1.34 times.
 
+### Again, on a busier host
+
+`b84a0efc` also has the changes to [a backfill's first seconds](what-a-short-run-wastes.md). The host was busier in the old build's runs, so **the ratio of 1.6 flatters the new one,** whose own score did not move.
+
+| | `4eb5f2e4` | `b84a0efc` |
+|---|---|---|
+| Events a second for each core | 8,867; 8,560; 9,152 | **14,613; 13,150; 14,228** |
+| Append p50, ms | 184; 166; 199 | 144; 143; 155 |
+| Append p99, ms | 1,253; 807; 836 | 549; 537; 573 |
+| Lag p99, ms | 1,597; 1,139; 1,155 | 848; 827; 836 |
+| In the worst of the first nine seconds | 1,343; 913; 1,368 | 1,044; 893; 1,040 |
+| The longest pause in those, ms | 65; 66; 56 | 174; 164; 162 |
+| The storm, s | 8.3; 7.4; 7.7 | 5.1; 4.3; 4.6 |
+| The backfill, s | 74.6; 75.1; 67.1 | 43.1; 44.2; 45.3 |
+| Cutovers, s | 5.9; 7.1; 7.2 | 3.7; 5.4; 3.7 |
+| Retirement, s | 4.1; 5.4; 7.6 | 4.4; 7.4; 3.8 |
+| Core-µs an event | 79.5; 81.6; 76.0 | 51.0; 54.8; 49.1 |
+| Disk bytes an event | 4,785; 5,021; 4,399 | 2,409; 2,587; 2,437 |
+| What binds | disk; disk; disk | disk; disk; disk |
+| Waiting for the host | 166; 141; 61 | 33; 16; 19 |
+
+**Each of the new build's runs had two pauses of 127 to 174 ms in seconds 2 to 5, and the old build's had none.** Their kind was not recorded.
+
+### With no disk
+
+This is `f98bb41a` alone, with `--in-memory` and 12 million events, on one more machine. It is a diagnosis, and has no score. No other gate was missed.
+
+| | |
+|---|---|
+| Events a second for each core | 24,490; 19,277; 28,809 |
+| Append p50, ms | 102; 111; 97 |
+| Append p99, ms | 387; 403; 369 |
+| Lag p99, ms | 676; 692; 631 |
+| Core-µs an event | 38.3; 48.5; 32.6 |
+| What binds | cpu; cpu; cpu |
+| Waiting for the host | 4; 40; 1 |
+
+So the disk now costs about two fifths of the rate. The old build was not run beside it.
+
 ## What stands in the way
 
 1. **The disk,** on these machines. A quarter of the cores are idle over a backfill. Outside the spells history is written at 450 to 800 MB/s, and in them at 200.
-2. **The gate on lag has little to spare.** The worst seconds are the backfill's first five, at 1.1 to 1.4 s, and a storm that meets a spell. Appends' p50 and p99 are far from the aims of 30 and 200 ms.
+2. **The gate on lag has little to spare.** The worst seconds are the backfill's first five, at 0.9 to 1.4 s, and a storm that meets a spell. Appends' p50 and p99 are far from the aims of 30 and 200 ms.
 3. **History is read back from the disk,** at four to six times the old build's bytes. We guess that ranges leave memory before their audits and third copies, and have not checked.
 4. **The background threads,** at four times the roofline for each event. They also serve the replay and audit live events.
 5. **A sixth of the clock seals nothing.** It goes on cutovers, and on discarding the old stream.
