@@ -24,6 +24,6 @@ callback.setPassword("s".repeat(20_000).toCharArray());
 new String(callback.getPassword()).contains(" "); // Sometimes true, with -Xmn32m.
 ```
 
-**Remedy.** Make the client again. A `sasl.client.callback.handler.class` that keeps its last callbacks in a field should prevent it, but we haven't tried one. The benchmark's clients have none, so a secure run with hundreds of consumers can still miss `once_and_in_order` by this.
+**Remedy.** Make the client again. A `sasl.client.callback.handler.class` that keeps its last callbacks in a field should prevent it. The benchmark's clients now have one, `KeptCallbacks`. They have made too few logins since to prove it.
 
 **Test.** None, since the fault is not in our code.

@@ -55,6 +55,7 @@ public final class Logins {
       settings.put("ssl.truststore.type", "PEM");
       settings.put("ssl.truststore.certificates", profile.authority());
       settings.put("sasl.mechanism", "SCRAM-SHA-256");
+      settings.put("sasl.client.callback.handler.class", KeptCallbacks.class.getName());
       settings.put(
           "sasl.jaas.config",
           "org.apache.kafka.common.security.scram.ScramLoginModule required username=\"%s\" password=\"%s\";"
