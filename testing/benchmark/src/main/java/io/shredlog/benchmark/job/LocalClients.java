@@ -3,7 +3,6 @@ package io.shredlog.benchmark.job;
 import static io.shredlog.benchmark.job.Quayside.PATIENCE;
 import static java.util.Objects.requireNonNull;
 
-import io.shredlog.benchmark.check.Audience;
 import io.shredlog.benchmark.check.Rule;
 import io.shredlog.benchmark.check.Truth;
 import io.shredlog.benchmark.clients.Connection;
@@ -17,13 +16,11 @@ import io.shredlog.benchmark.operator.Time;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The producers of some partitions, and every consumer's member for them, in this process. */
 public final class LocalClients implements Clients {
-  private static final int COMMITTING_ONE_IN = 10;
   private static final int CORES = Runtime.getRuntime().availableProcessors();
 
   private record Counters(long retries, long delivered, double cpuSeconds) {}
@@ -85,12 +82,7 @@ public final class LocalClients implements Clients {
 
   private void startConsumers() {
     long[] ends = live().acknowledgedEnds();
-    var offsets = IntStream.of(partitions).boxed().collect(Collectors.toMap(p -> p, p -> ends[p]));
-    List<Audience> tail = audiences.tail();
-    for (int i = 0; i < tail.size(); i++) {
-      boolean commits = i % COMMITTING_ONE_IN == 0;
-      readers.add(Reader.following(connection, truth, tail.get(i), offsets, commits, lag));
-    }
+    readers.addAll(Reader.following(connection, truth, audiences.tail(), partitions, ends, lag));
   }
 
   private void await(List<Reader> consumers) {
