@@ -56,3 +56,4 @@ On one machine, three fronts and four stores passed every check of `bench main-j
 - Fronts hold a third of all bytes, and receive every sealed range. At 5 million events a second that is about 46 MB a second for each of 36. `migrate plan` counts both.
 - Fronts are evened only within a zone, since a move changes one replica at a time.
 - The sizes in the manual are reckoned from the stand-in. [On 300 machines](stores-on-real-machines.md) the fronts needed more, and a one-core store was too small to lead.
+- `migrate plan` at first counted only the nodes' own threads: 210 µs an append with 300 consumers, or 72 cores for the stand-in's load. In [its cutovers](where-the-stand-ins-time-goes.md#after-the-cheaper-live-load), with nothing else to do, 144 cores were 59% busy, which is 560 µs. The plan now uses that. How it divides between appends and consumers is the old guess.

@@ -4,7 +4,7 @@ import io.shredlog.cli.Text;
 
 /**
  * The log nodes that would finish a migration in some time, beside a live load. It is reckoned from
- * a run on 32 log nodes, which docs/sizing.md describes.
+ * a run on 36 virtual machines, their kernels and network included, which docs/sizing.md describes.
  *
  * @param fronts nodes that lead, of {@link #FRONT_CORES} cores each
  * @param storeCores those of all stores together, or 0 if the fronts can do without
@@ -12,10 +12,10 @@ import io.shredlog.cli.Text;
 record Layout(long seconds, long appends, long consumers, long fronts, long storeCores) {
   private static final int FRONT_CORES = 4;
   private static final int ZONES = 3;
-  private static final double CORE_SECONDS_AN_APPEND = 120e-6;
+  private static final double CORE_SECONDS_AN_APPEND = 320e-6;
 
   /** For each consumer, most of which want a few entity types. */
-  private static final double CORE_SECONDS_TO_SERVE = 0.3e-6;
+  private static final double CORE_SECONDS_TO_SERVE = 0.8e-6;
 
   /** Leaders that are busier than this share of the time make appends wait. */
   private static final double BUSY = 0.5;

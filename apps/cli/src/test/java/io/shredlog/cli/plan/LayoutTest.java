@@ -12,13 +12,18 @@ class LayoutTest {
 
   @Test
   void storesAreAdvisedOnlyWhenOrdinaryNodesWouldBeManyMoreThanTheLiveLoadNeeds() {
-    assertThat(standInWithin(3600).text()).endsWith("18 log nodes of 4 cores.");
-    assertThat(standInWithin(100).text()).contains("21 log nodes", "162 cores in all");
+    assertThat(standInWithin(3600).text()).endsWith("45 log nodes of 4 cores.");
+    assertThat(standInWithin(60).text()).contains("42 log nodes", "267 cores in all");
+  }
+
+  @Test
+  void theStandInsLoadGetsAtLeastTheCoresOnWhichItPassed() {
+    assertThat(standInWithin(Long.MAX_VALUE).fronts()).isGreaterThanOrEqualTo(36);
   }
 
   @Test
   void aFasterMigrationNeedsMoreFrontsForItsBytes() {
-    assertThat(standInWithin(50).fronts()).isEqualTo(42);
+    assertThat(standInWithin(25).fronts()).isEqualTo(81);
   }
 
   @Test
