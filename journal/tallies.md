@@ -57,8 +57,10 @@ Each of these was planted alone: a quorum of half, a ledger that ignores the tal
 `RecordPaceTest` went with `RecordPace`. Writing it again for `TallyClient` showed that one of its three checks no longer held: with one round at a time, keepers that took 300 ms held a record back for as long, where the limit had been 16 ms.
 The next round now begins after 16 ms at the latest, which matters most among distant keepers. A round that is overtaken may be refused by a keeper that has the later extent, and then goes to the ledger, as after any refusal.
 
-## Slow disks pass for distance
+## Slow disks passed for distance
 
-Rounds [overlap among distant keepers](long-links.md#appends), and the distance is the quickest of the last few dozen rounds, sync included. So nearby keepers whose every sync takes 20 ms or more count as far, and get a round every 3 ms and not every 16.
-In `TallyClientTest`, with syncs of 300 ms, 1,200 records took 70 to 80 rounds before, and take 224 now. That is three times the calls, to keepers whose disks are already slow. The test holds the new count within 7%.
-To leave the sync out, a keeper's answer would have to say how long it took. That is not built.
+Rounds [overlap among distant keepers](long-links.md#appends), and the distance was the quickest of the last few dozen rounds, sync included. So nearby keepers whose every sync took 20 ms or more counted as far, and got a round every 3 ms and not every 16.
+In `TallyClientTest`, with syncs of 300 ms, 1,200 records took 224 rounds where they had taken 70 to 80. That is three times the calls, to keepers whose disks are already slow.
+
+A keeper's answer now says how long it held the call, and the distance leaves that out. The test is back at 70 to 80, and another holds that far keepers still get overlapping rounds.
+A shard's own count (`ExtentCheck`) still includes the sync. It only lets more records join the node's next round, so it adds no calls while tallies work.

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Codec;
 import io.shredlog.env.Method;
-import io.shredlog.env.Nothing;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ledger.TallyBook;
 import java.nio.ByteBuffer;
@@ -42,13 +41,18 @@ public final class TallyCalls {
 
   static final int EXTENT_BYTES = 1 + Long.BYTES + Integer.BYTES;
 
-  /** Succeeds once the extents are synced. It is refused if the keeper knows of a further one. */
-  static final Method<Raise, Nothing> RAISE =
+  /**
+   * Succeeds once the extents are synced, with the nanoseconds that this took the keeper. It is
+   * refused if the keeper knows of a further one.
+   */
+  static final Method<Raise, Long> RAISE =
       new Method<>(
           "tally.raise",
           Method.Lane.APPEND,
           Codec.of(TallyCalls::encode, TallyCalls::decode),
-          Codec.of(_ -> new byte[0], _ -> Nothing.NOTHING));
+          Codec.of(
+              nanos -> ByteBuffer.allocate(Long.BYTES).putLong(nanos).array(),
+              bytes -> ByteBuffer.wrap(bytes).getLong()));
 
   static final Method<Read, Page> READ =
       Method.of("tally.read", Method.Lane.CONTROL, Read.class, Page.class);

@@ -100,6 +100,10 @@ public final class TallyClient {
     private Timer late = () -> {};
     private Timer slow = () -> {};
     private long beganNanos;
+
+    /** To the furthest keeper that has answered and back, without the time of its disk. */
+    private long travelNanos;
+
     private int failures;
 
     void begin() {
@@ -119,24 +123,26 @@ public final class TallyClient {
 
     private void ask(List<NodeId> keepers) {
       var raise = new TallyCalls.Raise(cluster, in.number(), extents);
+      long askedNanos = env.clock().nanos();
       for (NodeId keeper : keepers) {
         if (!recorded.isDone() && !asked.contains(keeper)) {
           asked.add(keeper);
           loop.when(
               env.rpc().call(keeper, TallyCalls.RAISE, raise, TIMEOUT),
-              _ -> heard(keeper),
+              syncNanos -> heard(keeper, env.clock().nanos() - askedNanos - syncNanos),
               _ -> missed());
         }
       }
     }
 
-    private void heard(NodeId keeper) {
+    private void heard(NodeId keeper, long travelledNanos) {
       if (!recorded.isDone()) {
         synced.add(keeper);
+        travelNanos = Math.max(travelNanos, travelledNanos);
         if (synced.size() == in.quorum()) {
           quickest = synced;
           usualRoundNanos += (env.clock().nanos() - beganNanos - usualRoundNanos) / 8;
-          overlap.took(env.clock().nanos() - beganNanos);
+          overlap.took(travelNanos);
           end(true);
         }
       }

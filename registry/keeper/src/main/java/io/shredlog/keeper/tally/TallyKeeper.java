@@ -77,7 +77,7 @@ public final class TallyKeeper {
     env.rpc().serve(TallyCalls.READ, (_, read) -> loop.submit(() -> read(read)));
   }
 
-  private CompletableFuture<Nothing> raise(TallyCalls.Raise raise) {
+  private CompletableFuture<Long> raise(TallyCalls.Raise raise) {
     Ownership ledger = ownership.get();
     if (raise.book() != ledger.book().number()
         || raise.book() <= closedThrough
@@ -96,10 +96,11 @@ public final class TallyKeeper {
       }
     }
     extents.putAll(raise.extents());
+    long began = env.clock().nanos();
     var synced = new CompletableFuture<Nothing>();
     waiting.add(synced);
     writeIfIdle();
-    return synced;
+    return synced.thenApply(_ -> env.clock().nanos() - began);
   }
 
   private Page read(TallyCalls.Read read) {

@@ -8,7 +8,6 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
-import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.ledger.TallyBook;
@@ -37,13 +36,17 @@ class TallyClientTest {
   private int calls;
 
   private void startKeepers(Duration sync) {
+    startKeepers(sync, Duration.ZERO);
+  }
+
+  private void startKeepers(Duration sync, Duration travel) {
     Map<NodeId, Queue<Long>> sentAtNanos = new HashMap<>();
     world
         .network()
         .intercept(
             (_, to, _, _) -> {
               sentAtNanos.computeIfAbsent(to, _ -> new ArrayDeque<>()).add(world.nanos());
-              return Duration.ZERO;
+              return travel;
             });
     var scribes = new ArrayList<TallyBook.Scribe>();
     for (int n = 2; n <= 5; n++) {
@@ -57,7 +60,7 @@ class TallyClientTest {
                 calls++;
                 long sent = sentAtNanos.get(keeper.self()).remove();
                 rounds.merge(raise.extents().get(SHARD).rows(), sent, Math::min);
-                return loop.sleep(sync).thenApply(_ -> Nothing.NOTHING);
+                return loop.sleep(sync).thenApply(_ -> sync.toNanos());
               });
       scribes.add(new TallyBook.Scribe(keeper.self(), 0, new DiskId("disk"), 0));
     }
@@ -104,9 +107,15 @@ class TallyClientTest {
     recordEachMillisecond();
 
     assertThat(waitedMillis()).allMatch(waited -> waited <= 16);
-    // Once many rounds have been slow, the keepers count as far, and rounds overlap further.
-    assertThat(rounds.headMap(480)).hasSizeBetween(28, 32);
-    assertThat(rounds).hasSizeBetween(209, 239);
+    assertThat(rounds).hasSizeBetween(70, 80);
+  }
+
+  @Test
+  void roundsOverlapOnceTheKeepersAreKnownToBeFar() {
+    startKeepers(ofMillis(1), ofMillis(60));
+    recordEachMillisecond();
+
+    assertThat(waitedMillis().subList(600, 1200)).allMatch(waited -> waited <= 3);
   }
 
   @Test
