@@ -163,7 +163,7 @@ nothing would be about three times as fast as the peer.
 
 A log node without a key shard has `memory_mb: 2048` by default. Three such nodes peaked at **1.68 to 1.75 GiB** resident in a main job that passed every gate. It had
 6 million people, which is more than either key cache holds. That is one run at `5a18096`, over TLS, with every process on 16 cores of an EPYC virtual machine. Its
-[inventory](../docs/operations.md#on-real-machines) gave each log node `cores: 4`, and put the key shards and controllers on three other nodes.
+[inventory](../docs/operations.md#the-inventory) gave each log node `cores: 4`, and put the key shards and controllers on three other nodes.
 
 ```sh
 ./shredlog bench main-job --size machine --events 6000000 --people 6000000 --live-rate 100000 --consumers 100 \

@@ -1,6 +1,6 @@
 # moors-1 and specs-2: appends with `acks=0` were dropped in silence
 
-**What users can meet (specs-2).** A producer with `acks=0`, which is kafka-go's default, loses what it sends to an import before the promotion. Only the `appends-dropped` alarm says so. [Start it afterwards](../../../docs/import.md#runbook), or give it `acks=all` and retries.
+**What users can meet (specs-2).** A producer with `acks=0`, which is kafka-go's default, loses what it sends to an import before the promotion. Only the `appends-dropped` alarm says so. [Start it afterwards](../../../docs/import.md#moving-producers), or give it `acks=all` and retries.
 
 **Found by** the readers of public reports and of clients' sources (models), with kafka-go, whose default is `acks=0`.
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ExampleInventoryTest {
   @Test
   void theManualsNodesHoldItsPeopleInHalfOfTheirMemory(@TempDir Path folder) throws IOException {
-    String page = Files.readString(Path.of("../../docs/operations.md"));
+    String page = Files.readString(Path.of("../../docs/guides/operate.md"));
     int start = page.indexOf("\npeople:");
     String yaml = page.substring(start, page.indexOf("```", start));
     Inventory inventory = Inventory.read(Files.writeString(folder.resolve("inventory.yaml"), yaml));

@@ -26,21 +26,22 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.Test;
 
-/** Runs the commands of {@code docs/import.md}, with a team's producer and consumer around them. */
+/** Runs the commands of the import's guide and page, with a team's producer and consumer around them. */
 class ImportRunbookTest {
   private static final Pattern WORD = Pattern.compile("\"[^\"]*\"|\\S+");
 
   private static final Map<String, String> TOOLS =
       Map.of(
           "kafka-acls.sh", "AclCommand",
+          "kafka-topics.sh", "TopicCommand",
           "kafka-consumer-groups.sh", "consumer.group.ConsumerGroupCommand");
 
   private final Orders orders = new Orders();
 
   @Test
   void aTopicIsImportedMigratedAndPromotedAndThenAPersonIsErased() throws Exception {
-    List<String> runbook = commandsUnder("Runbook");
-    assertThat(runbook).hasSize(6);
+    List<String> runbook = commandsUnder("docs/guides/import.md", "Runbook");
+    assertThat(runbook).hasSize(7);
     try (LocalCluster cluster = Clusters.start();
         var kafka = new ApacheKafka(cluster.scratch(), 1)) {
       Shredlog shredlog = cluster.shredlog();
@@ -85,7 +86,8 @@ class ImportRunbookTest {
           .isNotZero();
       assertThat(shredlog.json("erasure", "show", "buyer-5").path("waiting_for").toString())
           .contains(source);
-      run(shredlog, runbook.get(5), Map.of("SOURCE_ID", source));
+      runKafkaTool(runbook.get(5), cluster, kafka);
+      run(shredlog, commandsUnder("Finishing").getFirst(), Map.of("SOURCE_ID", source));
       shredlog.run("erase", "buyer-5", "--yes");
 
       assertThat(readOn(Account.on(cluster, "auditor"), orders.count()))
@@ -110,7 +112,7 @@ class ImportRunbookTest {
 
   @Test
   void aTeamThatTurnsBackAndTriesAgainMissesAndRepeatsNothing() throws Exception {
-    List<String> runbook = commandsUnder("Runbook");
+    List<String> runbook = commandsUnder("docs/guides/import.md", "Runbook");
     List<String> wayBack = commandsUnder("The way back");
     assertThat(wayBack).hasSize(4);
     try (LocalCluster cluster = Clusters.start();

@@ -21,7 +21,7 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Runs the commands of {@code docs/migration.md} in a shell, with stock clients around them. */
+/** Runs the commands of {@code docs/guides/migrate.md} in a shell, with stock clients around them. */
 class RunbookTest {
   private static final Pattern BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
   private static final Duration PATIENCE = Duration.ofMinutes(2);
@@ -29,7 +29,7 @@ class RunbookTest {
 
   /** Each section that has commands is a whole migration. */
   static List<List<String>> sections() throws IOException {
-    String page = Files.readString(Clusters.LAUNCHER.resolveSibling("docs/migration.md"));
+    String page = Files.readString(Clusters.LAUNCHER.resolveSibling("docs/guides/migrate.md"));
     List<List<String>> sections =
         Pattern.compile("\n## ")
             .splitAsStream(page.replace("orders", STREAM))
