@@ -26,7 +26,10 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.Test;
 
-/** Runs the commands of the import's guide and page, with a team's producer and consumer around them. */
+/**
+ * Runs the commands of the import's guide and page, with a team's producer and consumer around
+ * them.
+ */
 class ImportRunbookTest {
   private static final Pattern WORD = Pattern.compile("\"[^\"]*\"|\\S+");
 

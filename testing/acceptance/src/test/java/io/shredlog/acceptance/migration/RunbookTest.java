@@ -21,7 +21,9 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Runs the commands of {@code docs/guides/migrate.md} in a shell, with stock clients around them. */
+/**
+ * Runs the commands of {@code docs/guides/migrate.md} in a shell, with stock clients around them.
+ */
 class RunbookTest {
   private static final Pattern BLOCK = Pattern.compile("(?s)```sh\n(.*?)```");
   private static final Duration PATIENCE = Duration.ofMinutes(2);
