@@ -24,3 +24,22 @@ The aim was half the length with no fact lost. By the time we began, new feature
 
 **Our wrong guess** was that much of the manual was repetition. Little was: most sentences state a limit, a default or what to do about an alarm. So about 13,000 of the words saved were moved and not removed,
 and the aim is missed. A user reads less, but the project has nearly as much prose as before.
+
+## Six guides
+
+By 0.6.0 the manual had grown back to 37,700 words. A review found that its runbooks stopped at every rare case, and that a newcomer could type none of them but the first: they assumed a stream, a policy or a Kafka that the page never made.
+
+| option | outcome |
+|---|---|
+| Steps at the top of each existing page | Not tried. The page stays 2,000 words long, and the reader can't tell where to stop. |
+| A folder of guides, with the old pages kept for look-up | Chosen. The six have 250 to 650 words each, and each says how to practise it on one machine. |
+
+**Typing the steps found what reading had not:**
+
+- Kafka's first ACL on a topic shuts out everyone whom it doesn't allow. So the step that denies writes also locked the import out, and promotion then blamed retention. The old page had half a sentence on it.
+- The import of one topic ended with a write-off, which every later receipt names, though `import-finish` needs none.
+- After two log nodes are lost, `local start` waits two minutes for leaders that only the next step provides, and fails. `cluster recover` is refused for the first seconds after the loss.
+- `healthy` is only in `cluster status --json`, which is one long line.
+
+**Length.** The guides added about 2,500 words. Taking their steps out of the old pages, and dropping what a refusal or `--help` says, removed about 1,150. Another 1,500 moved to the modules' pages. So the manual is barely shorter, at about 37,600, and the project's prose is longer.
+We again guessed that there would be more to delete. What did shrink is the reading needed for a first use: 2,800 words, where the six pages that held those steps had 10,000.
