@@ -157,6 +157,20 @@ class JournalFileTest {
   }
 
   @Test
+  void soIsTheLostEndOfAnEntryIfAnotherFollows() {
+    byte[] before = twoEntriesOverOldBytes();
+    int end = (int) file.usedBytes();
+    appendNoise(100);
+    byte[] whole = content();
+
+    for (int from = PAGE_BYTES; from < end; from += SECTOR_BYTES) {
+      byte[] holed = whole.clone();
+      System.arraycopy(before, from, holed, from, end - from);
+      assertWholeOrNoticed(holed, from);
+    }
+  }
+
+  @Test
   void anOldPayloadThatLooksLikeALabelIsNotTakenForOne() {
     var forged = ByteBuffer.allocate(3 * PAGE_BYTES);
     int payloadAt = JournalLabel.BYTES + 35;

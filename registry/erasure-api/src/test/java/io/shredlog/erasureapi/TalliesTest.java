@@ -146,7 +146,7 @@ class TalliesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"emptied", "rolled back", "damaged"})
+  @ValueSource(strings = {"emptied", "rolled back", "rolled back and restarted", "damaged"})
   void keepersThatHaveForgottenDoNotAnswerForOneThatHasNot(String how) {
     tallyPast(List.of());
     registry.world.network().heal();
@@ -162,10 +162,18 @@ class TalliesTest {
       machine(keeper).kill();
       switch (how) {
         case "emptied" -> registry.emptyDisk(keeper);
-        case "rolled back" -> machine(keeper).replaceDisk(images.get(keeper));
+        case "rolled back", "rolled back and restarted" ->
+            machine(keeper).replaceDisk(images.get(keeper));
         default -> machine(keeper).disk().overwrite("tally", new byte[100]);
       }
       registry.cluster.start(keeper);
+    }
+    if (how.endsWith("restarted")) { // Only their disks' eras then show that they were old.
+      for (int keeper : forgetful) {
+        registry.world.runFor(ofSeconds(10));
+        machine(keeper).kill();
+        registry.cluster.start(keeper);
+      }
     }
     drop((to, method) -> to == knowing && method.equals(READ));
 
