@@ -62,7 +62,8 @@ final class Sightings {
         magic = file.indexOf(MAGIC, magic + 1)) {
       int at = magic - MAGIC_AT;
       long size = LENGTH_AT + Integer.BYTES + (long) intAt(file, at + LENGTH_AT);
-      if (size >= BatchHeader.SIZE && at + size <= file.length() && intAt(file, at) == 0) {
+      // Only the first byte of an offset is surely 0, since they skip at a recovery.
+      if (size >= BatchHeader.SIZE && at + size <= file.length() && file.charAt(at) == 0) {
         secrets.addAll(batches.computeIfAbsent(file.substring(at, at + (int) size), this::inBatch));
       }
     }
