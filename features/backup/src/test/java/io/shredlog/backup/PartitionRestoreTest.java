@@ -231,6 +231,20 @@ class PartitionRestoreTest {
     assertThat(lastOffset(heir)).isGreaterThan(used + LostOffsets.SKIP / 2);
   }
 
+  @Test
+  void aMigrationsReportSaysWhichPartitionItNoLongerCounts() {
+    Site site = site(null).visit("ada", "ben");
+    site.migrate(POLICY, Step.READERS, Step.RETIRE);
+    site.backUp(store);
+
+    loseAndRestore(site);
+
+    var report = site.call(MigrationRoutes.REPORT, new MigrationRoutes.Of(STREAM));
+    assertThat(report.history()).isEmpty();
+    assertThat(report.journal())
+        .anyMatch(entry -> entry.what().matches("Partition 0 lost its log.* now leave it out."));
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"READERS", "BACKFILL", "RETIRE"})
   void aMigratedStreamComesBackSealedFromABackupOfAnyStep(Step backedUpAfter) {

@@ -20,7 +20,7 @@ final class ReportCommand extends MigrationCommand.OfOne {
     return String.join(
         "\n",
         describe(report.status()).stripTrailing() + "\n",
-        "Policy version %d, SHA-256 %s\n".formatted(report.policyVersion(), report.policySha256()),
+        "Policy revision %d, SHA-256 %s\n".formatted(report.policyVersion(), report.policySha256()),
         "History, read back from both streams:\n" + checked(report.history()),
         "Live events, which both streams share:\n"
             + Text.table(

@@ -58,7 +58,9 @@ final class PartitionRestores {
             PartitionRestoreRoutes.CHECK,
             (_, source) -> plan(source).thenApply(_ -> Nothing.NOTHING));
     node.admin()
-        .serve(PartitionRestoreRoutes.BEGIN, (_, source) -> plan(source).thenCompose(this::begin));
+        .serve(
+            PartitionRestoreRoutes.BEGIN,
+            (by, source) -> plan(source).thenCompose(plan -> begin(by, plan)));
     node.admin().serve(PartitionRestoreRoutes.OPEN, (_, target) -> open(target));
   }
 
@@ -105,12 +107,12 @@ final class PartitionRestores {
     return plan;
   }
 
-  private CompletableFuture<Begun> begin(Plan plan) {
+  private CompletableFuture<Begun> begin(String by, Plan plan) {
     if (!PartitionRecovery.lostMajority(plan.survey)) {
       return CompletableFuture.completedFuture(new Begun(List.of()));
     }
     return node.metadata()
-        .transact(tx -> close(tx, plan))
+        .transact(tx -> close(tx, by, plan))
         .thenCompose(era -> Catalogue.write(tables.ledger(), new OffsetEra(era, 0)))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenCompose(_ -> recovery.restartEmpty(plan.survey))
@@ -118,7 +120,7 @@ final class PartitionRestores {
   }
 
   /** Gives the era, which a takeover must pass too. */
-  private long close(MetadataEdit tx, Plan plan) {
+  private long close(MetadataEdit tx, String by, Plan plan) {
     Source source = plan.source;
     StreamInfo stream = requireFits(tx, source, plan.catalogue, plan.identity);
     int partition = source.partition();
@@ -135,7 +137,19 @@ final class PartitionRestores {
     if (stream.policy() != null && stream.keptBytes() > 0) {
       SavedOffset.RESTORED.raise(tx, stream.id(), partition, source.end());
     }
+    noteLostEvidence(tx, by, stream, partition);
     return OffsetEras.worthNoting(era) ? era : 0;
+  }
+
+  /** A migration's counts and checksums are kept in the partitions' logs, and in no backup. */
+  private void noteLostEvidence(MetadataEdit tx, String by, StreamInfo stream, int partition) {
+    Migration migration = Migration.find(tx, stream.id());
+    if (migration != null) {
+      String what =
+          "Partition %d lost its log, and is restored from a backup. The counts and checksums above now leave it out."
+              .formatted(partition);
+      migration.noting(new Migration.Entry(node.env().clock().epochMillis(), by, what)).saveIn(tx);
+    }
   }
 
   private CompletableFuture<Nothing> open(Target target) {
