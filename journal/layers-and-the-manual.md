@@ -43,3 +43,14 @@ By 0.6.0 the manual had grown back to 37,700 words. A review found that its runb
 
 **Length.** The guides added about 2,500 words. Taking their steps out of the old pages, and dropping what a refusal or `--help` says, removed about 1,150. Another 1,500 moved to the modules' pages. So the manual is barely shorter, at about 37,600, and the project's prose is longer.
 We again guessed that there would be more to delete. What did shrink is the reading needed for a first use: 2,800 words, where the six pages that held those steps had 10,000.
+
+**A second typing.** Then a reader who had seen nothing else (a model) typed all six to their ends, changing only ports, folders and addresses. No step failed. The systemd unit, S3 and a source with TLS were not tried.
+Restarting all seven nodes in turn took 5 to 8 s each, and all 2,080 events written meanwhile were read once. The guides now explain what puzzled the reader:
+
+- The practice gave no way to restart one node, since `jobs` shows seven equal lines. The loop now saves process ids.
+- `key-shard recover` lists slots 1 to 4,294,967,296 as unaccounted and speaks of lost keys, though Ben's was not lost.
+- After a takeover, `copy list` says `BLOCKING no` of the old disks. It changed to `yes` once an erasure waited for them.
+- The drill prints an `export` line that would point the later steps at a stopped cluster.
+- `backfill`, `groups` and `unknown_type` were not explained.
+
+One oddity is left. When `backfill --max-rate 0` came after the last event was verified, the report still said `"max_rate":1000`. On a running backfill of 200,000 events it did lift the limit.
