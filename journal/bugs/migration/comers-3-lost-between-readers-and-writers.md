@@ -13,11 +13,30 @@
 | Take `writers` with `readers` | It leaves the gap during the search, and takes a final step unasked. |
 | **Keep such events out** | Chosen |
 
-**Fix.** Once the search has passed, each leader expects the policy for 30 s, and puts off such events. The search then goes on to the log's end, and the order must follow within 15 s. After the 30 s, and until `writers`, such an event is refused with the cause (`UnstampedLives`).
+**First fix.** Once the search has passed, each leader expects the policy for 30 s, and puts off such events. The search then goes on to the log's end, and the order must follow within 15 s. After the 30 s, and until `writers`, such an event is refused with the cause (`UnstampedLives`).
 
 **Tests.** `ReadmissionTest`. Without the expectation, an event that came 8 ms or more after the request was lost.
 
 **Cost.** Nothing until someone is readmitted. Then each batch is read twice while a policy changes, and an event that only names her is refused too.
 
-**Still open,** by reading. Such an event can pass between the search's end and the order's arrival, which are usually milliseconds apart, in two cases. One is that a new leader takes it, since the expectation is in the old one's memory. The other is that the cluster's first readmission came during that very request, which then expects nothing.
-Keeping the expectation in the metadata would close the first, for one more table. The second needs every readmission to change the holds' stamp, which would void operators' overrides.
+## Two cases that the first fix left
+
+**How they showed.** They were found by reading, and then reproduced by holding the order's commit up. In one a new leader took the event, since the expectation was in the old one's memory. In the other the cluster's first readmission came during the request, which had expected nothing. Each time the event was acknowledged, and then read with `"gift":null`.
+
+| option | verdict |
+|---|---|
+| Make the order depend on the leaders' terms | The controller can't read them as it commits, and a leader may be elected before the order has reached it. |
+| Search the gap after the order | `readers` is final, so that finds the loss and can't prevent it. |
+| Put the expectation in each partition's log | It would have to be in snapshots too, and a log entry can't be a condition of the order. |
+| Expect every policy, whether or not anyone is readmitted | Every cluster would pay a commit for each stream, and wait for its silent nodes. |
+| Change the holds' stamp at each readmission | It voids operators' overrides, and a trickle of readmissions would starve deletions. |
+| **Make the expectation a row, and the order depend on it** | Chosen. A stream's deletion already works so, and the two share `PassingMark`. |
+
+**Fix.** The request writes an `ExpectedPolicy`, waits until no node can append without it, and searches to the log's end. Its order commits only if that row still stands, so no clock is trusted. The controller lifts the row after 15 to 30 s.
+Before the first readmission goes to the ledger, it writes `Readmissions`. An order whose check began without that row is refused retriably, and searches again.
+
+The same reading found two more gaps, which have no test of their own. A second request's policy replaced the first's expectation, and the first went on; now the first is refused. And a leader that came back could resume a search that stopped short of the new end; now each call names the end.
+
+**Tests.** `ReadmissionTest.aNewLeaderLosesNothingOfHersBeforeTheOrderArrives`, by a handover and by a crash, and `norDoesTheFirstReadmissionIfItComesAfterTheSearch`. All three lost the value before.
+
+**Cost.** Two tables, in place of the leaders' timers. Once anyone is readmitted, a new policy takes one more commit, and both it and a readmission wait some seconds for a log node that has just gone silent.

@@ -24,7 +24,7 @@ public record HoldStamp(String value) {
 
   /**
    * Makes sure that there is one, which tells a new policy to wait for the keepers. Early releases
-   * placed holds with no stamp, and a readmission needs that wait too. Overrides stay in force.
+   * placed holds with no stamp. Overrides stay in force.
    */
   public static void stampIfNone(MetadataEdit tx) {
     if (of(tx).value.isEmpty()) {

@@ -5,7 +5,6 @@ import io.shredlog.partitions.compaction.CompactionRoutes;
 import io.shredlog.raft.Replica;
 import io.shredlog.sealing.ids.AnonymousKey;
 import io.shredlog.sealing.ids.KeyId;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -14,14 +13,6 @@ import java.util.concurrent.CompletableFuture;
  * fail as {@link Replica#propose} does, and can safely be repeated. Thread-safe.
  */
 public interface PartitionCommands {
-  Duration EXPECTED_FOR = Duration.ofSeconds(30);
-
-  /**
-   * For {@link #EXPECTED_FOR}, has this leader put off any event in which only that policy finds
-   * someone who has been readmitted. It completes once all events from before are committed.
-   */
-  CompletableFuture<Void> expectPolicy(String text);
-
   /** Attaches a policy, unless that version or a later one is attached. Reads are then masked. */
   CompletableFuture<Void> attachPolicy(PartitionState.AttachedPolicy policy);
 

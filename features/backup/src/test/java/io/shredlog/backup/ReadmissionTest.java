@@ -11,8 +11,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.ExpectedPolicy;
 import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.streams.StreamRoutes;
+import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.PurposeHandler;
@@ -25,7 +27,6 @@ import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.Partition;
-import io.shredlog.partitions.PartitionCommands;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.BlockBatch;
 import io.shredlog.records.Compression;
@@ -36,6 +37,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -200,7 +202,7 @@ class ReadmissionTest {
     site.migrate(GIFTS_OWNED, Step.READERS, Step.READERS);
     assertThat(tryAppend(site, GIFT)).isEqualTo(Outcome.TRY_AGAIN);
     visit(site, "ada", "STILL", 0);
-    site.sleep(PartitionCommands.EXPECTED_FOR);
+    site.sleep(ExpectedPolicy.LEAST_LIFE.multipliedBy(2));
     assertThat(tryAppend(site, GIFT)).isEqualTo(Outcome.INVALID_RECORD);
     assertThat(tryAppend(site, GIFT.replace("ada", "cy"))).isEqualTo(Outcome.OK);
 
@@ -251,6 +253,70 @@ class ReadmissionTest {
       append(site, GIFT, 0);
     }
     assertThat(site.read().getLast().valueText()).contains("Hat");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aNewLeaderLosesNothingOfHersBeforeTheOrderArrives(boolean byCrash) {
+    Site site = back(80, GIFTS_CLEAR);
+    int asked = site.node().self().id().value();
+    List<Integer> others = site.logNodes().stream().filter(node -> node != asked).toList();
+    site.eventually("another leads", () -> site.handOverTo(new NodeId(others.getFirst())));
+
+    giveGiftWhileTheOrderIsOnItsWay(
+        site,
+        () -> {
+          if (byCrash) {
+            site.cluster.machine(others.getFirst()).kill();
+            site.cluster.startAll();
+          }
+          site.eventually("a third leads", () -> site.handOverTo(new NodeId(others.getLast())));
+        });
+  }
+
+  @Test
+  void norDoesTheFirstReadmissionIfItComesAfterTheSearch() {
+    Site site = Site.owner(81, GIFTS_CLEAR).visit("ada", "ben");
+    site.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("ben"), "CASE"));
+    erase(site, "ada", "T-1", ERASED);
+
+    giveGiftWhileTheOrderIsOnItsWay(site, () -> readmit(site, "ada"));
+  }
+
+  /** Whichever of the event and the policy is taken, the event must then have its values. */
+  private static void giveGiftWhileTheOrderIsOnItsWay(Site site, Runnable first) {
+    var isHeldUp = new AtomicBoolean();
+    site.world
+        .network()
+        .intercept(
+            (_, _, method, _) -> {
+              if (!method.equals("metadata.commit-hurried")) {
+                return Duration.ZERO;
+              }
+              isHeldUp.set(true);
+              return null;
+            });
+    var readers = new MigrationRoutes.Readers(Site.STREAM, GIFTS_OWNED, ConsumerInfo.Reads.OPEN);
+    CompletableFuture<?> ordered =
+        site.node().admin().call("tester", MigrationRoutes.READERS, readers);
+    site.eventually("the order is sent", isHeldUp::get);
+
+    first.run();
+    site.sleep(Duration.ofMillis(500));
+    Outcome outcome = tryAppend(site, GIFT);
+    assertThat(ordered).isNotDone();
+    site.world.network().intercept((_, _, _, _) -> Duration.ZERO);
+
+    site.world.await(ordered.handle((_, _) -> true));
+    if (outcome == Outcome.OK) {
+      assertThat(site.read().getLast().valueText()).contains("Hat");
+      assertThatThrownBy(() -> site.call(MigrationRoutes.READERS, readers))
+          .hasMessageContaining("--drop-readmitted");
+    } else {
+      site.migrate(GIFTS_OWNED, Step.READERS, Step.RETIRE);
+      append(site, GIFT, 0);
+      assertThat(site.read().getLast().valueText()).contains("Hat");
+    }
   }
 
   @Test

@@ -1,12 +1,12 @@
 package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.Grant;
-import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.admin.PeoplesIds;
 import io.shredlog.cluster.admin.Route;
+import io.shredlog.cluster.marks.Readmissions;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
@@ -117,8 +117,7 @@ public final class ReadmitHandler {
     return check(request.ids())
         .thenCompose(
             list ->
-                node.metadata()
-                    .update(HoldStamp::stampIfNone)
+                tellPolicies()
                     .thenCompose(_ -> node.time().awaitKnown())
                     .thenCompose(now -> ledger.submit(commandFor(list, now, principal)))
                     .thenApply(ReadmitHandler::positionOf)
@@ -127,6 +126,17 @@ public final class ReadmitHandler {
                             Futures.afterCommit(
                                 RequestScope.regardless(() -> awaitLeases(position, deadline))))
                     .thenApply(_ -> list.answer(List.of())));
+  }
+
+  /** A policy is then either ordered, and known to every leader, or will allow for readmissions. */
+  private CompletableFuture<Void> tellPolicies() {
+    return node.metadata()
+        .update(
+            tx -> {
+              requireStamping.accept(tx);
+              Readmissions.begin(tx);
+            })
+        .thenCompose(_ -> node.metadata().awaitEnforced());
   }
 
   private CompletableFuture<Checked> check(List<String> given) {

@@ -1,7 +1,6 @@
 package io.shredlog.cluster.marks;
 
 import io.shredlog.cluster.MetadataEdit;
-import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 
 /**
@@ -11,18 +10,13 @@ import io.shredlog.cluster.Table;
  *
  * @param token drawn for one deletion or promotion
  */
-public record Closing(String streamId, String token) {
+public record Closing(String streamId, String token) implements PassingMark {
   /** By stream id. */
   public static final Table<Closing> TABLE = new Table<>("closing", Closing.class);
 
-  public boolean stands(Rows rows) {
-    return equals(rows.get(TABLE, streamId));
-  }
-
-  public void lift(MetadataEdit tx) {
-    if (stands(tx)) {
-      tx.delete(TABLE, streamId);
-    }
+  @Override
+  public Table<Closing> table() {
+    return TABLE;
   }
 
   public void saveIn(MetadataEdit tx) {

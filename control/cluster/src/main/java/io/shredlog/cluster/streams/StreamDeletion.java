@@ -11,6 +11,7 @@ import io.shredlog.cluster.Streams.DeletionGuard;
 import io.shredlog.cluster.Streams.FinalOffset;
 import io.shredlog.cluster.marks.Closing;
 import io.shredlog.cluster.marks.KeptInPlace;
+import io.shredlog.cluster.marks.PassingMark;
 import io.shredlog.cluster.marks.SavedOffset;
 import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.cluster.placement.StreamOnDisk;
@@ -20,13 +21,9 @@ import io.shredlog.cluster.readers.UnclaimedGroup;
 import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
-import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.RequestScope;
-import io.shredlog.env.Timer;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -51,22 +48,7 @@ record StreamDeletion(
 
   /** Has the controller lift the marks that a node left when it stopped. */
   static void reopenAbandoned(Env env, Metadata metadata) {
-    Loop loop = env.threads().controlLoop();
-    metadata.whileLeading(loop, () -> liftOldMarks(loop, metadata));
-  }
-
-  private static Timer liftOldMarks(Loop loop, Metadata metadata) {
-    var seen = new ArrayList<Closing>();
-    return loop.every(
-        LONGEST_CLOSING,
-        () -> {
-          List<Closing> old = seen.stream().filter(c -> c.stands(metadata.image())).toList();
-          seen.clear();
-          seen.addAll(metadata.image().all(Closing.TABLE));
-          if (!old.isEmpty()) {
-            metadata.update(tx -> old.forEach(closing -> closing.lift(tx)));
-          }
-        });
+    PassingMark.liftOld(env.threads().controlLoop(), metadata, Closing.TABLE, LONGEST_CLOSING);
   }
 
   /** Appends go on through the first search, which may be long, and stop only for what they add. */

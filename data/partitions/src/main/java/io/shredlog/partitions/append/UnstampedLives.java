@@ -41,20 +41,24 @@ final class UnstampedLives {
         || !Life.anyIn(partition.keys().erasureEntries())) {
       return false;
     }
-    AttachedPolicy next =
-        expected == null
-            ? attached
-            : new AttachedPolicy(partition.state().generation() + 1, 1, expected);
     OptionalInt first =
-        next == null ? OptionalInt.empty() : firstIn(batch.bytes, partition.rules(next), sealing);
-    if (first.isPresent() && expected == null) {
+        attached == null
+            ? OptionalInt.empty()
+            : firstIn(batch.bytes, partition.rules(attached), sealing);
+    if (first.isPresent()) {
       batch.reject(first.getAsInt(), BEFORE_WRITERS);
-    } else if (first.isPresent() || (unattached && expected == null)) {
+    } else if (unattached || (expected != null && findsAny(expected, batch, partition, sealing))) {
       batch.postpone(SOON);
     } else {
       return false;
     }
     return true;
+  }
+
+  private static boolean findsAny(
+      String policy, Submission batch, LocalPartition partition, @Nullable SealPlan sealing) {
+    var next = new AttachedPolicy(partition.state().generation() + 1, 1, policy);
+    return firstIn(batch.bytes, partition.rules(next), sealing).isPresent();
   }
 
   /** It reads a window at a time, since no room was set aside for this plan. */

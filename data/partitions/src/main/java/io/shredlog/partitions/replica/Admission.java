@@ -167,7 +167,7 @@ final class Admission {
       // The search that follows the switch may have passed the log's end.
       return new SealAgain();
     }
-    String expected = partition.comingPolicy().expected();
+    String expected = partition.orders().expectedPolicy();
     if (expected != null && entering instanceof Write && !expected.equals(ready.heeded())) {
       // So may the search that precedes that policy.
       return new SealAgain();

@@ -5,6 +5,7 @@ import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.marks.Closing;
+import io.shredlog.cluster.marks.ExpectedPolicy;
 import io.shredlog.cluster.marks.SavedOffset;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionHistory;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param restoring whether a backup is being loaded into it alone
  * @param leastRecoveries see {@link RestoredPartition#leastRecoveries}
  * @param policyVersion see {@link PartitionHistory#orderedVersion}
+ * @param expectedPolicy see {@link ExpectedPolicy}
  * @param trimmedTo see {@link SavedOffset#TRIMMED}
  * @param expiredTo see {@link SavedOffset#EXPIRED}
  */
@@ -31,6 +33,7 @@ public record Orders(
     boolean restoring,
     long leastRecoveries,
     int policyVersion,
+    @Nullable String expectedPolicy,
     long trimmedTo,
     long expiredTo,
     OffsetFloor floor) {
@@ -47,6 +50,7 @@ public record Orders(
         RestoredPartition.loadingInto(image, streamId, id.index()) != null,
         stream == null ? 0 : RestoredPartition.leastRecoveries(image, stream, id.index()),
         partition.history().orderedVersion(image),
+        ExpectedPolicy.textFor(image, streamId),
         SavedOffset.TRIMMED.of(image, streamId, id.index()),
         SavedOffset.EXPIRED.of(image, streamId, id.index()),
         new OffsetFloor(image, streams, id, streamId));

@@ -41,12 +41,6 @@ final class Proposals implements PartitionCommands {
   }
 
   @Override
-  public CompletableFuture<Void> expectPolicy(String text) {
-    partition.comingPolicy().expect(text);
-    return settle();
-  }
-
-  @Override
   public CompletableFuture<Long> startSealing(int generation) {
     return reach(state -> state.generation() >= generation, new StateChange.Boundary(generation))
         .thenApply(state -> state.boundary(generation));

@@ -2,7 +2,6 @@ package io.shredlog.migration.audit;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Method;
-import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
@@ -12,7 +11,6 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.partitions.EventPage;
 import io.shredlog.partitions.Partition;
-import io.shredlog.partitions.PartitionCommands;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.View;
@@ -66,19 +64,27 @@ public final class LossSearch {
   public static final Method<Query, Boolean> ASK =
       Method.of("migration.losses", Method.Lane.BULK, Query.class, Boolean.class);
 
-  /**
-   * Has a partition's leader {@linkplain PartitionCommands#expectPolicy expect} the policy. The
-   * search then stands only once it has gone on through what has been appended since it began.
-   */
-  public static final Method<Query, Nothing> EXPECT =
-      Method.of("migration.expect-policy", Method.Lane.BULK, Query.class, Nothing.class);
+  /** A search that must reach that offset, wherever the log ended when it began. */
+  public record Through(Query query, long end) {}
+
+  /** Asks a partition's leader for an offset beyond all events that have been admitted so far. */
+  public static final Method<GroupId, Long> END =
+      Method.of("migration.losses-end", Method.Lane.BULK, GroupId.class, Long.class);
+
+  /** As {@link #ASK}. */
+  public static final Method<Through, Boolean> ASK_THROUGH =
+      Method.of("migration.losses-through", Method.Lane.BULK, Through.class, Boolean.class);
 
   private static final Duration REMEMBERED_FOR = Duration.ofSeconds(30);
 
   private static final int MOST_EXPOSED = 10_000;
 
   /** One reading of the partition, with where it and the ledger ended as it began. */
-  private record Pass(long end, long ledgerEnd, boolean isSecond) {}
+  private record Pass(long end, long ledgerEnd, boolean isSecond) {
+    Pass reaching(long leastEnd) {
+      return new Pass(Math.max(end, leastEnd), ledgerEnd, isSecond);
+    }
+  }
 
   /**
    * How far a pass has got, and under which holds.
@@ -87,11 +93,6 @@ public final class LossSearch {
    */
   private record Progress(
       Pass pass, long next, LegalHolds.Held held, Set<KeyId> exposed, long atNanos) {
-    Progress endingAt(long end) {
-      return new Progress(
-          new Pass(end, pass.ledgerEnd, pass.isSecond), next, held, exposed, atNanos);
-    }
-
     boolean standsUnder(LegalHolds.Held now) {
       return exposed.size() >= MOST_EXPOSED
           ? now.isWithin(held.people())
@@ -117,36 +118,30 @@ public final class LossSearch {
   }
 
   public void serve() {
-    node.env().rpc().serve(EXPECT, (_, query) -> expect(query));
-    node.env()
-        .rpc()
-        .serve(
-            ASK,
-            (_, query) -> {
-              long began = now();
-              underWay.values().removeIf(one -> began - one.atNanos > REMEMBERED_FOR.toNanos());
-              long deadline = began + MisplacedSearch.ENOUGH_TIME.toNanos();
-              return holds
-                  .latest()
-                  .thenCombineAsync(
-                      new LedgerClient(node).progress(),
-                      (held, ledger) -> new Stint(query, held, ledger.end()),
-                      bulk)
-                  .thenCompose(stint -> stint.run(deadline));
-            });
+    node.env().rpc().serve(ASK, (_, query) -> search(query, 0));
+    node.env().rpc().serve(END, (_, group) -> endOf(histories.require(group).partition()));
+    node.env().rpc().serve(ASK_THROUGH, (_, rest) -> search(rest.query, rest.end));
   }
 
-  private CompletableFuture<Nothing> expect(Query query) {
-    Partition partition = histories.require(query.group).partition();
+  private CompletableFuture<Boolean> search(Query query, long leastEnd) {
+    long began = now();
+    underWay.values().removeIf(one -> began - one.atNanos > REMEMBERED_FOR.toNanos());
+    long deadline = began + MisplacedSearch.ENOUGH_TIME.toNanos();
+    return holds
+        .latest()
+        .thenCombineAsync(
+            new LedgerClient(node).progress(),
+            (held, ledger) -> new Stint(query, leastEnd, held, ledger.end()),
+            bulk)
+        .thenCompose(stint -> stint.run(deadline));
+  }
+
+  private static CompletableFuture<Long> endOf(Partition partition) {
     return partition
-        .commands()
-        .expectPolicy(query.policy)
-        .thenApply(
-            _ -> {
-              long end = partition.state().appendedEnd();
-              underWay.computeIfPresent(query, (_, soFar) -> soFar.endingAt(end));
-              return Nothing.NOTHING;
-            });
+        .replica()
+        .confirmLeadership()
+        .thenCompose(_ -> partition.commands().settle())
+        .thenApply(_ -> partition.state().appendedEnd());
   }
 
   private long now() {
@@ -171,7 +166,7 @@ public final class LossSearch {
     private long next;
     private long unopenable = -1;
 
-    Stint(Query query, LegalHolds.Held held, long ledgerEnd) {
+    Stint(Query query, long leastEnd, LegalHolds.Held held, long ledgerEnd) {
       this.query = query;
       this.held = held;
       this.ledgerEnd = ledgerEnd;
@@ -210,7 +205,7 @@ public final class LossSearch {
               Boolean.TRUE.equals(query.dropsReadmitted));
       Progress soFar = underWay.get(query);
       if (soFar != null && soFar.standsUnder(held)) {
-        pass = soFar.pass;
+        pass = soFar.pass.reaching(leastEnd);
         next = soFar.next;
         exposed.addAll(soFar.exposed);
       } else {

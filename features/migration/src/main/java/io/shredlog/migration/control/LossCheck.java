@@ -5,10 +5,13 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PurposeNames;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.ExpectedPolicy;
 import io.shredlog.cluster.marks.KeyMove;
 import io.shredlog.cluster.marks.LostOffsets;
+import io.shredlog.cluster.marks.Readmissions;
 import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.env.Futures;
+import io.shredlog.env.Method;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.RefusalReason;
@@ -23,14 +26,15 @@ import io.shredlog.migration.audit.LossSearch;
 import io.shredlog.migration.audit.LossSearch.Scope;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.PolicyMoves;
-import io.shredlog.partitions.PartitionCommands;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.policy.Amendment;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -58,7 +62,7 @@ final class LossCheck {
   private final NodeContext node;
   private final Rows rows;
   private final boolean dropsReadmitted;
-  private final AtomicReference<@Nullable Long> expectedSince = new AtomicReference<>();
+  private final Queue<ExpectedPolicy> marks = new ConcurrentLinkedQueue<>();
   private @Nullable CompletableFuture<Stakes> stakes;
 
   LossCheck(NodeContext node, Rows rows, @Nullable Boolean dropsReadmitted) {
@@ -104,9 +108,9 @@ final class LossCheck {
 
   /** For the order's commit: a hold or an event that came after the check may have been missed. */
   synchronized void requireCurrent(Rows now) {
-    Long since = expectedSince.get();
-    if (since != null
-        && node.env().clock().nanos() - since > PartitionCommands.EXPECTED_FOR.toNanos() / 2) {
+    boolean firstReadmission =
+        stakes != null && Readmissions.haveBegun(now) && !Readmissions.haveBegun(rows);
+    if (firstReadmission || !marks.stream().allMatch(mark -> mark.stands(now))) {
       throw Refusal.because(
           Refusal.Kind.UNAVAILABLE,
           "The search for values that this policy would destroy has yet to catch up.",
@@ -151,27 +155,26 @@ final class LossCheck {
                       : Futures.done();
               return at.anyReadmitted
                   ? soFar
-                      .thenCompose(_ -> expect(queries))
-                      .thenCompose(_ -> searches ? search(stream, queries) : Futures.done())
+                      .thenCompose(_ -> expect(stream, next))
+                      .thenCompose(_ -> searches ? searchToEnd(stream, queries) : Futures.done())
                   : soFar;
             });
   }
 
   /** Events keep coming, so the last of the search is made while none can be lost. */
-  private CompletableFuture<?> expect(List<LossSearch.Query> queries) {
-    expectedSince.compareAndSet(null, node.env().clock().nanos());
-    return Futures.all(
-        queries.stream()
-            .map(one -> node.leaders().call(one.group(), LossSearch.EXPECT, one, PER_TRY, LIMIT))
-            .toList());
+  private CompletableFuture<Void> expect(StreamInfo stream, Policy next) {
+    var mark = new ExpectedPolicy(stream.id(), next.text(), node.env().entropy().hex(16));
+    marks.add(mark);
+    return node.metadata().update(mark::saveIn).thenCompose(_ -> node.metadata().awaitEnforced());
   }
 
   /**
-   * As far as the metadata tells, for when the keepers are away. A readmission leaves a stamp too.
-   * A cluster that took over has holds that it never stamped, and its streams skip offsets.
+   * As far as the metadata tells, for when the keepers are away. A readmission counts as one. A
+   * cluster that took over has holds that it never stamped, and its streams skip offsets.
    */
   private boolean mayHaveHolds(StreamInfo stream) {
     return !HoldStamp.of(rows).value().isEmpty()
+        || Readmissions.haveBegun(rows)
         || LostOffsets.marked(rows, stream.id())
         || UsedOffsets.firstIn(rows, stream.name(), stream.id()) >= LostOffsets.SKIP;
   }
@@ -199,7 +202,9 @@ final class LossCheck {
         : new LegalHolds(node)
             .latest()
             .thenCombine(
-                LaterLives.anyIn(new LedgerClient(node)),
+                Readmissions.haveBegun(rows)
+                    ? CompletableFuture.completedFuture(true)
+                    : LaterLives.anyIn(new LedgerClient(node)),
                 (held, lives) -> new Stakes(true, !held.people().isEmpty(), lives, kept));
   }
 
@@ -212,8 +217,26 @@ final class LossCheck {
   }
 
   private CompletableFuture<Void> search(StreamInfo stream, List<LossSearch.Query> queries) {
+    return requireDone(stream, queries, (query, by) -> ask(query, LossSearch.ASK, query, by));
+  }
+
+  private CompletableFuture<Void> searchToEnd(StreamInfo stream, List<LossSearch.Query> queries) {
+    return requireDone(
+        stream,
+        queries,
+        (query, by) ->
+            node.leaders()
+                .call(query.group(), LossSearch.END, query.group(), PER_TRY, LIMIT)
+                .thenApply(end -> new LossSearch.Through(query, end))
+                .thenCompose(rest -> ask(query, LossSearch.ASK_THROUGH, rest, by)));
+  }
+
+  private CompletableFuture<Void> requireDone(
+      StreamInfo stream,
+      List<LossSearch.Query> queries,
+      BiFunction<LossSearch.Query, Long, CompletableFuture<Boolean>> searchBy) {
     long deadline = node.env().clock().nanos() + SEARCH_TIME.toNanos();
-    return Futures.all(queries.stream().map(query -> search(query, deadline)).toList())
+    return Futures.all(queries.stream().map(query -> searchBy.apply(query, deadline)).toList())
         .thenAccept(
             done -> {
               if (done.contains(false)) {
@@ -226,14 +249,15 @@ final class LossCheck {
             });
   }
 
-  private CompletableFuture<Boolean> search(LossSearch.Query query, long deadline) {
+  private <Q> CompletableFuture<Boolean> ask(
+      LossSearch.Query query, Method<Q, Boolean> method, Q request, long deadline) {
     return node.leaders()
-        .call(query.group(), LossSearch.ASK, query, PER_TRY, LIMIT)
+        .call(query.group(), method, request, PER_TRY, LIMIT)
         .thenCompose(
             done ->
                 done || node.env().clock().nanos() - deadline >= 0
                     ? CompletableFuture.completedFuture(done)
-                    : search(query, deadline));
+                    : ask(query, method, request, deadline));
   }
 
   /** Moving values to a purpose that is not kept says that they need not stay. */

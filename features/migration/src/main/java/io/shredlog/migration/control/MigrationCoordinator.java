@@ -5,6 +5,8 @@ import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.ExpectedPolicy;
+import io.shredlog.cluster.marks.PassingMark;
 import io.shredlog.cluster.marks.ScrubTurn;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -67,6 +69,7 @@ public final class MigrationCoordinator {
   public void start() {
     node.metadata().whileLeading(loop, this::lead);
     node.metadata().whileLeading(loop, () -> loop.every(TIDY_PERIOD, this::forgetDeletedStreams));
+    PassingMark.liftOld(loop, node.metadata(), ExpectedPolicy.TABLE, ExpectedPolicy.LEAST_LIFE);
   }
 
   private Timer lead() {
