@@ -58,6 +58,25 @@ The aims were 8 µs for a search and 2 for an export. **A list of 200,000 misses
 | After, with no links | 389, 469, 466 | 656, 805, 839 |
 | With links in two types | 406, 420, 496 | 670, 702, 878 |
 
+## Beside the live load
+
+A tester (a model) searched for and exported 500 people after `bench main-job --size machine --linger`, over its migrated history and live events, while its 300 consumers read on. Windows with a search took turns with windows without, in one run for each load, at `0a5b95602`.
+Each delay is that of the median second and of the worst, in ms.
+
+| appends a second; server cores | meanwhile | seconds | cores busy | append p50 | append p99 | lag p99 |
+|---|---|---|---|---|---|---|
+| 50,000; 10 | Nothing, four times | 8 each | 4.4 to 4.7 | 14 or 15; 17 | 58 to 75; 119 | 254 to 271; 328 |
+| | Export, twice | 6.0; 6.0 | 8.0; 7.3 | 18; 28 | 58 or 59; 201 | 262 to 271; 399 |
+| | Search with no links declared, twice | 5.7; 6.0 | 8.1; 8.2 | 19; 26 | 79 or 80; 237 | 268 to 273; 477 |
+| 100,000; 7 | Nothing, just after the links were declared | 9 | 5.7 | 65; 193 | 171; 569 | 408; 963 |
+| | Export | 20 | 6.4 | 79; 94 | 173; 285 | 390; 627 |
+| | Nothing | 9 | 5.2 | 27; 42 | 109; 187 | 301; 426 |
+| | Search, with orders linking to two addresses | 51 | 6.6 | 80; 144 | 176; 328 | 403; 696 |
+
+**No gate was missed.** No node refused a batch, and no second's lag reached 1 s. A pass takes the idle cores, and on nearly full ones it triples the median append. The log had 5 to 8 million events in the first run, and 12 to 17 million in the second.
+
+The producers' own retries are not counted while the load lingers. The first run then compared every byte. The second did not: its last erasures were refused, since they said nothing of the new links.
+
 ## Tests
 
 The simulator's `people` runs the command's own classes, and kills them at random calls, through storms, holds, two migrations and a takeover. All of 60 seeds passed, and it catches its three planted bugs in its first. One `whole` history with two migrations and 17 faults erased 56 linked ids, and broke no rule. `WholePeopleTest` has a case for each other feature that this one meets.
@@ -69,5 +88,5 @@ Of 55 spreadsheet variants of `people.csv`, 50 were read rightly, and of 37 of a
 - The verdicts are the command's. A caller of the API gets the traces, and must judge them.
 - One pass for all rounds would bring 200,000 people under the aim. It needs more room for lists on each leader.
 - Someone who returns, or a rival who turns up, between the last look and the request is missed. With 60,000 people on a crowded machine, that was 8.6, 9.0 and 8.6 s. Asking about holds before that look made it 6.3, 7.0 and 7.6 s, in alternate runs. Since the look is now never skipped, the command took 18 to 25 s, against 10 to 20. Saving the evidence, reviewing it and committing the list are still inside the gap. A look for each part of the list would narrow it further.
-- We have not timed a search beside the live load, or over migrated history.
+- We have not timed a search during a backfill, or on two cores.
 - A person whose id has a `*` can't have links.
