@@ -834,6 +834,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [core-1: a paused leader wrote plaintext after `migrate writers`](partitions/core-1-deposed-leader-wrote-plaintext.md)
 - [couriers-7: a consumer that was given more types skipped wanted events](partitions/couriers-7-wider-filter-skipped-events.md)
 - [crates-6: after a takeover, an import that was made again gave out the lost stream's offsets](partitions/crates-6-import-after-a-takeover.md)
+- [Disks that a recovery had given up acknowledged an event](partitions/given-up-disks-took-an-event.md)
 - [disks-2: a sector that could not be read was never mended](partitions/disks-2-unreadable-sector.md)
 - [disks-3: damage in a replica's oldest file could never be mended after a trim](partitions/disks-3-dead-entries.md)
 - [disks-4: cut-off nodes deleted events by a retention that had been lifted](partitions/disks-4-lifted-retention.md)

@@ -8,6 +8,8 @@
 
 **Fix.** The restore's row has the number of the partition's last recovery before it. A leader whose log has been through no later one serves nothing, is not backed up, and raises `partition-replaced`. An operator can recover it, and it then skips past the restored log.
 
+The number has since moved to `RecoveryCount`, and [guards every recovery](../partitions/given-up-disks-took-an-event.md).
+
 We first went by the leader's term. But two old replicas that hear of the restore's term can elect each other in it, and would then have used the restored log's very offsets. So `LastRecovery` looks for the entry that a recovery's survivor writes.
 
 **Test.** `PartitionRestoreTest.oldDisksThatAreFoundWaitForARecoveryAndThenPassTheRestoredLog`, and `norDoTheyTakeAnythingOnceTheyHaveHeardOfTheRestoresTerm`.

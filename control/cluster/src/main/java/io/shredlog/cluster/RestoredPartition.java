@@ -1,7 +1,6 @@
 package io.shredlog.cluster;
 
 import io.shredlog.cluster.marks.LostOffsets;
-import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.env.Refusal;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,10 +13,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param loading the backup's id, until all of it is loaded
  * @param era no lost log of it reached that multiple of {@link LostOffsets#SKIP}
- * @param lostRecoveries no lost log of it had been through more: see {@link RecoveryCount}
  */
 public record RestoredPartition(
-    String streamId, int partition, @Nullable String loading, long era, long lostRecoveries) {
+    String streamId, int partition, @Nullable String loading, long era) {
   /** By stream id and partition. */
   private static final Table<RestoredPartition> TABLE =
       new Table<>("restored-partitions", RestoredPartition.class);
@@ -30,14 +28,6 @@ public record RestoredPartition(
   public static @Nullable String loadingInto(Rows rows, String streamId, int partition) {
     RestoredPartition row = find(rows, streamId, partition);
     return row == null ? null : row.loading;
-  }
-
-  /** A log whose last recovery has a lower number than this has been replaced by a restore. */
-  public static long leastRecoveries(Rows rows, StreamInfo stream, int partition) {
-    RestoredPartition row = find(rows, stream.id(), partition);
-    return row != null && RecoveryCount.of(rows, stream.group(partition)) > row.lostRecoveries
-        ? row.lostRecoveries + 1
-        : 0;
   }
 
   /** Refuses while any of the stream's partitions is being loaded. */
@@ -70,7 +60,7 @@ public record RestoredPartition(
   }
 
   public RestoredPartition loaded() {
-    return new RestoredPartition(streamId, partition, null, era, lostRecoveries);
+    return new RestoredPartition(streamId, partition, null, era);
   }
 
   private String key() {

@@ -109,7 +109,7 @@ class PartitionRestoreTest {
         .isNull();
   }
 
-  private static List<Event> eventsFrom(Site site, long offset) {
+  static List<Event> eventsFrom(Site site, long offset) {
     var events = new ArrayList<Event>();
     var next = new AtomicLong(offset);
     site.eventually(

@@ -3,6 +3,7 @@ package io.shredlog.cluster.recovery;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
@@ -19,6 +20,7 @@ import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.RefusalReason;
 import io.shredlog.env.Repeat;
+import io.shredlog.env.RequestScope;
 import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Replica;
 import io.shredlog.raft.ReplicaStatus;
@@ -32,6 +34,8 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -179,15 +183,13 @@ public final class PartitionRecovery {
         GO_ALONE,
         (_, group) ->
             recovery
-                .hosted(group)
-                .recoverAlone(recovery.numbering(group))
+                .numbered(group, recovery.hosted(group)::recoverAlone)
                 .thenApply(Recovered::new));
     rpc.serve(
         GO_EMPTY,
         (_, group) ->
             recovery
-                .hosted(group)
-                .recoverEmpty(recovery.numbering(group))
+                .numbered(group, recovery.hosted(group)::recoverEmpty)
                 .thenApply(_ -> Nothing.NOTHING));
     context.admin().serve(RECOVER_CONTROLLER, (_, _) -> recovery.recoverController());
     context
@@ -517,8 +519,30 @@ public final class PartitionRecovery {
     return views.stream().map(view -> voters.contains(view.id) ? view : view.removed()).toList();
   }
 
-  private LongFunction<CompletableFuture<Long>> numbering(GroupId group) {
-    return least -> RecoveryCount.claim(context.metadata(), group, least);
+  /**
+   * Its number gives up every other log before it takes effect, so that no crash leaves them free
+   * to serve. A replica that then refuses, having found a leader, takes that back.
+   */
+  private <T> CompletableFuture<T> numbered(
+      GroupId group,
+      Function<LongFunction<CompletableFuture<Long>>, CompletableFuture<T>> recovery) {
+    Metadata metadata = context.metadata();
+    var claimed = new AtomicLong();
+    return recovery
+        .apply(
+            least ->
+                RecoveryCount.claim(metadata, group, least)
+                    .thenApply(number -> claimed.updateAndGet(_ -> number)))
+        .exceptionallyCompose(
+            error -> {
+              long number = claimed.get();
+              CompletableFuture<Void> withdrawn =
+                  number == 0 || !RecoveryCount.isKeptFor(metadata.image(), group)
+                      ? Futures.done()
+                      : RequestScope.regardless(
+                          () -> metadata.update(tx -> RecoveryCount.withdraw(tx, group, number)));
+              return withdrawn.thenCompose(_ -> CompletableFuture.failedFuture(error));
+            });
   }
 
   private Replica<?> hosted(GroupId group) {

@@ -38,7 +38,9 @@ final class Admission {
   private static final Result RESTORING =
       Result.failed(Outcome.TRY_AGAIN, "The partition is being restored from a backup.");
   private static final Result REPLACED =
-      Result.failed(Outcome.TRY_AGAIN, "The leader's log is from before the partition's restore.");
+      Result.failed(
+          Outcome.TRY_AGAIN,
+          "The leader's log is from before the partition's recovery or restore.");
   private static final Result UNREGISTERED =
       Result.failed(
               Outcome.TRY_AGAIN, "The keepers have yet to register the partition's new leader.")

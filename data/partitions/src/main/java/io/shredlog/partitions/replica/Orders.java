@@ -7,6 +7,7 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.marks.Closing;
 import io.shredlog.cluster.marks.ExpectedPolicy;
 import io.shredlog.cluster.marks.SavedOffset;
+import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionHistory;
 import io.shredlog.partitions.PartitionId;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param stream null once it has been deleted
  * @param closing whether the stream is about to be deleted or promoted
  * @param restoring whether a backup is being loaded into it alone
- * @param leastRecoveries see {@link RestoredPartition#leastRecoveries}
+ * @param leastRecoveries see {@link RecoveryCount#inForce}
  * @param policyVersion see {@link PartitionHistory#orderedVersion}
  * @param expectedPolicy see {@link ExpectedPolicy}
  * @param trimmedTo see {@link SavedOffset#TRIMMED}
@@ -48,7 +49,7 @@ public record Orders(
         stream,
         image.get(Closing.TABLE, streamId) != null,
         RestoredPartition.loadingInto(image, streamId, id.index()) != null,
-        stream == null ? 0 : RestoredPartition.leastRecoveries(image, stream, id.index()),
+        stream == null ? 0 : RecoveryCount.inForce(image, stream.group(id.index())),
         partition.history().orderedVersion(image),
         ExpectedPolicy.textFor(image, streamId),
         SavedOffset.TRIMMED.of(image, streamId, id.index()),

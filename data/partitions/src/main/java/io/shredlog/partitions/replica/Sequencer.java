@@ -226,7 +226,7 @@ public final class Sequencer {
         || (owedBeginning(applied.state().appendedEnd()) == 0 && !beginning);
   }
 
-  /** Whether this log was given up for a backup. Any thread may ask. */
+  /** Whether this log was given up, for another replica or a backup. Any thread may ask. */
   boolean isReplaced() {
     return lastRecovery < partition.orders().leastRecoveries();
   }

@@ -17,6 +17,7 @@ import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.marks.SavedOffset;
+import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.env.Budget;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
@@ -437,10 +438,10 @@ final class PartitionCalls {
             partition -> {
               Rows rows = node.metadata().image();
               RestoredPartition.requireNoneLoading(rows, place.stream().info());
-              if (RestoredPartition.find(rows, partition.streamId(), place.partition()) != null
+              if (RecoveryCount.inForce(rows, partition.replica().id()) > 0
                   && !partition.hasBegun()) {
                 throw Refusal.unavailable(
-                    "A partition's leader may have the log that a restore replaced. See `shredlog cluster status`.");
+                    "A partition's leader may have the log that a recovery or a restore replaced. See `shredlog cluster status`.");
               }
               return partition;
             });

@@ -17,7 +17,6 @@ import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.cluster.marks.SavedOffset;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.PartitionRecovery.Survey;
-import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Release;
@@ -132,8 +131,7 @@ final class PartitionRestores {
             stream,
             Math.max(source.end(), noted * LostOffsets.SKIP),
             node.groups().rollbacksMet());
-    long recoveries = RecoveryCount.of(tx, stream.group(partition));
-    new RestoredPartition(stream.id(), partition, source.backup(), era, recoveries).save(tx);
+    new RestoredPartition(stream.id(), partition, source.backup(), era).save(tx);
     if (stream.policy() != null && stream.keptBytes() > 0) {
       SavedOffset.RESTORED.raise(tx, stream.id(), partition, source.end());
     }

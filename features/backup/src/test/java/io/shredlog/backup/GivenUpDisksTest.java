@@ -1,0 +1,130 @@
+package io.shredlog.backup;
+
+import static io.shredlog.backup.PartitionRestoreTest.eventsFrom;
+import static io.shredlog.backup.Site.POLICY;
+import static io.shredlog.env.Nothing.NOTHING;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.cluster.recovery.RecoveryCount;
+import io.shredlog.partitions.Outcome;
+import io.shredlog.records.Event;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The two replicas that a recovery gave up are started again, while its survivor is down. */
+class GivenUpDisksTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void theyServeNothingAndTheRecoveredLogGoesOn(int recoveries) {
+    Site site = Site.withBareLogNodes(recoveries, 3).withStream(POLICY).visit("ada");
+    for (int n = 0; n < recoveries; n++) {
+      start(site, 1, 2, 3);
+      recoverFrom(site, 1);
+    }
+    site.visit("ben");
+    site.cluster.machine(1).kill();
+
+    start(site, 2, 3);
+
+    assertThat(site.tryVisit("doomed")).isEqualTo(Outcome.TRY_AGAIN);
+    assertThat(site.fetch(site.leader(), 0).outcome()).isEqualTo(Outcome.NOT_LEADER);
+    assertThat(site.hasAlarm("partition-replaced")).isTrue();
+    assertThatThrownBy(() -> site.backUp(new MemoryStore())).hasMessageContaining("replaced");
+
+    start(site, 1);
+    assertThat(eventsFrom(site.visit("cy"), 0))
+        .map(Site::nameIn)
+        .containsExactly("ADA", "BEN", "CY");
+  }
+
+  @Test
+  void norDoTheyIfTheyAreMostOfTheOldControllerToo() {
+    Site site = Site.owner(3, POLICY).visit("ada");
+    site.sleep(ofSeconds(2));
+    stopAllBut(site, 1);
+    site.call(PartitionRecovery.RECOVER_CONTROLLER, NOTHING);
+    site.recoverPartitions(1);
+    site.sleep(ofSeconds(5));
+    site.cluster.machine(1).kill();
+
+    start(site, 2, 3);
+
+    assertThat(site.tryVisit("ada")).isEqualTo(Outcome.TRY_AGAIN);
+  }
+
+  @Test
+  void anOperatorMayGoOnFromOneOfThemPastTheOtherLogsOffsets() {
+    Site site = Site.withBareLogNodes(4, 3).withStream(POLICY).visit("ada");
+    site.sleep(ofSeconds(2));
+    recoverFrom(site, 1);
+    long used = eventsFrom(site.visit("ben"), 0).getLast().offset();
+    site.cluster.machine(1).kill();
+    start(site, 2, 3);
+
+    recoverFrom(site, 2);
+    start(site, 1, 3);
+
+    List<Event> events = eventsFrom(site.visit("cy"), 0);
+    assertThat(events).map(Site::nameIn).containsExactly("ADA", "CY");
+    assertThat(events.getLast().offset()).isGreaterThan(used);
+  }
+
+  @Test
+  void aRecoveryThatTheirReturnForestallsGivesNothingUp() {
+    Site site = Site.withBareLogNodes(5, 3).withStream(POLICY).visit("ada");
+    site.sleep(ofSeconds(2));
+    stopAllBut(site, 1);
+    var isHeldUp = new AtomicBoolean();
+    site.world
+        .network()
+        .intercept(
+            (from, _, method, _) -> {
+              if (from.value() != 1 || !method.equals("metadata.commit")) {
+                return Duration.ZERO;
+              }
+              isHeldUp.set(true);
+              return null;
+            });
+    var target = new PartitionRecovery.Target(Site.STREAM, 0);
+    site.node().admin().call("tester", PartitionRecovery.RECOVER, target);
+    site.eventually("the survivor asks for a number", isHeldUp::get);
+
+    site.cluster.startAll();
+    site.visit("ben");
+    site.world.network().intercept((_, _, _, _) -> Duration.ZERO);
+    site.sleep(ofSeconds(15));
+
+    var group = StreamInfo.require(site.rows(), Site.STREAM).group(0);
+    assertThat(RecoveryCount.of(site.rows(), group)).isPositive();
+    assertThat(site.visit("cy").names()).containsExactly("ADA", "BEN", "CY");
+  }
+
+  private static void recoverFrom(Site site, int survivor) {
+    stopAllBut(site, survivor);
+    site.call(PartitionRecovery.RECOVER_ALL, NOTHING);
+  }
+
+  private static void stopAllBut(Site site, int survivor) {
+    site.logNodes().stream()
+        .filter(node -> node != survivor)
+        .forEach(node -> site.cluster.machine(node).kill());
+    site.sleep(ofSeconds(10));
+  }
+
+  private static void start(Site site, int... nodes) {
+    for (int node : nodes) {
+      if (!site.cluster.machine(node).running()) {
+        site.cluster.start(node);
+      }
+    }
+    site.sleep(ofSeconds(20));
+  }
+}

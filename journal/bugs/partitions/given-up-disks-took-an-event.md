@@ -1,0 +1,22 @@
+# Disks that a recovery had given up acknowledged an event
+
+**Found by** the author of the fix of [menders-1](../backup/menders-1-lost-disks-undid-a-restore.md) (a model), by reading. The manual forbade starting such disks, but an old disk should cost time and never a right answer.
+
+**How it showed.** A partition was recovered from one of its three replicas. That node then stopped, and the other two were started on their old folders. They elected a leader, which acknowledged an event. The recovered log overrules theirs, so the event would go when it came back.
+
+**Cause.** Only `partition restore` recorded that earlier logs were given up.
+
+| option | verdict |
+|---|---|
+| Compare the log with the highest number that any recovery has had | A recovery that is refused, since the lost nodes have just returned, would stop a sound partition. So could one that failed under 0.5.0, at the upgrade. |
+| Record the recovery once it has taken effect | A crash between the two leaves no guard, so leaders would have to mend the record too. |
+| Have the survivor serve only once every other node has the record or no lease | Each recovery would take 5 s more. It shortens only the time for which a majority that is cut off goes on, and that began before the command. |
+| **Record it first, and withdraw it if the replica refuses** | Chosen |
+
+**Fix.** `RecoveryCount` lists the numbers that stand. A leader whose log has not been through the last of them serves nothing, is not backed up, and raises `partition-replaced`. A restore begins with a recovery, so its own record went.
+
+**Tests.** `GivenUpDisksTest`. Before the fix the event was acknowledged after one recovery, after two, and when the old disks were most of the old controller too.
+
+**Cost.** If the survivor crashes between the record and the recovery, and the others then return, the partition serves nothing until it is recovered again.
+
+**What it leaves.** Recoveries from before the switch to 0.6.0 are not listed. Nodes that are only cut off go on until they hear of the record, or for the 5 s of their lease. Shards of consumer groups and of transactions have no such guard, so the manual still forbids starting the old disks.
