@@ -1,6 +1,5 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.marks.KeyMove;
 import io.shredlog.cluster.marks.MovingValues.Pending;
 import io.shredlog.env.Futures;
@@ -55,14 +54,6 @@ record MoveGuard(People people, PurposeView purposes) {
 
   /** For a request that erases one purpose, or with null the people. */
   CompletableFuture<Void> checkErasure(People.Named named, @Nullable String only) {
-    for (PlaintextCopy copy :
-        purposes.rows().withPrefix(PlaintextCopy.TABLE, PlaintextCopy.AMENDED + "-")) {
-      if (copy.writtenOff() == null) {
-        throw Refusal.conflict(
-            "Stream '%s' may have one person's values under another's key, so nobody was erased. Migrate it again, or run `shredlog copy write-off %s`."
-                .formatted(copy.stream(), copy.id()));
-      }
-    }
     return check(
         named,
         "nobody was erased",
