@@ -146,6 +146,7 @@ entities:
         .doesNotContain(Orders.secretOf(2));
     assertThat(quayside.erasure("2").state()).isEqualTo(ErasureState.KEY_DESTROYED);
     assertThat(quayside.alarms()).map(Alarm::kind).contains("erasure-held-by-amendment");
+    assertThat(quayside.alarms()).anyMatch(alarm -> alarm.message().contains("its owner lives"));
 
     quayside.readers(COURIERS).writers().backfill().cutover().retire();
     quayside.erase(ErasureState.ERASED, "3");

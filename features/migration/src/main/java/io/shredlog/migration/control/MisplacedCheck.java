@@ -146,7 +146,7 @@ public final class MisplacedCheck {
     boolean standing = copy != null && copy.writtenOff() == null;
     if (known && standing) {
       String message =
-          "Erasures wait at key-destroyed, because some values are under the wrong key or in the clear. An amendment gave them to someone after they were sealed, or an earlier release misread them or sealed them under everyone in their event. Declare any field that `shredlog policy check` refuses. If erasures still wait, finish any migration under way, and run `shredlog migrate run %s` with its present policy."
+          "Erasures wait at key-destroyed, because some values are under the wrong key or in the clear. An amendment gave them to someone after they were sealed, or an earlier release misread them or sealed them under everyone in their event. Erasing the person whose key has such a value destroys it, though its owner lives. Declare any field that `shredlog policy check` refuses. If erasures still wait, finish any migration under way, and run `shredlog migrate run %s` with its present policy."
               .formatted(stream.name());
       node.alarms()
           .raise(
