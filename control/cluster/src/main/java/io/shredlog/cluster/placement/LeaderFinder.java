@@ -169,10 +169,21 @@ public final class LeaderFinder implements Leaders {
         .toList();
   }
 
-  /** Asks the replicas themselves, since the controller may have gone silent too. */
+  /**
+   * Asks the replicas themselves, since the controller may have gone silent too. One on this node
+   * hears of a new leader as soon as any. While it has a leader, calls are probably late for want
+   * of cores, which questions would only take more of.
+   */
   private void checkOnSuspects() {
     var questions = new TreeMap<NodeId, List<GroupId>>();
-    open.suspectGroups().forEach(group -> askHostsOf(group, questions));
+    for (GroupId group : open.suspectGroups()) {
+      Sighting own = ownSighting(group);
+      if (own == null) {
+        askHostsOf(group, questions);
+      } else {
+        follow(own);
+      }
+    }
     questions.forEach(
         (node, asked) ->
             env.rpc()
