@@ -11,10 +11,6 @@ import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.placement.Capacity;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.raft.Replica;
-import io.shredlog.env.Env;
-import io.shredlog.env.Method;
-import io.shredlog.env.Nothing;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -118,22 +114,6 @@ class LeadersTest {
     world.runFor(ofSeconds(10));
     assertThat(alarms(1)).noneMatch(alarm -> "orders".equals(alarm.stream()));
     assertThat(alarms(1)).extracting(Alarm::kind).doesNotContain("no-leader", "node-down");
-  }
-
-  @Test
-  void replicaWaitsForALeaderThatIsMerelySlowWithoutAskingWhoLeads() {
-    var slow = Method.of("test.slow", Method.Lane.APPEND, Nothing.class, Nothing.class);
-    for (int node = 1; node <= 3; node++) {
-      Env env = cluster.context(node).env();
-      env.rpc().serve(slow, (_, _) -> env.threads().raftLoop().sleep(ofMillis(900)).thenApply(_ -> Nothing.NOTHING));
-    }
-    world.runFor(ofSeconds(10));
-    var methods = new TreeSet<String>();
-    world.network().intercept((_, _, method, _) -> { methods.add(method); return Duration.ZERO; });
-
-    world.await(cluster.context(1).leaders().call(GroupKind.CONTROLLER.group(0), slow, Nothing.NOTHING, ofSeconds(1), ofSeconds(1)));
-
-    assertThat(methods).doesNotContain("leaders.who");
   }
 
   @Test

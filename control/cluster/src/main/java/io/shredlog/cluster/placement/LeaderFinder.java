@@ -169,21 +169,10 @@ public final class LeaderFinder implements Leaders {
         .toList();
   }
 
-  /**
-   * Asks the replicas themselves, since the controller may have gone silent too. One on this node
-   * hears of a new leader as soon as any. While it has a leader, calls are probably late for want
-   * of cores, which questions would only take more of.
-   */
+  /** Asks the replicas themselves, since the controller may have gone silent too. */
   private void checkOnSuspects() {
     var questions = new TreeMap<NodeId, List<GroupId>>();
-    for (GroupId group : open.suspectGroups()) {
-      Sighting own = ownSighting(group);
-      if (own == null) {
-        askHostsOf(group, questions);
-      } else {
-        follow(own);
-      }
-    }
+    open.suspectGroups().forEach(group -> askHostsOf(group, questions));
     questions.forEach(
         (node, asked) ->
             env.rpc()

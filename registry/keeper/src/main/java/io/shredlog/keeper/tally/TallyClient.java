@@ -32,11 +32,7 @@ public final class TallyClient {
   /** Slow keepers hold no record back for longer. */
   private static final Duration LONGEST_GAP = Duration.ofMillis(16);
 
-  /** Where rounds are slow anyway they get longer, since the ledger would be slower still. */
-  private static final int GIVE_UP_AFTER_ROUNDS = 12;
-
-  private static final long SOONEST_GIVE_UP_NANOS = Duration.ofMillis(400).toNanos();
-  private static final long LATEST_GIVE_UP_NANOS = Duration.ofMillis(1500).toNanos();
+  private static final Duration TIMEOUT = Duration.ofMillis(400);
 
   /** After a failure, the tallies are left alone for so many times as long as it took. */
   private static final int REST = 10;
@@ -127,13 +123,12 @@ public final class TallyClient {
 
     private void ask(List<NodeId> keepers) {
       var raise = new TallyCalls.Raise(cluster, in.number(), extents);
-      var timeout = Duration.ofNanos(Math.clamp(GIVE_UP_AFTER_ROUNDS * usualRoundNanos, SOONEST_GIVE_UP_NANOS, LATEST_GIVE_UP_NANOS));
       long askedNanos = env.clock().nanos();
       for (NodeId keeper : keepers) {
         if (!recorded.isDone() && !asked.contains(keeper)) {
           asked.add(keeper);
           loop.when(
-              env.rpc().call(keeper, TallyCalls.RAISE, raise, timeout),
+              env.rpc().call(keeper, TallyCalls.RAISE, raise, TIMEOUT),
               syncNanos -> heard(keeper, env.clock().nanos() - askedNanos - syncNanos),
               _ -> missed());
         }
@@ -158,7 +153,7 @@ public final class TallyClient {
         ask(in.keepers());
       } else if (!recorded.isDone()) {
         long now = env.clock().nanos();
-        restUntilNanos = now + REST * Math.min(now - beganNanos, SOONEST_GIVE_UP_NANOS);
+        restUntilNanos = now + REST * Math.min(now - beganNanos, TIMEOUT.toNanos());
         end(false);
       }
     }

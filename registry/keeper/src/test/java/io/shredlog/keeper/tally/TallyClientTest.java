@@ -21,8 +21,6 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 class TallyClientTest {
   private static final int SHARD = 0;
@@ -36,7 +34,6 @@ class TallyClientTest {
 
   private final List<Long> askedAtNanos = new ArrayList<>();
   private int calls;
-  private Duration stall = Duration.ZERO;
 
   private void startKeepers(Duration sync) {
     startKeepers(sync, Duration.ZERO);
@@ -63,7 +60,7 @@ class TallyClientTest {
                 calls++;
                 long sent = sentAtNanos.get(keeper.self()).remove();
                 rounds.merge(raise.extents().get(SHARD).rows(), sent, Math::min);
-                return loop.sleep(sync.plus(stall)).thenApply(_ -> sync.toNanos());
+                return loop.sleep(sync).thenApply(_ -> sync.toNanos());
               });
       scribes.add(new TallyBook.Scribe(keeper.self(), 0, new DiskId("disk"), 0));
     }
@@ -119,16 +116,6 @@ class TallyClientTest {
     recordEachMillisecond();
 
     assertThat(waitedMillis().subList(600, 1200)).allMatch(waited -> waited <= 3);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"1, 350, true", "1, 450, false", "150, 1000, true", "150, 1400, false"})
-  void keepersThatAreUsuallySlowAreWaitedForLonger(int syncMillis, int stallMillis, boolean made) {
-    startKeepers(ofMillis(syncMillis));
-    recordEachMillisecond();
-    stall = ofMillis(stallMillis);
-
-    assertThat(world.await(record())).isEqualTo(made);
   }
 
   @Test
