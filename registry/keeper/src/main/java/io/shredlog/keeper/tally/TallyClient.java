@@ -29,7 +29,8 @@ public final class TallyClient {
 
   private static final long SOONEST_ASK_ALL_NANOS = Duration.ofMillis(10).toNanos();
 
-  private static final Duration NEARBY_GAP = Duration.ofNanos(500_000);
+  /** Slow keepers hold no record back for longer. */
+  private static final Duration LONGEST_GAP = Duration.ofMillis(16);
 
   private static final Duration TIMEOUT = Duration.ofMillis(400);
 
@@ -108,7 +109,7 @@ public final class TallyClient {
     void begin() {
       in = book;
       beganNanos = env.clock().nanos();
-      slow = loop.after(overlap.pays() ? RoundOverlap.GAP : NEARBY_GAP, this::makeWay);
+      slow = loop.after(overlap.pays() ? RoundOverlap.GAP : LONGEST_GAP, this::makeWay);
       if (!isUsable(in)) {
         end(false);
       } else if (quickest.size() == in.quorum() && in.keepers().containsAll(quickest)) {
