@@ -56,9 +56,14 @@ class StoresRun(Run):
         self.record("layout", {number: g["replicas"] for number, g in self.groups().items()}, self.stores)
 
     def heir(self, number: int) -> str:
-        self.until("a store to lead", lambda: self.groups()[number].get("leader") in self.stores)
-        self.record("store-leads", number, leader := self.cluster.leader("partition", number, STREAM))
-        return leader
+        leaders = []
+
+        def store_leads() -> bool:
+            leaders.append(self.groups()[number].get("leader"))
+            return leaders[-1] in self.stores
+        self.until("a store to lead", store_leads)
+        self.record("store-leads", number, leaders[-1])
+        return leaders[-1]
 
     def fault(self, name: str, during: Callable[[], object] | None = None) -> None:
         """The three faults of a `front` take it away until a store has led its partition."""
