@@ -6,6 +6,7 @@ import tempfile
 import threading
 import time
 
+import admin
 import check
 from model import PEOPLE, POLICY, SIDE, STREAM, now
 from scenario import LIMIT, ONE_FAILS, record_and_check
@@ -18,6 +19,8 @@ class RestoreRun(StoresRun):
     def restore(self, stream: str, number: int, backup: str) -> bool:
         code, output = self.api.cli("partition", "restore", stream, number, "--from", backup, "--yes")
         self.say("restore of", stream, number, "exits with", code, output.strip())
+        if stream.startswith("passing-") and "has no stream" in output:  # It was made since the backup, and can only be deleted.
+            return admin.change(self.api, self.record, {f"stream {stream}": False}, "stream/delete", name=stream) is not None
         return not code
 
     def lose(self, backup: str, backup_began: float) -> None:
