@@ -28,10 +28,14 @@ final class BulkFiles {
   /** Smaller reads are of a file's header and index, which are wanted again with each page. */
   private static final int LEAST_DIRECT_READ_BYTES = 32 << 10;
 
+  /** A file that has yet to get its name has all of its reads ahead of it, so it is dropped last. */
+  private static final long UNFINISHED = Long.MAX_VALUE / 2;
+
+  /** The lowest number is dropped first. */
   private record Kept(Spool spool, long number) {}
 
   private final long mostBytes;
-  private final AtomicLong begun = new AtomicLong();
+  private final AtomicLong events = new AtomicLong();
 
   /** Appends' threads delete files too, and must not wait for a background thread's lock. */
   private final Map<Path, Kept> byPath = new ConcurrentHashMap<>();
@@ -43,7 +47,7 @@ final class BulkFiles {
   /** Appends to an empty file. */
   DiskFile writer(Path path, DiskFile cached, DiskFile direct) {
     var spool = new Spool();
-    drop(byPath.put(path, new Kept(spool, begun.incrementAndGet())));
+    drop(byPath.put(path, new Kept(spool, UNFINISHED + events.incrementAndGet())));
     return new Writer(cached, direct, spool);
   }
 
@@ -54,7 +58,7 @@ final class BulkFiles {
 
   void renamed(Path from, Path to) {
     Kept kept = byPath.remove(from);
-    drop(kept == null ? byPath.remove(to) : byPath.put(to, kept));
+    drop(kept == null ? byPath.remove(to) : byPath.put(to, new Kept(kept.spool, events.incrementAndGet())));
   }
 
   /** Frees the memory of a file, or of all in a folder. */
