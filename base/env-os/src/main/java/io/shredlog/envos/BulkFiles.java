@@ -34,6 +34,8 @@ final class BulkFiles {
   /** The lowest number is dropped first. */
   private record Kept(Spool spool, long number) {}
 
+  private volatile long lastSaid = System.nanoTime();
+  static final Map<String, Long> READS = new ConcurrentHashMap<>();
   private final long mostBytes;
   private final AtomicLong events = new AtomicLong();
 
@@ -58,7 +60,7 @@ final class BulkFiles {
 
   void renamed(Path from, Path to) {
     Kept kept = byPath.remove(from);
-    drop(kept == null ? byPath.remove(to) : byPath.put(to, new Kept(kept.spool, events.incrementAndGet())));
+    drop(kept == null ? byPath.remove(to) : byPath.put(to, Boolean.getBoolean("x.last") ? new Kept(kept.spool, events.incrementAndGet()) : kept));
   }
 
   /** Frees the memory of a file, or of all in a folder. */
@@ -79,6 +81,12 @@ final class BulkFiles {
   }
 
   private void dropOldestOverLimit() {
+    if (System.nanoTime() - lastSaid > 1_000_000_000L) {
+      lastSaid = System.nanoTime();
+      long d = 0, db = 0, f = 0, fb = 0;
+      for (Kept k : byPath.values()) { if (k.number > UNFINISHED) { d++; db += k.spool.keptBytes(); } else { f++; fb += k.spool.keptBytes(); } }
+      org.slf4j.LoggerFactory.getLogger(BulkFiles.class).info("XSPOOL drafts {} {}MB done {} {}MB reads {}", d, db >> 20, f, fb >> 20, READS.toString());
+    }
     if (keptBytes() > mostBytes) {
       List.copyOf(byPath.entrySet()).stream()
           .sorted(Comparator.comparingLong(entry -> entry.getValue().number))
@@ -115,6 +123,7 @@ final class BulkFiles {
       }
       long next = position;
       if (into.remaining() >= LEAST_DIRECT_READ_BYTES) {
+        READS.merge(StackWalker.getInstance().walk(s -> s.map(StackWalker.StackFrame::getMethodName).filter(n -> n.equals("checkAll") || n.equals("bytes") || n.equals("page")).findFirst().orElse("?")), (long) into.remaining() >> 10, Long::sum);
         long blocksEnd = Math.min(Math.ceilDiv(end, BLOCK_BYTES), size / BLOCK_BYTES) * BLOCK_BYTES;
         next = readBlocks(position, blocksEnd, into);
       }
@@ -129,6 +138,7 @@ final class BulkFiles {
           int skipped = (int) (next % BLOCK_BYTES);
           int length = (int) Math.min(Parcel.MOST_BYTES, blocksEnd - next + skipped);
           direct.read(next - skipped, room.bytes().limit(length));
+          java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
           int count = Math.min(into.remaining(), length - skipped);
           into.put(room.bytes().slice(skipped, count));
           next += count;
@@ -187,6 +197,7 @@ final class BulkFiles {
       while (spool.size() - spool.writtenBytes() >= Spool.CHUNK_BYTES) {
         direct.write(spool.writtenBytes(), spool.firstUnwritten());
         spool.wroteChunk();
+        java.util.concurrent.locks.LockSupport.parkNanos(13_000_000);
       }
       dropOldestOverLimit();
     }
@@ -197,6 +208,7 @@ final class BulkFiles {
       ByteBuffer last = spool.firstUnwritten();
       int blocks = last.remaining() / BLOCK_BYTES * BLOCK_BYTES;
       direct.write(spool.writtenBytes(), last.slice(0, blocks));
+      java.util.concurrent.locks.LockSupport.parkNanos(40_000_000);
       cached.write(spool.writtenBytes() + blocks, last.position(blocks));
       cached.sync();
     }
