@@ -28,16 +28,10 @@ final class BulkFiles {
   /** Smaller reads are of a file's header and index, which are wanted again with each page. */
   private static final int LEAST_DIRECT_READ_BYTES = 32 << 10;
 
-  /** A file that has yet to get its name has all of its reads ahead of it, so it is dropped last. */
-  private static final long UNFINISHED = Long.MAX_VALUE / 2;
-
-  /** The lowest number is dropped first. */
   private record Kept(Spool spool, long number) {}
 
-  private volatile long lastSaid = System.nanoTime();
-  static final Map<String, Long> READS = new ConcurrentHashMap<>();
   private final long mostBytes;
-  private final AtomicLong events = new AtomicLong();
+  private final AtomicLong begun = new AtomicLong();
 
   /** Appends' threads delete files too, and must not wait for a background thread's lock. */
   private final Map<Path, Kept> byPath = new ConcurrentHashMap<>();
@@ -49,7 +43,7 @@ final class BulkFiles {
   /** Appends to an empty file. */
   DiskFile writer(Path path, DiskFile cached, DiskFile direct) {
     var spool = new Spool();
-    drop(byPath.put(path, new Kept(spool, UNFINISHED + events.incrementAndGet())));
+    drop(byPath.put(path, new Kept(spool, begun.incrementAndGet())));
     return new Writer(cached, direct, spool);
   }
 
@@ -60,7 +54,7 @@ final class BulkFiles {
 
   void renamed(Path from, Path to) {
     Kept kept = byPath.remove(from);
-    drop(kept == null ? byPath.remove(to) : byPath.put(to, Boolean.getBoolean("x.last") ? new Kept(kept.spool, events.incrementAndGet()) : kept));
+    drop(kept == null ? byPath.remove(to) : byPath.put(to, kept));
   }
 
   /** Frees the memory of a file, or of all in a folder. */
@@ -81,12 +75,6 @@ final class BulkFiles {
   }
 
   private void dropOldestOverLimit() {
-    if (System.nanoTime() - lastSaid > 1_000_000_000L) {
-      lastSaid = System.nanoTime();
-      long d = 0, db = 0, f = 0, fb = 0;
-      for (Kept k : byPath.values()) { if (k.number > UNFINISHED) { d++; db += k.spool.keptBytes(); } else { f++; fb += k.spool.keptBytes(); } }
-      org.slf4j.LoggerFactory.getLogger(BulkFiles.class).info("XSPOOL drafts {} {}MB done {} {}MB reads {}", d, db >> 20, f, fb >> 20, READS.toString());
-    }
     if (keptBytes() > mostBytes) {
       List.copyOf(byPath.entrySet()).stream()
           .sorted(Comparator.comparingLong(entry -> entry.getValue().number))
@@ -123,7 +111,6 @@ final class BulkFiles {
       }
       long next = position;
       if (into.remaining() >= LEAST_DIRECT_READ_BYTES) {
-        READS.merge(StackWalker.getInstance().walk(s -> s.map(StackWalker.StackFrame::getMethodName).filter(n -> n.equals("checkAll") || n.equals("bytes") || n.equals("page")).findFirst().orElse("?")), (long) into.remaining() >> 10, Long::sum);
         long blocksEnd = Math.min(Math.ceilDiv(end, BLOCK_BYTES), size / BLOCK_BYTES) * BLOCK_BYTES;
         next = readBlocks(position, blocksEnd, into);
       }
@@ -138,7 +125,6 @@ final class BulkFiles {
           int skipped = (int) (next % BLOCK_BYTES);
           int length = (int) Math.min(Parcel.MOST_BYTES, blocksEnd - next + skipped);
           direct.read(next - skipped, room.bytes().limit(length));
-          java.util.concurrent.locks.LockSupport.parkNanos(10_000_000);
           int count = Math.min(into.remaining(), length - skipped);
           into.put(room.bytes().slice(skipped, count));
           next += count;
@@ -197,7 +183,6 @@ final class BulkFiles {
       while (spool.size() - spool.writtenBytes() >= Spool.CHUNK_BYTES) {
         direct.write(spool.writtenBytes(), spool.firstUnwritten());
         spool.wroteChunk();
-        java.util.concurrent.locks.LockSupport.parkNanos(13_000_000);
       }
       dropOldestOverLimit();
     }
@@ -208,7 +193,6 @@ final class BulkFiles {
       ByteBuffer last = spool.firstUnwritten();
       int blocks = last.remaining() / BLOCK_BYTES * BLOCK_BYTES;
       direct.write(spool.writtenBytes(), last.slice(0, blocks));
-      java.util.concurrent.locks.LockSupport.parkNanos(40_000_000);
       cached.write(spool.writtenBytes() + blocks, last.position(blocks));
       cached.sync();
     }
