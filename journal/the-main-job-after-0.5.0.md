@@ -236,7 +236,7 @@ The live load's part of that falls with a run's length too. Against the old buil
 | What binds | disk; disk; disk | disk; disk; disk |
 | Waiting for the host | 166; 141; 61 | 33; 16; 19 |
 
-**Each of the new build's runs had two pauses of 127 to 174 ms in seconds 2 to 5, and the old build's had none.** Their kind was not recorded.
+**Each of the new build's runs had two pauses of 127 to 174 ms in seconds 2 to 5, and the old build's had none.** Their kind was not recorded, but a smaller run had [full collections](read-backs-and-full-collections.md#the-pauses) of that length.
 
 ### With no disk
 
@@ -258,6 +258,6 @@ So the disk now costs about two fifths of the rate. The old build was not run be
 
 1. **The disk,** on these machines. A quarter of the cores are idle over a backfill. Outside the spells history is written at 450 to 800 MB/s, and in them at 200.
 2. **The gate on lag has little to spare.** The worst seconds are the backfill's first five, at 0.9 to 1.4 s, and a storm that meets a spell. Appends' p50 and p99 are far from the aims of 30 and 200 ms.
-3. **History is read back from the disk,** at four to six times the old build's bytes. We guess that ranges leave memory before their audits and third copies, and have not checked.
+3. **History is read back from the disk,** at four to six times the old build's bytes. [Curing that](read-backs-and-full-collections.md) gained nothing in the score.
 4. **The background threads,** at four times the roofline for each event. They also serve the replay and audit live events.
 5. **A sixth of the clock seals nothing.** It goes on cutovers, and on discarding the old stream.
