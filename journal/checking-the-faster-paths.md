@@ -57,6 +57,8 @@ An erasure while they waited for more bytes ended the wait, and nobody got the p
 | `expose` | 1 | | 7.7 s. All 39 spoilt ranges were reported, about 3 to 8 s after their planting. |
 | `drop` | 2 | One node's disk had no room left. | 10.2 s |
 
+All five checks passed again at `7bcc9a8c4`, where an `expose` beside two loops and a disk with no room took 8.8 s. At `80ffa258d` the power cuts and two of the tallies' cases passed, and the rest were not run to their end.
+
 ## What failed
 
 Four runs failed on cores that were shared with a load of 200 to 400, where servers waited up to a second for one. Two clusters never started, one never became healthy after a power cut, and one did not get to its planted fault in 200 s, since its nodes kept losing their leases.
