@@ -19,4 +19,7 @@
 
 **Cost.** If the survivor crashes between the record and the recovery, and the others then return, the partition serves nothing until it is recovered again.
 
+**The first fix stopped only appends, fetches and backups.** A second reader (a model) showed that such a leader still answered searches. So `stream delete` passed a legal hold whose person was only in the recovered log, and `migrate readers` destroyed a readmitted person's value there. Each caller had asked Raft for its lease. They now ask `Partition.speaksForLog`, and both cases are in `GivenUpDisksTest`, where they failed before. Loads, transactions' markers and other commands are refused too, which has no test of its own.
+The same reader showed that a lost reply to the record stops a sound partition as a crash does. Another recovery mends it, and the refusal now says where to look.
+
 **What it leaves.** Recoveries from before the switch to 0.6.0 are not listed. Nodes that are only cut off go on until they hear of the record, or for the 5 s of their lease. Shards of consumer groups and of transactions have no such guard, so the manual still forbids starting the old disks.

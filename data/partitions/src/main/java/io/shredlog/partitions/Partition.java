@@ -28,6 +28,9 @@ public interface Partition extends PartitionEvents {
   /** The size of its log, without its {@link #history}. */
   long logBytes();
 
+  /** Whether it leads under a lease, and no recovery or restore has given its log up. */
+  boolean speaksForLog();
+
   /**
    * Whether it leads, and its log has passed the offsets that deleted streams of its name used.
    * Until then it would call their consumers out of range, and give others a start that is to move.

@@ -91,11 +91,9 @@ public interface Partitions {
   /** The same, by the partition's group. */
   Optional<Partition> find(GroupId group);
 
-  /** The same, or a refusal unless this node leads it under a lease. */
+  /** The same, or a refusal unless it {@linkplain Partition#speaksForLog speaks for its log}. */
   default Partition requireLed(GroupId group) {
-    return find(group)
-        .filter(found -> found.replica().hasLeaderLease())
-        .orElseThrow(() -> Refusal.notLeader(null));
+    return find(group).filter(Partition::speaksForLog).orElseThrow(() -> Refusal.notLeader(null));
   }
 
   /** Every replica on this node. */

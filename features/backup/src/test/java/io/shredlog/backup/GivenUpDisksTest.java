@@ -3,13 +3,20 @@ package io.shredlog.backup;
 import static io.shredlog.backup.PartitionRestoreTest.eventsFrom;
 import static io.shredlog.backup.Site.POLICY;
 import static io.shredlog.env.Nothing.NOTHING;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.RecoveryCount;
+import io.shredlog.env.Refusal;
+import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.erasureapi.ReadmitHandler;
+import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.records.Event;
 import java.time.Duration;
@@ -58,6 +65,75 @@ class GivenUpDisksTest {
     start(site, 2, 3);
 
     assertThat(site.tryVisit("ada")).isEqualTo(Outcome.TRY_AGAIN);
+  }
+
+  @Test
+  void theyCannotSayThatNobodyInTheStreamIsHeld() {
+    Site site = Site.withBareLogNodes(1, 3).withStream(POLICY).visit("ada");
+    site.sleep(ofSeconds(2));
+    recoverFrom(site, 1);
+    site.visit("ben");
+    site.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("ben"), "CASE"));
+    site.cluster.machine(1).kill();
+    start(site, 2, 3);
+
+    assertThatThrownBy(() -> site.world.await(site.node().streams().delete(Site.STREAM)))
+        .isInstanceOf(Refusal.class);
+
+    start(site, 1);
+    assertThat(eventsFrom(site, 0)).map(Site::nameIn).containsExactly("ADA", "BEN");
+  }
+
+  @Test
+  void norThatAPolicyWouldDestroyNothing() {
+    String clear = POLICY.replace("$.city]", "$.city, $.to, $.gift]");
+    String owned =
+        POLICY.replace("$.city]", "$.city, $.to]") + "      - {id: $.to, owns: [$.gift]}\n";
+    String gift = "{\"type\":\"visit\",\"id\":\"ben\",\"to\":\"ada\",\"gift\":\"Hat\"}";
+    Site site = Site.withBareLogNodes(1, 3).withStream(clear).visit("ada");
+    site.erase("ada", ErasureState.ERASED);
+    site.call(ReadmitHandler.READMIT, new ReadmitHandler.Readmit(List.of("ada"), "BACK"));
+    site.sleep(ofSeconds(2));
+    recoverFrom(site, 1);
+    site.visit("ben");
+    long now = site.node().env().clock().epochMillis();
+    site.tryAppend(new Event(0, now, null, gift.getBytes(UTF_8), List.of()));
+    site.cluster.machine(1).kill();
+    start(site, 2, 3);
+
+    var readers = new MigrationRoutes.Readers(Site.STREAM, owned, ConsumerInfo.Reads.OPEN);
+    assertThatThrownBy(() -> site.call(MigrationRoutes.READERS, readers))
+        .isInstanceOf(Refusal.class);
+
+    start(site, 1);
+    assertThat(eventsFrom(site, 0).getLast().valueText()).isEqualTo(gift);
+  }
+
+  @Test
+  void aRecoveryWhoseNumberWasNeverHeardIsMendedByAnother() {
+    Site site = Site.withBareLogNodes(5, 3).withStream(POLICY).visit("ada");
+    site.sleep(ofSeconds(2));
+    stopAllBut(site, 1);
+    site.world
+        .network()
+        .intercept(
+            (_, to, method, reply) ->
+                reply && to.value() == 1 && method.equals("metadata.commit")
+                    ? null
+                    : Duration.ZERO);
+    var target = new PartitionRecovery.Target(Site.STREAM, 0);
+    assertThatThrownBy(() -> site.call(PartitionRecovery.RECOVER, target))
+        .isInstanceOf(Refusal.class);
+    site.sleep(ofSeconds(30));
+    site.world.network().intercept((_, _, _, _) -> Duration.ZERO);
+    start(site, 2, 3);
+    assertThatThrownBy(() -> site.call(PartitionRecovery.RECOVER, target))
+        .hasMessageContaining("partition-replaced");
+
+    recoverFrom(site, 1);
+    start(site, 2, 3);
+
+    assertThat(eventsFrom(site.visit("ben"), 0)).map(Site::nameIn).containsExactly("ADA", "BEN");
   }
 
   @Test

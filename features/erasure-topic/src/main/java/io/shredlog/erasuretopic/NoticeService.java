@@ -74,7 +74,7 @@ public final class NoticeService {
           : loop.sleep(IDLE);
     }
     Partition topic = partitions.find(Topic.PARTITION).orElse(null);
-    if (topic == null || !topic.replica().hasLeaderLease()) {
+    if (topic == null || !topic.speaksForLog()) {
       return Futures.done();
     }
     long published = topic.state().appendedEnd();

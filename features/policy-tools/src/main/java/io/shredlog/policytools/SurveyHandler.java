@@ -151,7 +151,7 @@ final class SurveyHandler {
       this.partition =
           partitions
               .find(new PartitionId(request.stream(), request.partition()))
-              .filter(found -> found.replica().hasLeaderLease())
+              .filter(Partition::speaksForLog)
               .orElseThrow(() -> Refusal.notLeader(null));
       this.state = partition.state();
       this.partitionCount =

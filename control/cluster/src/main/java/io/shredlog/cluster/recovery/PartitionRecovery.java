@@ -373,7 +373,7 @@ public final class PartitionRecovery {
   public CompletableFuture<Survey> recover(Survey survey) {
     if (!lostMajority(survey)) {
       throw Refusal.conflict(
-          "The partition has a leader or a sound majority, so it needs no recovery. If it is not serving, check the network between its nodes.");
+          "The partition has a leader or a sound majority, so it needs no recovery. If it is not serving, check the network between its nodes. If it raises `partition-replaced`, see docs/recovery.md.");
     }
     StartingNodes.requireNone(survey.starting());
     return doubtStarts(survey).thenCompose(_ -> restart(survey));

@@ -102,6 +102,9 @@ final class Admission {
     if (mayBeDeposed()) {
       return new Refuse(LEASE_IS_LATE);
     }
+    if (sequencer.isReplaced()) {
+      return new Refuse(REPLACED);
+    }
     return switch (offer.origin()) {
       case Sequence sequence -> onAppend(sequence, offer.content(), window, sender);
       case Origin.Stretch stretch -> onLoad(stretch, offer.content());
@@ -113,9 +116,6 @@ final class Admission {
       Offer.Content content,
       @Nullable ProducerWindow window,
       Offer.Sender sender) {
-    if (sequencer.isReplaced()) {
-      return new Refuse(REPLACED);
-    }
     ProducerWindow.Written repeated = window == null ? null : window.find(sequence);
     if (repeated != null) {
       return new Repeated(repeated.baseOffset());

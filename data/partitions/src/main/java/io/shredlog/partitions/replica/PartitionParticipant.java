@@ -163,7 +163,7 @@ public final class PartitionParticipant implements Participant {
       return null;
     }
     // The other refusals are final, and a successor may have opened the transaction.
-    if (!partition.leads() || !partition.replica().hasLeaderLease()) {
+    if (!partition.speaksForLog()) {
       return Result.NOT_LEADER;
     }
     if (transactionalId == null) {

@@ -171,7 +171,7 @@ public final class LossSearch {
       this.held = held;
       this.ledgerEnd = ledgerEnd;
       partition = histories.require(query.group).partition();
-      if (!partition.replica().hasLeaderLease()) {
+      if (!partition.speaksForLog()) {
         throw Refusal.notLeader(partition.replica().status().leader());
       }
       PartitionState state = partition.state();

@@ -111,7 +111,7 @@ public final class MisplacedSearch {
     this.history = history;
     bulk = node.env().threads().bulk();
     partition = history.partition();
-    if (!partition.replica().hasLeaderLease()) {
+    if (!partition.speaksForLog()) {
       throw Refusal.notLeader(partition.replica().status().leader());
     }
     state = partition.state();

@@ -120,7 +120,7 @@ public final class QuarantineReview {
 
   private void reconcile(History history, Loop loop) {
     Partition partition = history.partition();
-    if (partition.replica().hasLeaderLease()
+    if (partition.speaksForLog()
         && (!partition.assignedOffsets().isEmpty()
             || !SavedAssignment.of(partition, node.metadata().image()).isEmpty())
         && reconciling.add(history.group())) {
@@ -282,7 +282,7 @@ public final class QuarantineReview {
 
   private QuarantinedEvents led(GroupId group, List<KeyId> quarantineKeys) {
     Partition partition = histories.require(group).partition();
-    if (!partition.replica().hasLeaderLease()) {
+    if (!partition.speaksForLog()) {
       throw Refusal.notLeader(partition.replica().status().leader());
     }
     return eventsOf(partition, quarantineKeys);

@@ -58,7 +58,7 @@ final class RateBank {
 
   private double draw(NodeId asker, Draw request) {
     Partition partition = histories.require(request.group).partition();
-    if (!partition.replica().hasLeaderLease()) {
+    if (!partition.speaksForLog()) {
       throw Refusal.notLeader(partition.replica().status().leader());
     }
     accounts.keySet().removeIf(stream -> rateOf(stream) == 0);

@@ -222,7 +222,7 @@ public final class TaskDispatcher {
   /** The lease keeps a deposed leader from saying that all is well. */
   private History led(GroupId group) {
     History history = histories.require(group);
-    if (!history.partition().replica().hasLeaderLease()) {
+    if (!history.partition().speaksForLog()) {
       throw Refusal.notLeader(history.partition().replica().status().leader());
     }
     return history;
