@@ -111,6 +111,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Serving a crowd: phases, pages from memory and cohorts](cohorts.md)
 - [Serving hundreds of consumers from one opening of the tail](shared-tail.md)
 - [Storing appended batches as templated blocks](live-blocks.md)
+- [The aims for appends, one by one](the-aims-for-appends.md)
 - [The tail's open pages come from what the leader has just sealed](the-tails-pages.md)
 
 ## Kafka's features and clients
@@ -151,6 +152,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Loading whole tables of keys](loading-key-tables.md)
 - [Machines that join in mid-backfill](lending-cores.md)
 - [One shipment less, and other ways to make history cheaper](one-shipment-less.md)
+- [Read-backs, full collections, and the seconds that seal nothing](read-backs-and-full-collections.md)
 - [Reading blocks as fast as 0.1.0 read batches: a miss](reading-blocks.md)
 - [Templated blocks](templated-blocks.md)
 - [The backfill's first seconds on two cores](the-backfills-first-seconds.md)
@@ -191,10 +193,12 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Seven servers and their clients on two cores](small-machines.md)
 - [The command starts from a cache that the launcher makes on first use](command-start-up.md)
 - [Why `small` became slower than 0.1.0](chatter-on-two-cores.md)
+- [Why two cores still miss the gate on lag](two-cores-in-0.6.0.md)
 
 ## Checks of the promises
 
 - [A hot tier of tests](a-hot-tier.md)
+- [Checking the faster paths](checking-the-faster-paths.md)
 - [Checks of the fixes after 0.3.0](checks-after-0.3.0.md)
 - [Checks of the promises before 0.3.0](checks-before-0.3.0.md)
 - [One queue of tests](one-queue-of-tests.md)
@@ -231,6 +235,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 
 ## Runs on many machines
 
+- [An hour at peak load, and killed leaders](an-hour-at-peak.md)
 - [Faults at peak load, on real machines](faults-at-peak-load.md)
 - [Following the bottleneck to 300 machines](hundreds-of-machines.md)
 - [Getting the stand-in through its gates](the-stand-in.md)

@@ -23,6 +23,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## backup
 
+- [A partition's restore shrank a migration's report in silence](backup/a-restore-shrank-a-migrations-report.md)
 - [admitted-13: a backup failed if a migration began during it](backup/admitted-13-backup-overtaken.md)
 - [amend-1, amend-8: a backup after an amendment lost what the amendment meant for earlier events](backup/amend-1-backup-after-amendment.md)
 - [amend-8: a restored cluster's filter missed the events of an amended type](backup/amend-8-restored-types.md)
