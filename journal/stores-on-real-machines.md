@@ -115,3 +115,8 @@ Producers retried 27,256 records.
 - **Eight of ten `node remove` commands that ran at once ended with "There is no file",** after removing their node. Each had read the folder while another renamed a file. That is fixed.
 
 On one machine, killing all three fronts of six stores stopped appends for up to 11 s, and broke no rule. A store was then destroyed and removed, and the migration ended.
+
+## Twice the fronts
+
+1. **Does the third pass every gate on 24 fronts and twelve client machines?** That halves each link's bursts, and needs no change to the code. One machine has no links to lose packets on.
+2. **If so, does the whole stand-in pass on over 900 machines, at 5 million events a second?**
