@@ -27,7 +27,9 @@ class RestoreRun(StoresRun):
         c, api = self.cluster, self.api
 
         def lost(names: list[str]) -> list[tuple[str, int]]:
-            return [(g["stream"], g["number"]) for g in api("cluster/status")["groups"] if g["kind"] == "partition" and {*g["replicas"]} <= {*names}]
+            """But for the erasure topic, which `recover-all` rebuilds from the keepers."""
+            return [(g["stream"], g["number"]) for g in api("cluster/status")["groups"]
+                    if g["kind"] == "partition" and g["stream"] != "shredlog-erasures" and {*g["replicas"]} <= {*names}]
         names = self.rng.choice([g["replicas"] for g in self.groups().values() if (SIDE, 0) not in lost(g["replicas"])])
         self.say("empty_replicas", *names, lost(names))
         self.record("fault", "empty_replicas", names)
