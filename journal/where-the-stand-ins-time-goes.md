@@ -252,3 +252,7 @@ At this length the rate is about 6,100 events a second for each server core. It 
 
 **A second run on the same machines took 148.7 s, and has no score.** From second 35 the host took 70 to 88% of one client machine, whose appends and consumers fell over a minute behind. Telling its checker of the cutovers took 36.9 s.
 The servers' parts were as before: 95 s for the backfill and audit, 7.6 for the cutovers themselves, and 9.5 for retirement. We ended it while that machine was still catching up, so nothing was read back or scanned. It would have missed the gates on lag and retries.
+
+## The build for 0.6.0
+
+**Does the build for the release pass every gate in 120 s?** The one run that passed took 120.5. The layout and the command are the same.
