@@ -209,6 +209,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [The earlier bugs' reproducers, before 0.4.0](reproducers-before-0.4.0.md)
 - [The leads before 0.5.0](leads-before-0.5.0.md)
 - [The recorded history before 0.4.0](checks-before-0.4.0.md)
+- [The recorded history before 0.6.0](checks-before-0.6.0.md)
 - [The simulator's seeds before 0.4.0](seeds-before-0.4.0.md)
 - [Two false alarms in the fault tests](two-false-alarms-in-the-fault-tests.md)
 - [What simulation found](simulation-findings.md)

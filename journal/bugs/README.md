@@ -23,6 +23,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## backup
 
+- [A backup's repeated beginning held erasures up for good](backup/a-repeated-beginning-held-erasures-up.md)
 - [A partition's restore shrank a migration's report in silence](backup/a-restore-shrank-a-migrations-report.md)
 - [admitted-13: a backup failed if a migration began during it](backup/admitted-13-backup-overtaken.md)
 - [amend-1, amend-8: a backup after an amendment lost what the amendment meant for earlier events](backup/amend-1-backup-after-amendment.md)
@@ -825,6 +826,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## partitions
 
+- [A producer that reconnects after every refusal stays stuck after lost events (open)](partitions/a-producer-that-always-reconnects.md)
 - [atoms-1 to atoms-4: reads that meet an open transaction](partitions/atoms-1-atoms-2-atoms-3-atoms-4-behind-an-open-transaction.md)
 - [bilges-1: one producer of events near the limit stopped small nodes](partitions/bilges-1-huge-events-on-small-nodes.md)
 - [buckets-8: a restored commit counted for nobody](partitions/buckets-8-restored-commit.md)

@@ -522,6 +522,32 @@ class BackupTest {
   }
 
   @Test
+  void aBeginningThatIsRepeatedAfterAMigrationsStartHoldsNoErasureUp() {
+    Site owner = Site.owner(44, POLICY).visit("ada", "ben");
+    var repeating =
+        new AdminCalls() {
+          private boolean hasRepeated;
+
+          @Override
+          public <Q, R> R call(Route<Q, R> route, Q request) {
+            if (route.equals(BackupRoutes.BEGIN) && !hasRepeated) {
+              hasRepeated = true;
+              owner.call(route, request);
+              owner.migrate(Site.STRICTER, Step.READERS, Step.READERS);
+              owner.sleep(Duration.ofSeconds(1));
+            }
+            return owner.call(route, request);
+          }
+        };
+
+    new BackupJob(repeating, new Repository(store), owner).run(List.of(), false);
+
+    owner.migrate(Site.STRICTER, Step.WRITERS, Step.RETIRE);
+    owner.erase("ada", ErasureState.ERASED);
+    assertThat(owner.attached().restore(store).names()).containsExactly("null", "BEN");
+  }
+
+  @Test
   void oneWrongClockDoesNotMakeAnOldBackupTheNewest() {
     Site site = Site.owner(1, Site.POLICY).visit("ada");
     site.cluster.machine(1).jumpWallClock(Duration.ofDays(30));

@@ -239,6 +239,7 @@ final class Backups {
             : null;
     // No secret, and so no chunk, exists until erasures know to wait for this backup.
     var begun = new Begun(id, now, request.destination(), identity.epoch(), held);
+    notes.catalogue().requireUnchanged(begun);
     return Catalogue.write(ledger, due)
         .thenCompose(
             _ ->

@@ -2,6 +2,7 @@ package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupInfo.State;
+import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Claim;
 import io.shredlog.backup.api.BackupRoutes.Standing;
 import io.shredlog.backup.server.BackupFact.Begun;
@@ -90,6 +91,13 @@ final class Catalogue {
     if (has(new BackupFact.Revoked(backup)) || done(backup).isPresent()) {
       throw Refusal.conflict(
           "Backup " + backup + " is already finished or revoked. Start another.");
+    }
+  }
+
+  /** Refuses a repeat that would replace what is on record, and may be listed, of its backup. */
+  void requireUnchanged(Begun repeat) {
+    if (facts.get(repeat.name()) instanceof Begun first && !first.held().equals(repeat.held())) {
+      throw BackupRoutes.overtaken("The streams changed as the backup began.");
     }
   }
 
