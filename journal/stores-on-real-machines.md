@@ -120,3 +120,28 @@ On one machine, killing all three fronts of six stores stopped appends for up to
 
 1. **Does the third pass every gate on 24 fronts and twelve client machines?** That halves each link's bursts, and needs no change to the code. One machine has no links to lose packets on.
 2. **If so, does the whole stand-in pass on over 900 machines, at 5 million events a second?**
+
+**It missed the gates on lag and retries twice, so 900 machines were again not tried.** Every event was read back right, and no plaintext was left. Both runs had `c0311228e`, on the same machines, in this order.
+
+| | Linux's defaults | `net.ipv4.tcp_rto_min_us` 20,000, not 200,000 |
+|---|---|---|
+| **Seconds:** backfill and audit + cutover + retirement | **59:** 34.5 + 16.2 + 8.6 | **80:** 52.0 + 20.8 + 7.1 |
+| Append p50; p99; slowest, ms | 81; 659; 11,731 | 91; 2,294; 5,407 |
+| Tail lag p99, ms | 3,391 | 5,046 |
+| Records retried | 3,047 | 2,404 |
+| Hosts took in the backfill: of the median front; the worst front; the worst key shard | 16; 56; 33% | 18; 51; 57% |
+| Segments that the median front sent again each second; of those, needlessly | 121; 8 | 269; 103 |
+| Its time-outs each second | 10 | 20 |
+| Seconds after the backfill whose lag p99 was over 1 s | 10 of 25 | 0 of 28 |
+
+| % of the log machines' cores, until 90% was sealed | computing | sending | kernel, other programs | on disk | host | waiting for others, replies or work |
+|---|---|---|---|---|---|---|
+| First run | 38 | 6 | 14 | 1 | 12 | 28 |
+| Second run | 29 | 5 | 12 | 1 | 14 | 38 |
+
+- **One front was found slow in both runs, and that caused the retries.** It was the same machine, which lost 12 to 13% of its probes. It handed its twelve partitions to stores, and had them back after 16 s. The slowest appends and deliveries of the first run began a few seconds before that.
+  One store's core was then full, and it finished 22 to 25 s after the median. So **more fronts make a run more likely to meet a sick one,** and [a one-core store can't stand in](#a-zone-and-ten-machines). We should have left that machine out of the second run, but read its log only afterwards.
+- **Twice the fronts didn't stop the losses.** Each resent fewer than last time's 200 to 700 segments a second, with half the load, and the median front was 41% idle. Clients and key shards resent next to nothing that was needed. Spreading a crowd's answers is still untried.
+- **A shorter time-out seems to cure the lag that losses cause,** by the last row, which is one run of each. It is not advised: the run as a whole was slower. Nothing was sealed for 16 s, against 7, while the host took 60% of a key-shard machine, and we can't tell that from the setting's own harm.
+
+The hosts were busier than for twelve fronts, where they took 7%, so these runs don't show that 24 are worse. What we would try next is two fronts in each group, so that a sick front hands over to a front.
