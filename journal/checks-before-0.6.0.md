@@ -39,11 +39,11 @@ Each cluster had four or six cores of its own, on a machine whose other cores we
 
 ## What the failures were
 
-1. **The product's.** After a `partition restore`, `migrate report` [left that partition out in silence](bugs/backup/a-restore-shrank-a-migrations-report.md): 45,419 events of about 61,000. It now says so, and the rule excuses only a partition that it names.
+1. **The product's.** After a `partition restore`, `migrate report` [left that partition out in silence](bugs/backup/menders-3-a-restore-shrank-a-migrations-report.md): 45,419 events of about 61,000. It now says so, and the rule excuses only a partition that it names.
 2. **The harness counted an old image too early.** It took a bound admin port for a node that is back, but a node binds that before it asks any witness. Both times, the people were seen `erased` before the node logged its witness's answer: by 0.17 s, and by 0.52 s. The harness now waits for that answer or for the Kafka port.
 3. **A secure drill did not start in 90 s.** Its nodes logged waits of 0.5 to 1.7 s for a core. The first run shared its four cores with builds, and the second had twelve servers on four. On six cores the drill was ready in 32 s.
 4. **The hand-made idempotent producer never got its batch into the restored partition.** It opened a new connection after every refusal. A partition that has lost events takes a batch past the gap only when it is retried on the connection that refused it (`ProducerTrails`). The librdkafka producers went on.
-   The hand-made one now retries once before it reconnects, which changes that test's workload. **A real client that reconnects after every refusal would be stuck in the same way.** None is known, and only librdkafka was tried here.
+   The hand-made one now retries once before it reconnects, which changed the workload of every run on `c0311228`. It is since kept to the restore, and the first workload is [an expected failure](bugs/partitions/menders-2-a-producer-that-always-reconnects.md). **A real client that reconnects after every refusal would be stuck in the same way.** None is known, and only librdkafka was tried here.
 5. **Mistakes in the new case.** It expected appends to go on at exactly 10^12. It tried to restore a stream that was made after the backup, which can only be deleted, and the erasure topic, which `recover-all` had already rebuilt.
    A restore's run that ends early also breaks rules about the gap, since only the final read tells what was given up.
 6. **False starts.** The new option for stores broke `desk` and `whole` before their clusters began, and the Java clients of `transactions` were not installed.

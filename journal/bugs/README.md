@@ -24,7 +24,6 @@ The folder is the component that was chiefly at fault. The word in an id names o
 ## backup
 
 - [A backup's repeated beginning held erasures up for good](backup/a-repeated-beginning-held-erasures-up.md)
-- [A partition's restore shrank a migration's report in silence](backup/a-restore-shrank-a-migrations-report.md)
 - [admitted-13: a backup failed if a migration began during it](backup/admitted-13-backup-overtaken.md)
 - [amend-1, amend-8: a backup after an amendment lost what the amendment meant for earlier events](backup/amend-1-backup-after-amendment.md)
 - [amend-8: a restored cluster's filter missed the events of an amended type](backup/amend-8-restored-types.md)
@@ -93,6 +92,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [masons-6: a resumed import gave acknowledged offsets to other events](backup/masons-6-takeover-forgot-a-promotion.md)
 - [masons-7: retention waited for an import that had been finished](backup/masons-7-retention-waited-for-a-finished-import.md)
 - [menders-1: lost disks that came back undid a partition's restore](backup/menders-1-lost-disks-undid-a-restore.md)
+- [menders-3: a partition's restore shrank a migration's report in silence](backup/menders-3-a-restore-shrank-a-migrations-report.md)
 - [operations-7: a drill lost the keepers after `keeper replace`](backup/operations-7-drill-loses-keepers.md)
 - [operator-1: a backup from before an amendment kept an erased person readable](backup/operator-1-backup-before-amendment.md)
 - [operator-2: a takeover on a drill lacked the stream that the drill had skipped](backup/operator-2-takeover-lacks-skipped-stream.md)
@@ -826,7 +826,6 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## partitions
 
-- [A producer that reconnects after every refusal stays stuck after lost events (open)](partitions/a-producer-that-always-reconnects.md)
 - [atoms-1 to atoms-4: reads that meet an open transaction](partitions/atoms-1-atoms-2-atoms-3-atoms-4-behind-an-open-transaction.md)
 - [bilges-1: one producer of events near the limit stopped small nodes](partitions/bilges-1-huge-events-on-small-nodes.md)
 - [buckets-8: a restored commit counted for nobody](partitions/buckets-8-restored-commit.md)
@@ -881,6 +880,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [leads-7: one erasure stopped `sealed` readers in a second migration](partitions/leads-7-sealed-readers-stopped.md)
 - [legacy-5: a `sealed` consumer got erased events of another type after the upgrade](partitions/legacy-5-union-type-while-searched.md)
 - [load-2: a burst drowned in its own retries, and a flood shut out a quiet producer](partitions/load-2-burst-drowned-in-its-retries.md)
+- [menders-2: a producer that reconnects after every refusal stays stuck after lost events (open)](partitions/menders-2-a-producer-that-always-reconnects.md)
 - [migration-6: a filtered consumer lost a whole type at its cutover](partitions/migration-6-type-lost-at-cutover.md)
 - [operator-5: a partition that was added after the images gave out its offsets again](partitions/operator-5-added-partition-offsets.md)
 - [panels-5: a dead consumer looked well behind an event that was stamped ahead](partitions/panels-5-age-by-timestamp-alone.md)

@@ -15,6 +15,7 @@ from stores import StoresRun
 
 class RestoreRun(StoresRun):
     people = PEOPLE
+    retries_in_place = True  # As stock clients do. Otherwise the known bug menders-2 holds them up.
 
     def restore(self, stream: str, number: int, backup: str) -> bool:
         code, output = self.api.cli("partition", "restore", stream, number, "--from", backup, "--yes")

@@ -25,6 +25,7 @@ import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
+import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.CopyHandler;
 import io.shredlog.erasureapi.ErasureRoutes;
@@ -33,6 +34,7 @@ import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
+import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Fetch;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.Partition;
@@ -41,7 +43,9 @@ import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.compaction.CompactionRoutes;
 import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.records.BatchHeader;
+import io.shredlog.records.BatchWriter;
 import io.shredlog.records.BlockBatch;
+import io.shredlog.records.Compression;
 import io.shredlog.records.Event;
 import io.shredlog.records.EventBatch;
 import java.nio.ByteBuffer;
@@ -229,6 +233,56 @@ class PartitionRestoreTest {
     Site heir = site.attached().restoreAndTakeOver(store).visit("cy");
 
     assertThat(lastOffset(heir)).isGreaterThan(used + LostOffsets.SKIP / 2);
+  }
+
+  @Test
+  void aProducerWhoseLastBatchWasLostGoesOnByRetrying() {
+    Site site = siteThatLostSequenceOne();
+    Appender connection = connect(site);
+
+    assertThat(Stream.generate(() -> send(site, connection, 2)).limit(3)).contains(Outcome.OK);
+  }
+
+  @Test
+  @KnownBug("menders-2")
+  void soDoesOneThatReconnectsForEachRetry() {
+    Site site = siteThatLostSequenceOne();
+
+    assertThat(Stream.generate(() -> send(site, connect(site), 2)).limit(3)).contains(Outcome.OK);
+  }
+
+  private Site siteThatLostSequenceOne() {
+    Site site = site(POLICY).visit("ada");
+    assertThat(send(site, connect(site), 0)).isEqualTo(Outcome.OK);
+    site.backUp(store);
+    assertThat(send(site, connect(site), 1)).isEqualTo(Outcome.OK);
+    loseAndRestore(site);
+    return site.visit("ada");
+  }
+
+  private static Appender connect(Site site) {
+    return site.services(site.leader()).partitions().appender();
+  }
+
+  private static Outcome send(Site site, Appender connection, int sequence) {
+    var events = EventBatch.of(List.of(Event.of(0, null, "{\"type\":\"visit\",\"id\":\"ada\"}")));
+    byte[] bytes =
+        new BatchWriter(Compression.NONE).addAll(events).producer(1, (short) 0, sequence).toArray();
+    var batch = new Appender.Batch(PARTITION, ByteBuffer.wrap(bytes));
+    return site.world.await(connection.append(List.of(batch))).getFirst().outcome();
+  }
+
+  @Test
+  @KnownBug("menders-3")
+  void aMigrationsStatusStillCountsARestoredPartitionsHistory() {
+    Site site = site(null).visit("ada", "ben");
+    site.migrate(POLICY, Step.READERS, Step.RETIRE);
+    site.backUp(store);
+
+    loseAndRestore(site);
+
+    var status = site.call(MigrationRoutes.STATUS, new MigrationRoutes.Of(STREAM));
+    assertThat(status.eventsTotal()).isEqualTo(2);
   }
 
   @Test

@@ -1,4 +1,4 @@
-# A partition's restore shrank a migration's report in silence
+# menders-3: a partition's restore shrank a migration's report in silence
 
 **Found by** the checker of recorded histories (a model).
 
@@ -12,4 +12,4 @@
 
 **Test.** `PartitionRestoreTest.aMigrationsReportSaysWhichPartitionItNoLongerCounts`.
 
-**Limit.** `migrate status` has the smaller count too, and no journal.
+**Still open.** `migrate status` has the smaller count too, and no journal. `aMigrationsStatusStillCountsARestoredPartitionsHistory` is expected to fail.

@@ -1,4 +1,4 @@
-# A producer that reconnects after every refusal stays stuck after lost events (open)
+# menders-2: a producer that reconnects after every refusal stays stuck after lost events (open)
 
 **What users can meet.** After `partition restore`, an idempotent producer whose last batches were lost is refused for ever if it opens a new connection for each retry. Make a new producer. No stock client is known to do so, but only librdkafka was tried.
 
@@ -8,4 +8,4 @@
 
 **Why it is open.** No fix was tried. Nothing is lost or stored twice.
 
-**Test.** None. The history's producer now retries once before it reconnects, so [that run](../../checks-before-0.6.0.md) no longer shows it.
+**Test.** `PartitionRestoreTest.soDoesOneThatReconnectsForEachRetry` is expected to fail. In [the recorded restore](../../checks-before-0.6.0.md) the producer retries once before it reconnects. That was first done in every history, which a second reader (a model) called looser, so the others have their old workload back.
