@@ -42,7 +42,7 @@ We didn't find why they were so slow. The JVMs were cold, and the host took a qu
 
 ## The kills
 
-**Nine of twelve kills stopped appends for under a second.** The build was `80ffa258d`. A process was killed every 42 s, and started again 8 s later. Tens of thousands of people a second got their first key.
+**Nine of twelve kills stopped appends for under a second.** The build was `80ffa258d`. A process was killed every 42 s, and started again 8 s later. With 15 million people, nearly every request should have named a new one.
 
 | the leader of | longest gap of any partition in the next 8 s, ms | until the last new leader, ms |
 |---|---|---|

@@ -44,6 +44,6 @@ In the simulator, a killed leader is replaced in under 0.65 s on average, and a 
 
 ## What is left
 
-- It has not been timed at 150,000 appends a second. A leader that is stalled for 0.15 s every half minute keeps the full lease, and then saves only the spread.
+- At 150,000 appends a second, [nine of twelve kills](an-hour-at-peak.md#the-kills) cost under a second. A leader that is stalled for 0.15 s every half minute keeps the full lease, and then saves only the spread.
 - The floor is the promise. Heartbeats are 0.1 s apart, so 0.55 s is near the least that survives two lost ones.
 - A new leader of the ledger still waits out the leases that it doesn't know of, so erasures wait as long as before.

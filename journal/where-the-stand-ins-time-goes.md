@@ -256,3 +256,23 @@ The servers' parts were as before: 95 s for the backfill and audit, 7.6 for the 
 ## The build for 0.6.0
 
 **Does the build for the release pass every gate in 120 s?** The one run that passed took 120.5. The layout and the command are the same.
+
+**No. At `c0311228e` it took 148.4 s, and missed the gates on retries, on the load's rate and on lag.** Every event was read back right, and no plaintext was left. The hosts took 12% of the log machines, 44% of one, 23% of the keepers' and controllers', and over 30% of two client machines.
+These were other machines, so the run doesn't say whether the build is slower. We didn't run it again.
+
+| | `7d2df1c55` | `c0311228e` |
+|---|---|---|
+| Half; 90%; all of the events were audited, s | 46.7; 81.1; 98.2 | 48.9; 83.5; 103.9 |
+| Cutovers; of that, telling the checkers | 12.3; 4.2 | 32.3; 8.4 |
+| The typical cutover, ms | 22 | 69 |
+| Retirement, s | 10.0 | 12.2 |
+| Append p50; p99; tail lag p99, ms | 96; 340; 639 | 123; 786; 2,490 |
+| Records retried | 0 | 10,343 |
+| Core-µs an event | 32.3 | 36.3 |
+| % of the log machines' cores until 90% was sealed: computing; sending; kernel; host | 40; 10; 27; 8 | 40; 10; 24; 12 |
+
+- **20 of the 28 more seconds were cutovers.** They go one by one, and a `sealed` one waits for the slowest node. `log-6`, whose host took 44% and whose writes took 8.6 ms against the median's 0.4, was still fetching ranges until second 130. We think that they waited for it, but didn't trace one.
+- **Four log nodes were found slow on the clock,** with syncs of 0.2 to 2.6 s where their peers' took 3 to 5 ms. All but one of the 254 refusals were `NOT_LEADER_OR_FOLLOWER`.
+- We didn't find which partition was over a second behind when the clock stopped.
+
+No login failed in this run, or in two of a third of its size, with [the clients' new handler](bugs/kafka-protocol/gauges-1-a-right-password-refused.md).
