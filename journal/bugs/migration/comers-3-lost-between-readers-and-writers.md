@@ -39,4 +39,4 @@ The same reading found two more gaps, which have no test of their own. A second 
 
 **Tests.** `ReadmissionTest.aNewLeaderLosesNothingOfHersBeforeTheOrderArrives`, by a handover and by a crash, and `norDoesTheFirstReadmissionIfItComesAfterTheSearch`. All three lost the value before.
 
-**Cost.** Two tables, in place of the leaders' timers. Once anyone is readmitted, a new policy takes one more commit, and both it and a readmission wait some seconds for a log node that has just gone silent.
+**Cost.** Two tables, in place of the leaders' timers, so `TablesTest` now allows 104. Once anyone is readmitted, a new policy takes one more commit, and both it and a readmission wait some seconds for a log node that has just gone silent.

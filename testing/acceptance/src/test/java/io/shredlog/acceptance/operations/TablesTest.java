@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 /** Each table of the metadata is a state that every other feature has to allow for. */
 class TablesTest {
   /** Lower it when a table goes. Before raising it, look for a design that needs no new one. */
-  private static final int MOST_TABLES = 102;
+  private static final int MOST_TABLES = 104;
 
   private static final Pattern DECLARATION = Pattern.compile("static final Table<[^=]+> (\\w+) =");
   private static final Pattern WRITE =
