@@ -35,7 +35,7 @@ Each comparison had its own otherwise idle 32-core AMD EPYC virtual machine, whi
 
 The ratio of medians is 1.40, [as before](the-main-job-after-0.5.0.md#the-headline-size). In the newer build's third run every stage cost about a quarter more, and we don't know why. Its worst lag was in seconds 29 to 31.
 
-**The gate on lag is not safely met.** On another machine `26c09db8`, which has the same hot paths, [scored 15,633 to 16,470](read-backs-and-full-collections.md) and missed the gate in two runs of three. So three of those six runs passed.
+**The gate on lag is not safely met.** On another machine `26c09db8`, a slightly earlier build, [scored 15,633 to 16,470](read-backs-and-full-collections.md) and missed the gate in two runs of three. So three of those six runs passed.
 Each of `c0311228`'s runs had a pause of over 160 ms in second 4.
 
 ## Two cores, and small appends
@@ -69,6 +69,9 @@ All 19 gates passed, with 152,081,617 records checked and 32,262 people erased. 
 | An old backup is restored | 1 | 0.3 |
 
 ## The peer
+
+[The final comparison](../docs/benchmarks.md#the-peer) ran the peer only in the newer build's turns, to save time. The waits for the host were 24, 3 and 0 for `4eb5f2e4`, and 35, 0 and 0 for `c0311228`.
+By the medians, a migration takes 0.79 of the older build's CPU and 0.84 of its time. The highest rate of appends is 1.12 times as high, but the ranges overlap, and below it was lower. So no change in it is shown.
 
 An earlier comparison ran Shredlog's side alone, with `--only shredlog --events 4000000`. Each turn's wait includes a run of `bench wide`.
 

@@ -41,7 +41,7 @@ What is left is three trips to a disk in a row, and only [promised keys](tallies
 
 ## The highest rate
 
-`bench peer --only shredlog`, with 4 million events, gave 0.5.0 1.35, 1.40 and 1.39 million appends a second, and `0a5b9560` 1.03, 1.20 and 1.44, in turn. The host was busy in the newer build's first and last runs. A loss is not ruled out. One run beside the peer was stopped unfinished, since other work had its cores.
+`bench peer --only shredlog`, with 4 million events, gave 0.5.0 1.35, 1.40 and 1.39 million appends a second, and `0a5b9560` 1.03, 1.20 and 1.44, in turn. The host was busy in the newer build's first and last runs. A loss is not ruled out. One run beside the peer was stopped unfinished, since other work had its cores. [A later comparison](figures-of-0.6.0.md#the-peer) shows no loss, and 1.2 to 1.5 times the peer's rate.
 
 ## Is anything slower?
 
