@@ -3,7 +3,7 @@
 A model that had written none of the product ran [the history harness](../testing/history/README.md) against [the promises](../testing/history/promises.md). It added `--stores`, `restore`, and a KMS, a company's certificate and expiring users to `--secure`.
 It found no loss and no leak, and one wrong answer, which is fixed (1). Every other failed run is below, with its cause.
 
-## On the final code
+## On the frozen code
 
 `c0311228e` differs from `80ffa258d` in what a leader does whose log a recovery gave up. It came after three runs had begun, and those were not repeated.
 Each cluster had four or six cores of its own, on a machine whose other cores were full. A benchmark loaded theirs too, for four minutes of the first three runs.
@@ -24,6 +24,32 @@ Each cluster had four or six cores of its own, on a machine whose other cores we
 | The same, a second time | c0311228e | 178,651 | | 4 | Failed: `live stuck` (5) |
 | The same, a third time, on 20 cores | c0311228e | 106,377 | 260 | 6 | Passed. Two partitions gave up 4,562 events, none acknowledged before the backup. |
 | `planted`, on the record of 5102 | | | | | 68 of 68 caught |
+
+## After the last fix
+
+`423b275d` has the last change to the product, which is to [a backup's beginning](bugs/backup/a-repeated-beginning-held-erasures-up.md). The model that wrote that fix ran these, with the hand-made producer's first workload, on four or six cores each. None broke a rule.
+
+| run | acknowledged events |
+|---|---|
+| `6101` | 349,665 |
+| `6102 --secure --nodes 5` | 464,953 |
+| `6103 --upgrade`, from 0.5.0 | 417,204 |
+| `6104 --stores 6` | 435,771 |
+
+Its package, unpacked in a folder with a space in its name, ran `bench main-job --size machine --events 6000000` once. It passed every gate, at 10,575 events a second for each core.
+
+## Seeds and other checks
+
+| commit | check | result |
+|---|---|---|
+| `80ffa258` | 900 `system` and 1,000 `recovery` seeds, from 967,000,000 | All passed. |
+| `c0311228` | 1,000 `recovery` seeds from 968,000,000 | All passed. |
+| `c0311228` | 2,100 `system` seeds from 967,000,900 | **967002739 failed,** and led to the last fix. |
+| `423b275d` | That seed, and 900 more from 967,003,000 | All passed. |
+| `c0311228` | [The faster paths' checks](checking-the-faster-paths.md) on real processes | All five passed. |
+| `c0311228` | 20 scripts of bugs that were reported in 0.5.0 | 19 passed. That of specs-5 lacks the fix's `--client-id`, and passed once it was given that and its set-up no longer used an `aud`. |
+| `853f0da7` | `./shredlog demo`, from a fresh clone | Passed |
+| `423b275d` | `./shredlog test`, in that clone | 5,045 passed and 11 were skipped, in 33 minutes. `TablesTest` failed on comers-3's two tables, and its limit was raised. |
 
 ## Rehearsals
 
