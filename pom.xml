@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.shredlog</groupId>
   <artifactId>shredlog</artifactId>
-  <version>0.6.0-SNAPSHOT</version>
+  <version>0.7.0-SNAPSHOT</version>
   <packaging>pom</packaging>
   <description>A replicated event log that speaks the Kafka protocol and erases a person by destroying their key.</description>
 

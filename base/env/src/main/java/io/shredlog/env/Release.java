@@ -16,12 +16,13 @@ public record Release(int level, String version) {
   public static final Release V0_4 = new Release(4, "0.4.0");
   public static final Release V0_5 = new Release(5, "0.5.0");
   public static final Release V0_6 = new Release(6, "0.6.0");
+  public static final Release V0_7 = new Release(7, "0.7.0");
 
   /** This build. */
-  public static final Release CURRENT = V0_6;
+  public static final Release CURRENT = V0_7;
 
   /** The oldest release that this build runs beside, and the least that it takes for granted. */
-  public static final Release PREVIOUS = V0_5;
+  public static final Release PREVIOUS = V0_6;
 
   /** Whether this release knows all that the other does. */
   public boolean covers(Release other) {
@@ -31,7 +32,7 @@ public record Release(int level, String version) {
   /** Whether a version is from before this release. Release 0.1.0 names none. */
   public boolean isAfter(@Nullable String other) {
     return other == null
-        || Stream.of(V0_2, V0_3, V0_4, V0_5)
+        || Stream.of(V0_2, V0_3, V0_4, V0_5, V0_6)
             .anyMatch(known -> known.version.equals(other) && !known.covers(this));
   }
 

@@ -160,7 +160,7 @@ public final class SealCheck {
     StreamRules rules = plan.rules();
     SealPlan own = plan;
     int ownEvent = old;
-    for (Release release : List.of(Release.V0_4, Release.V0_5, Release.V0_6)) {
+    for (Release release : List.of(Release.V0_4, Release.V0_5, Release.V0_6, Release.V0_7)) {
       if (flaw != null && release.covers(rules.release())) {
         expect(own, ownEvent);
         flaw = flawUnder(rules.asUnder(release), lookUp);
