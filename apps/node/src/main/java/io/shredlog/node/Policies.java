@@ -1,8 +1,6 @@
 package io.shredlog.node;
 
-import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.streams.PolicyReader;
-import io.shredlog.erasureapi.DeclaredLinks;
 import io.shredlog.sealing.Policy;
 import java.util.List;
 
@@ -18,11 +16,6 @@ final class Policies implements PolicyReader {
     Policy policy = Policy.given(text).requireSettled();
     policy.requireSafeDefaults();
     return policy.text();
-  }
-
-  @Override
-  public void requireReadable(Rows rows, String policy) {
-    DeclaredLinks.requireReadable(rows, Policy.parse(policy));
   }
 
   @Override

@@ -97,7 +97,8 @@ public final class Releases {
     return predates(rows, Release.PREVIOUS);
   }
 
-  private static boolean predates(Rows rows, Release release) {
+  /** Whether the rows were last written by a cluster that had yet to switch to that release. */
+  public static boolean predates(Rows rows, Release release) {
     Release recorded = rows.get(CLUSTER, IN_USE);
     return recorded == null || !recorded.covers(release);
   }

@@ -3,11 +3,9 @@ package io.shredlog.schemas;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.MetadataEdit;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.schemas.SchemaRoutes.Loaded;
 import io.shredlog.schemas.SchemaRoutes.Refused;
 import io.shredlog.sealing.schema.Schema;
@@ -127,9 +125,6 @@ final class Additions {
         new Compilation(untitled, this::find).settled(inOrder, this::find);
     var compilation = new Compilation(row(name, schema, deflated, settled, null), this::find);
     Schema compiled = compilation.schema();
-    if (!Releases.allows(image, Release.V0_6) && compilation.needsVariant()) {
-      throw Refusal.invalid("Its confluent.type.Variant needs release 0.6.0 on every node.");
-    }
     StoredSchema row = row(name, schema, deflated, settled, compiled.name());
     if (isChosen || (there != null && !isAnotherHeld(name, row))) {
       return row;

@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
 final class Compilation {
   private static final int MOST_CHARS = 8 * Definition.MOST_BYTES;
   private static final int MOST_PASSED_OVER = 16;
-  private static final Reference NO_VARIANT =
-      new Reference("confluent/type/variant.proto", "syntax = \"proto3\";");
 
   private final StoredSchema row;
   private final List<Reference> references = new ArrayList<>();
@@ -97,13 +95,6 @@ final class Compilation {
           "It reaches over 16 second versions of its references. Add it with `shredlog schema add`, and give first the `--reference` of each that its producers use.");
     }
     return passedOver.stream().distinct().flatMap(other -> Stream.ofNullable(readingBy(other)));
-  }
-
-  /** Whether it uses a file that Confluent's registry has built in, and release 0.5.0 lacks. */
-  boolean needsVariant() {
-    return row.type() == Schema.Format.PROTOBUF
-        && !ids.containsKey(NO_VARIANT.name())
-        && readingBy(NO_VARIANT) == null;
   }
 
   private @Nullable Schema readingBy(Reference first) {

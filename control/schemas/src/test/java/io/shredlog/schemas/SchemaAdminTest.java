@@ -8,15 +8,11 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.admin.Route;
-import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
-import io.shredlog.env.Release;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.schemas.SchemaRoutes.Batch;
 import io.shredlog.schemas.SchemaRoutes.Listed;
@@ -158,24 +154,12 @@ class SchemaAdminTest {
   }
 
   @Test
-  void aVariantWaitsForTheSwitch() {
+  void confluentsVariantIsBuiltIn() {
     start(17);
-    var inUse = new Table<>("release", Release.class);
-    Metadata metadata = cluster.context(1).metadata();
-    String text = "syntax='proto3'; import 'confluent/type/variant.proto'; message A {%s a=1;}";
-    Definition variant = schema(2, PROTOBUF, text.formatted("confluent.type.Variant"));
+    String text =
+        "syntax='proto3'; import 'confluent/type/variant.proto'; message A {confluent.type.Variant a=1;}";
+    Definition variant = schema(2, PROTOBUF, text);
     assertThat(call(SchemaRoutes.ADD, variant).added()).isOne();
-    world.await(
-        metadata.update(
-            tx -> {
-              tx.put(inUse, "in-use", Release.PREVIOUS);
-              Releases.forget(tx, new NodeId(3));
-            }));
-
-    assertThat(call(SchemaRoutes.ADD, schema(1, PROTOBUF, text.formatted("int32"))).added())
-        .isOne();
-    assertThatThrownBy(() -> call(SchemaRoutes.ADD, schema(3, PROTOBUF, variant.schema())))
-        .hasMessageContaining("needs release 0.6.0");
   }
 
   @Test

@@ -1,10 +1,8 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.sealing.Policy;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,13 +13,6 @@ import java.util.Map;
 public final class DeclaredLinks {
   /** By their texts, so that an erasure parses none. */
   private volatile Map<String, Boolean> policies = Map.of();
-
-  /** An earlier release's node could not read such a policy. */
-  public static void requireReadable(Rows rows, Policy policy) {
-    if (!policy.links().isEmpty()) {
-      Releases.require(rows, Release.V0_6, "A policy with also_known_as");
-    }
-  }
 
   /** The refusal of an erasure that doesn't say what to do about those streams' links. */
   public static Refusal unsettled(List<String> streams) {

@@ -172,8 +172,7 @@ public final class ErasureHandler {
         .thenCompose(
             progress -> {
               Accepted accepted = answer.apply(reached(done.position(), progress));
-              boolean mayKeep =
-                  progress.inPart() || done.awaited() != done.position() || erased.unjoined();
+              boolean mayKeep = progress.inPart() || done.awaited() != done.position();
               return mayKeep
                   ? keptOf(job, erased.parts()).thenApply(accepted::keeping)
                   : CompletableFuture.completedFuture(accepted);

@@ -2,11 +2,9 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keeper.client.LedgerClient;
@@ -113,11 +111,9 @@ public final class ErasureSearch {
     if (positions.size() > WINDOW || positions.stream().anyMatch(Objects::isNull)) {
       throw Refusal.invalid("Give up to %d positions in `repeating`.".formatted(WINDOW));
     }
-    return Releases.allows(node.metadata().image(), Release.V0_6)
-        ? ledger
-            .call(LedgerQueries.REPEATS_OF, positions.stream().mapToLong(Long::longValue).toArray())
-            .thenCompose(reply -> matches(reply.stories()))
-        : CompletableFuture.completedFuture(List.of());
+    return ledger
+        .call(LedgerQueries.REPEATS_OF, positions.stream().mapToLong(Long::longValue).toArray())
+        .thenCompose(reply -> matches(reply.stories()));
   }
 
   private CompletableFuture<List<Match>> matches(List<Erasures.Story> stories) {

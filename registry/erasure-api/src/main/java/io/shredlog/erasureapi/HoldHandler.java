@@ -2,13 +2,11 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.RequestScope;
 import io.shredlog.env.Words;
 import io.shredlog.erasureapi.ErasureRoutes.HoldRow;
@@ -64,13 +62,10 @@ public final class HoldHandler {
 
   /** Changes with every release, which may have undone a part that a job has placed. */
   private CompletableFuture<Object> releases() {
-    var unknown = CompletableFuture.completedFuture(new Object());
-    return Releases.allows(node.metadata().image(), Release.V0_6)
-        ? ledger
-            .call(LedgerQueries.RELEASES, Nothing.NOTHING)
-            .<Object>thenApply(count -> count)
-            .exceptionallyCompose(_ -> unknown)
-        : unknown;
+    return ledger
+        .call(LedgerQueries.RELEASES, Nothing.NOTHING)
+        .<Object>thenApply(count -> count)
+        .exceptionally(_ -> new Object());
   }
 
   /** A deletion may be under way, or a partition about to expire events, by older holds. */

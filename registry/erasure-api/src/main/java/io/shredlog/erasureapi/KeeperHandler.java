@@ -5,7 +5,6 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.admin.Route;
@@ -14,7 +13,6 @@ import io.shredlog.cluster.keepers.KeepersOwner;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.custody.Adoption;
@@ -100,7 +98,6 @@ public final class KeeperHandler {
   }
 
   private CompletableFuture<Rewrapped[]> rewrap() {
-    Releases.require(node.metadata().image(), Release.V0_6, "Wrapping the shares again");
     return Rewrapper.askAll(node).thenApply(all -> all.toArray(Rewrapped[]::new));
   }
 

@@ -2,14 +2,12 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.admin.PeoplesIds;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.marks.Readmissions;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.RequestScope;
 import io.shredlog.erasureapi.People.Named;
 import io.shredlog.keeper.ErasureState;
@@ -158,7 +156,6 @@ public final class ReadmitHandler {
   }
 
   private void requireReady(Rows rows) {
-    Releases.require(rows, Release.V0_6, "Readmitting people");
     requireStamping.accept(rows);
   }
 

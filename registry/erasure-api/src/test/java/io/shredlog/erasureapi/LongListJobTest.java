@@ -147,10 +147,9 @@ class LongListJobTest {
   }
 
   @Test
-  void beforeTheSwitchTheAnswerSaysWhatIsKeptOfAnEarlierPart() {
+  void theAnswerSaysWhatIsKeptOfAnEarlierPart() {
     registry.call(PurposeHandler.SET, new PurposeHandler.Row("tax", "1h", null));
     registry.enrol("7" + SimRegistry.FOR + "tax");
-    stayBeforeTheSwitch();
     var manySpellings = numbers(16_000).stream().map(n -> "Vanessa.Großmann-Häßler" + n);
     List<String> ids = Stream.concat(Stream.of("7"), manySpellings).toList();
 

@@ -6,22 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
-import io.shredlog.cluster.SimCluster;
-import io.shredlog.cluster.Table;
-import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
-import io.shredlog.env.Release;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
-import io.shredlog.envsim.SimWorld;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ShardExtent;
 import io.shredlog.keeper.client.LedgerClient;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -304,44 +297,6 @@ class TalliesTest {
     drop((_, method) -> method.equals(SUBMIT));
     var first = new ShardExtent(1, 1);
     assertThat(registry.world.await(record(2, heir, first))).isEqualTo(first);
-  }
-
-  @Test
-  void untilTheSwitchEveryRecordGoesToTheLedger() {
-    var world = new SimWorld(1);
-    var cluster = new SimCluster<>(world, SimRegistry.settings("a", "b", "c", "d"), node -> node);
-    NodeContext node = cluster.context(1);
-    world.await(
-        node.metadata()
-            .update(
-                tx -> {
-                  Releases.forget(tx, new NodeId(3));
-                  tx.put(new Table<>("release", Release.class), "in-use", Release.PREVIOUS);
-                }));
-    world.runFor(ofSeconds(2));
-    var calls = new HashSet<String>();
-    world
-        .network()
-        .intercept(
-            (_, _, method, _) -> {
-              calls.add(method);
-              return Duration.ZERO;
-            });
-    List.of(101, 102, 103, 104).forEach(keeper -> KeeperService.start(cluster.context(keeper)));
-    Ledger ledger = new LedgerClient(node);
-    Runnable recording =
-        () -> {
-          world.runFor(ofSeconds(5));
-          world.await(node.env().threads().raftLoop().compose(() -> ledger.record(0, next())));
-        };
-
-    IntStream.range(0, 4).forEach(_ -> recording.run());
-    assertThat(calls).contains(SUBMIT).doesNotContain(RAISE, READ);
-
-    cluster.machine(3).kill();
-    cluster.startAll();
-    IntStream.range(0, 4).forEach(_ -> recording.run());
-    assertThat(calls).contains(RAISE);
   }
 
   /** And the tallies work again. */

@@ -11,7 +11,6 @@ import io.shredlog.cluster.Role;
 import io.shredlog.cluster.keepers.Heirs;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keeper.custody.LedgerRecovery;
 import io.shredlog.keeper.custody.Rewrapper;
 import io.shredlog.keeper.custody.ShareFile;
@@ -61,7 +60,6 @@ public final class KeeperService {
                 node.settings().keyShards(),
                 node.memoryBytes(),
                 () -> Releases.inUse(node.metadata().image()),
-                () -> heirs.atLeast(Releases.inUse(node.metadata().image())).covers(Release.V0_6),
                 room::isWhole,
                 () -> intended(node.metadata().image()),
                 id -> nameOf(node.metadata().image(), id),

@@ -1,11 +1,9 @@
 package io.shredlog.cluster.access;
 
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.env.Env;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Objects;
@@ -47,9 +45,7 @@ final class NewSecrets {
     if (asked < 0 || asked > LONGEST_LIFE.toMillis()) {
       throw Refusal.invalid("Secrets expire within 100 years, or never.");
     }
-    if (asked > 0) {
-      Releases.require(rows, Release.V0_6, "Letting secrets expire");
-    }
+
     return asked;
   }
 

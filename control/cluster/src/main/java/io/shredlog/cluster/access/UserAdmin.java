@@ -6,7 +6,6 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.access.UserRoutes.Change;
@@ -20,7 +19,6 @@ import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.RequestScope;
 import io.shredlog.env.Words;
 import java.util.ArrayList;
@@ -252,7 +250,6 @@ public final class UserAdmin {
     }
     UserNames.require(name);
     UserNames.require(name.substring(Operators.GROUP.length()));
-    Releases.require(rows, Release.V0_6, "Granting to a group");
     return User.withoutSecrets(name, List.of(), List.of());
   }
 

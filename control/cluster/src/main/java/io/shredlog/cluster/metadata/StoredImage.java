@@ -2,10 +2,8 @@ package io.shredlog.cluster.metadata;
 
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.MetadataEdit;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Codec;
-import io.shredlog.env.Release;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.raft.core.Terms;
 import java.util.ArrayList;
@@ -258,9 +256,9 @@ final class StoredImage implements Image {
     return value == null ? 0 : ROW_BYTES + key.length() + value.length;
   }
 
-  /** Whether it is large, and all its cluster's nodes know {@link Piece}s. */
+  /** Whether it is large enough to be sent as {@link Piece}s. */
   boolean travelsInPieces() {
-    return bytes() > PIECE_BYTES && Releases.allows(this, Release.V0_6);
+    return bytes() > PIECE_BYTES;
   }
 
   @Override

@@ -11,7 +11,6 @@ import io.shredlog.cluster.streams.StreamCatalog;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.raft.GroupId;
 import java.util.List;
 
@@ -47,9 +46,11 @@ public final class Enrolment {
           "Node " + self + " is not a member of the cluster. Add it with `shredlog node add`.");
     }
     Releases.record(tx, self, disk);
-    // An older node would drop the mark from any row that it wrote.
-    boolean store = (Releases.allows(tx, Release.V0_6) ? configured : node).isStore();
-    node.withDisk(disk).advertising(configured.advertise()).asStore(store).saveIn(tx);
+
+    node.withDisk(disk)
+        .advertising(configured.advertise())
+        .asStore(configured.isStore())
+        .saveIn(tx);
     if (!disk.equals(node.disk())) {
       Placements.loseCopies(tx, self, disk);
       OldImages.account(tx, self, disk, stored);

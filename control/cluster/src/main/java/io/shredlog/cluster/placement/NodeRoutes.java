@@ -18,7 +18,6 @@ import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Optional;
@@ -104,9 +103,7 @@ public final class NodeRoutes {
     if (node.disk() != null || node.draining()) {
       throw Refusal.invalid("A new node has no disk yet, and is not draining.");
     }
-    if (node.isStore()) {
-      Releases.require(tx, Release.V0_6, "A node that doesn't lead");
-    }
+
     NodeInfo same = named(tx, node.name()).orElse(NodeInfo.find(tx, node.id()));
     if (same != null && !same.equals(node)) {
       throw Refusal.conflict(same.name() + " has that name or id already. Choose another.");
@@ -119,7 +116,6 @@ public final class NodeRoutes {
   }
 
   private static HomeZone moveHome(MetadataEdit tx, HomeZone home) {
-    Releases.require(tx, Release.V0_6, "A home zone");
     home.requireAmong(tx.all(NodeInfo.TABLE));
     home.putIn(tx);
     return home;

@@ -16,8 +16,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What release 0.5.0 kept about groups. Its nodes go by these rows until the switch, after which
- * they become {@link GroupOrigin}s.
+ * What release 0.5.0 kept about groups. After an upgrade, these rows become {@link GroupOrigin}s.
  */
 public final class EarlierGroups {
   /** A share of the groups that were given a stream's end. */
@@ -49,12 +48,6 @@ public final class EarlierGroups {
     return begun(rows, key).contains(group) ? GroupOrigin.ordinary(stream, group, false) : null;
   }
 
-  static void add(MetadataEdit tx, StreamInfo stream, String group) {
-    String key = keyOf(stream, group);
-    var groups = Stream.concat(begun(tx, key).stream(), Stream.of(group)).distinct().toList();
-    tx.put(BEGUN, key, new Begun(key, groups));
-  }
-
   static void forget(MetadataEdit tx, StreamInfo stream, String group) {
     String key = keyOf(stream, group);
     var begun = new ArrayList<>(begun(tx, key));
@@ -72,26 +65,9 @@ public final class EarlierGroups {
     tx.withPrefix(DOUBTED, streamId + "/").forEach(row -> tx.delete(DOUBTED, row.key));
   }
 
-  /** Whether a recovery must call {@link #doubtAll} first. */
-  public static boolean awaitDoubt(Image image) {
-    return !Releases.allows(image, Release.V0_6) && image.sizeOf(BEGUN) > 0;
-  }
-
-  /** For a recovery before the switch: nodes of 0.5.0 make only doubted groups wait. */
-  public static void doubtAll(MetadataEdit tx) {
-    for (StreamInfo stream : tx.all(StreamInfo.TABLE)) {
-      for (Begun row : tx.withPrefix(BEGUN, stream.id() + "/")) {
-        var groups = new TreeMap<>(doubted(tx, row.key));
-        row.groups.forEach(group -> groups.put(group, stream.partitions()));
-        tx.put(DOUBTED, row.key, new Doubted(row.key, groups));
-      }
-    }
-  }
-
   /** Whether {@link #convertSome} has work. */
   public static boolean awaitConversion(Image image) {
-    return Releases.allows(image, Release.V0_6)
-        && Stream.of(BEGUN, DOUBTED, READERS, UNCLAIMED).anyMatch(table -> image.sizeOf(table) > 0);
+    return Stream.of(BEGUN, DOUBTED, READERS, UNCLAIMED).anyMatch(table -> image.sizeOf(table) > 0);
   }
 
   /** Converts as many rows as fit one edit. Coordinators find the unclaimed groups again. */
@@ -112,7 +88,7 @@ public final class EarlierGroups {
   public static void inherit(MetadataEdit tx, Rows old) {
     keysIn(old).forEach(key -> convertShare(tx, old, key));
     var readers = new ArrayList<>(old.all(READERS));
-    if (!Releases.allows(old, Release.V0_6)) {
+    if (Releases.predates(old, Release.V0_6)) {
       readers.addAll(old.all(Readership.TABLE));
     }
     readers.forEach(reader -> convert(tx, old, reader.streamId(), reader.groups()));

@@ -1,11 +1,9 @@
 package io.shredlog.cluster.readers;
 
 import io.shredlog.cluster.MetadataEdit;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
-import io.shredlog.env.Release;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -54,11 +52,7 @@ public record GroupOrigin(String group, int partitions, List<Long> firsts, boole
     if (now == null || !now.id().equals(stream.id())) {
       return;
     }
-    if (Releases.allows(tx, Release.V0_6)) {
-      merge(tx, stream.id(), of(tx, stream, group));
-    } else {
-      EarlierGroups.add(tx, stream, group);
-    }
+    merge(tx, stream.id(), of(tx, stream, group));
   }
 
   void merge(MetadataEdit tx, String streamId, @Nullable GroupOrigin known) {

@@ -12,7 +12,6 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.metadata.KeeperMetadataQuorum;
-import io.shredlog.cluster.readers.EarlierGroups;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
@@ -376,16 +375,7 @@ public final class PartitionRecovery {
           "The partition has a leader or a sound majority, so it needs no recovery. If it is not serving, check the network between its nodes. If it raises `partition-replaced`, see docs/recovery.md.");
     }
     StartingNodes.requireNone(survey.starting());
-    return doubtStarts(survey).thenCompose(_ -> restart(survey));
-  }
-
-  private CompletableFuture<Void> doubtStarts(Survey survey) {
-    Placement placement = Placement.find(context.metadata().image(), survey.group());
-    return placement != null
-            && Set.of(GroupKind.GROUP_SHARD, GroupKind.PARTITION).contains(placement.kind())
-            && EarlierGroups.awaitDoubt(context.metadata().image())
-        ? context.metadata().update(EarlierGroups::doubtAll)
-        : Futures.done();
+    return restart(survey);
   }
 
   private CompletableFuture<Survey> restart(Survey survey) {
@@ -427,10 +417,11 @@ public final class PartitionRecovery {
    */
   public CompletableFuture<List<String>> restartEmpty(Survey survey) {
     requireAllEmpty(survey);
-    return doubtStarts(survey).thenCompose(_ -> goEmpty(survey));
+    return goEmpty(survey);
   }
 
   private CompletableFuture<List<String>> goEmpty(Survey survey) {
+
     NodeId first = survey.replicas().getFirst().id();
     return Tears.around(
         context,

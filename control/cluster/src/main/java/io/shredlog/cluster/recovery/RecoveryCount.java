@@ -3,11 +3,9 @@ package io.shredlog.cluster.recovery;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Placement;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
-import io.shredlog.env.Release;
 import io.shredlog.raft.GroupId;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,8 +44,8 @@ public record RecoveryCount(long highest, @Nullable List<Long> standing) {
           long number = Math.max(least, before.highest + 1);
           List<Long> standing = before.copyOfStanding();
           standing.add(number);
-          boolean lists = Releases.allows(tx, Release.V0_6);
-          tx.put(TABLE, group.name(), new RecoveryCount(number, lists ? standing : null));
+
+          tx.put(TABLE, group.name(), new RecoveryCount(number, standing));
           return number;
         });
   }

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.access.Revocations;
@@ -21,7 +20,6 @@ import io.shredlog.cluster.readers.UnclaimedGroup;
 import io.shredlog.env.Entropy;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -249,9 +247,6 @@ public final class ConsumerRoutes {
         Objects.requireNonNullElse(wanted.maxStallMillis(), ConsumerInfo.DEFAULT_MAX_STALL_MILLIS);
     if (maxStall < SHORTEST_STALL_MILLIS) {
       throw Refusal.invalid("The longest stall must be a second or more.");
-    }
-    if (wanted.compression() != null) {
-      Releases.require(rows, Release.V0_6, "Declaring a consumer's compression");
     }
     ConsumerInfo before =
         rows.get(ConsumerInfo.TABLE, ConsumerInfo.keyOf(stream.id(), wanted.name()));

@@ -30,12 +30,8 @@ public interface PolicyReader {
     String policy = acceptNew(given);
 
     PurposeNames.require(rows, purposes(policy));
-    requireReadable(rows, policy);
     return policy;
   }
-
-  /** Refuses a policy that some node's release could not read. */
-  default void requireReadable(Rows rows, String policy) {}
 
   /** Refuses a policy that a compacted stream may not have. */
   default void requireCompactable(String policy) {}

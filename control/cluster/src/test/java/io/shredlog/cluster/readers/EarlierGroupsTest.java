@@ -10,15 +10,21 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.Tallies;
-import io.shredlog.env.Release;
 import io.shredlog.envsim.SimWorld;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** What the last release noted of groups is known before and after its conversion. */
+/** What release 0.5.0 noted of groups is known before and after its conversion. */
 class EarlierGroupsTest {
-  private static final Table<Release> RELEASE = new Table<>("release", Release.class);
+  private static final Table<EarlierGroups.Begun> BEGUN =
+      new Table<>("begun-groups", EarlierGroups.Begun.class);
+  private static final Table<EarlierGroups.Doubted> DOUBTED =
+      new Table<>("doubted-starts", EarlierGroups.Doubted.class);
   private static final List<String> GROUPS =
       IntStream.range(0, 100).mapToObj(n -> "g" + n).toList();
 
@@ -31,16 +37,12 @@ class EarlierGroupsTest {
   @Test
   void begunAndDoubtedGroupsAreConvertedAndDeletedOnesAreNot() {
     MetadataEdit tx = node.metadata().image().scratch();
-    tx.put(RELEASE, "in-use", Release.PREVIOUS);
-    new GroupOrigin("doubted", 2, List.of(5L, 6L), false).addTo(tx, stream);
-    new GroupOrigin("deleted", 2, List.of(5L, 6L), false).addTo(tx, stream);
-    EarlierGroups.doubtAll(tx);
-    GROUPS.forEach(group -> new GroupOrigin(group, 2, List.of(5L, 6L), false).addTo(tx, stream));
+    List.of("doubted", "deleted").forEach(group -> noteAsBefore(tx, group, true));
+    GROUPS.forEach(group -> noteAsBefore(tx, group, false));
     GroupOrigin.forget(tx, stream, "deleted");
-    assertThat(tx.all(GroupOrigin.TABLE)).as("before the switch").isEmpty();
+    assertThat(tx.all(GroupOrigin.TABLE)).as("before the conversion").isEmpty();
     assertKnown(tx, List.of(), List.of(GroupOrigin.LOST, GroupOrigin.LOST));
 
-    tx.put(RELEASE, "in-use", Release.V0_6);
     for (int edit = 0; edit < GROUPS.size(); edit++) {
       EarlierGroups.convertSome(tx);
     }
@@ -50,6 +52,16 @@ class EarlierGroupsTest {
     assertThat(EarlierGroups.originOf(tx, stream, "doubted")).isNull();
     GroupOrigin.forgetAll(tx, stream.id());
     assertThat(tx.all(GroupOrigin.TABLE)).isEmpty();
+  }
+
+  private void noteAsBefore(MetadataEdit tx, String group, boolean doubted) {
+    String key = stream.id() + "/" + Math.abs(group.hashCode() % 192);
+    var groups = new ArrayList<>(List.of(group));
+    Stream.ofNullable(tx.get(BEGUN, key)).forEach(row -> groups.addAll(row.groups()));
+    tx.put(BEGUN, key, new EarlierGroups.Begun(key, groups));
+    if (doubted) {
+      tx.put(DOUBTED, key, new EarlierGroups.Doubted(key, new TreeMap<>(Map.of(group, 2))));
+    }
   }
 
   private void assertKnown(Rows rows, List<Long> ofBegun, List<Long> ofDoubted) {

@@ -4,13 +4,11 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.readers.EarlierGroups;
 import io.shredlog.cluster.readers.GroupOrigin;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -108,11 +106,7 @@ final class OriginNotes {
       node.alarms().raise(Alarm.of("group-waiting", message).onStream(stream.name()));
       throw Refusal.unavailable(message);
     }
-    // A lasting row waits for the keepers by itself, but the one before the switch doesn't.
-    boolean lasts = Releases.allows(metadata.image(), Release.V0_6);
-    return metadata
-        .update(tx -> origin.addTo(tx, stream))
-        .thenCompose(_ -> lasts ? Futures.done() : metadata.awaitSavedByKeepers());
+    return metadata.update(tx -> origin.addTo(tx, stream));
   }
 
   /**
@@ -144,7 +138,7 @@ final class OriginNotes {
   }
 
   private void tick() {
-    if (!Releases.allows(metadata.image(), Release.V0_6) || !metadata.isHeldByKeepers()) {
+    if (!metadata.isHeldByKeepers()) {
       return;
     }
     searchIfDue();

@@ -4,14 +4,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.access.IssuerRoutes;
 import io.shredlog.cluster.access.Right;
 import io.shredlog.cluster.access.SignOn;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Sha256;
 import java.security.cert.X509Certificate;
 import java.util.List;
@@ -74,7 +72,6 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
     if (!Boolean.TRUE.equals(asked.adminApi())) {
       return add(asked, null);
     }
-    Releases.require(node.metadata().image(), Release.V0_6, "Signing operators in");
     if ("".equals(asked.groupsClaim())) {
       throw Refusal.invalid("The groups' claim can't be empty.");
     }
@@ -113,13 +110,9 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
         nameOf(
             adminApi != null ? "oidc-admin" : byClient ? "oidc-client" : "oidc",
             (asked.issuer() + " " + audience).getBytes(UTF_8));
-    if (byClient) {
-      Releases.require(node.metadata().image(), Release.V0_6, "Taking tokens with no audience");
-    }
+
     String keySet = asked.keySet();
-    if (keySet != null || asked.keysUrl() != null) {
-      Releases.require(node.metadata().image(), Release.V0_6, "Giving an issuer's keys");
-    }
+
     return (keySet == null
             ? keys.fetch(asked.issuer(), asked.keysUrl(), asked.ca())
             : CompletableFuture.completedFuture(SigningKeys.given(keySet)))

@@ -1,7 +1,6 @@
 package io.shredlog.partitions.append;
 
 import io.shredlog.cluster.StreamInfo;
-import io.shredlog.env.Release;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.SealPlan;
@@ -36,8 +35,7 @@ final class LiveBlocks {
   static boolean suits(SealPlan plan, EventBatch sealed) {
     return plan.cuts().count() > sealed.count() / 2
         && sealed.heldBytes() <= MOST_BYTES
-        && sealed.offset(sealed.count() - 1) - sealed.offset(0) <= Integer.MAX_VALUE
-        && plan.rules().release().covers(Release.V0_6);
+        && sealed.offset(sealed.count() - 1) - sealed.offset(0) <= Integer.MAX_VALUE;
   }
 
   /** The block of events that it {@link #suits}, good until the next. */

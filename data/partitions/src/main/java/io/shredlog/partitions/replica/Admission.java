@@ -1,7 +1,5 @@
 package io.shredlog.partitions.replica;
 
-import io.shredlog.cluster.Releases;
-import io.shredlog.env.Release;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.RefusalCause;
@@ -165,13 +163,9 @@ final class Admission {
     if (refusal != null) {
       return new Refuse(refusal);
     }
-    if (ready.driftsAsBefore() && Releases.allows(host.node.metadata().image(), Release.V0_6)) {
-      // The search that follows the switch may have passed the log's end.
-      return new SealAgain();
-    }
     String expected = partition.orders().expectedPolicy();
     if (expected != null && entering instanceof Write && !expected.equals(ready.heeded())) {
-      // So may the search that precedes that policy.
+      // The search that precedes that policy may have passed the log's end.
       return new SealAgain();
     }
     // This check, made in log order, is what keeps plaintext out of the log from a boundary on.

@@ -13,17 +13,12 @@ public record Offer(Origin origin, Content content) {
   /**
    * Ready to be written, if the partition still seals by this policy; null means plaintext.
    *
-   * @param driftsAsBefore whether it has drift, and was sealed before the switch to 0.6.0
    * @param heeded what was {@linkplain ComingPolicy#expected expected} when it was prepared
    */
-  public record Ready(
-      EventsEntry entry,
-      @Nullable AttachedPolicy sealedBy,
-      boolean driftsAsBefore,
-      @Nullable String heeded)
+  public record Ready(EventsEntry entry, @Nullable AttachedPolicy sealedBy, @Nullable String heeded)
       implements Content {
     public Ready(EventsEntry entry, @Nullable AttachedPolicy sealedBy) {
-      this(entry, sealedBy, false, null);
+      this(entry, sealedBy, null);
     }
   }
 

@@ -2,12 +2,10 @@ package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.KeyRecoveryRoutes.GiveUp;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.ShardExtent;
@@ -43,7 +41,6 @@ record KeyGaps(NodeContext node, KeyTables tables) {
   }
 
   CompletableFuture<Nothing> note(GiveUp request) {
-    Releases.require(node.metadata().image(), Release.V0_6, "Keeping keys past a damaged file");
     return tables
         .identity()
         .thenCompose(

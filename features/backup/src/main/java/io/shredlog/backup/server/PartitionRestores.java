@@ -9,7 +9,6 @@ import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.backup.server.BackupFact.OffsetEra;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -19,7 +18,6 @@ import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.PartitionRecovery.Survey;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Restoring;
@@ -166,7 +164,6 @@ final class PartitionRestores {
   }
 
   private StreamInfo requireFits(Rows rows, Source source, Catalogue catalogue, Identity identity) {
-    Releases.require(rows, Release.V0_6, "Restoring one partition");
     if (Restoring.find(rows) != null || !identity.owner()) {
       throw Refusal.conflict(
           "Only the cluster that owns the keepers restores a partition. Make a drill afresh.");

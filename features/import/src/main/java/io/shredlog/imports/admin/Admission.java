@@ -12,7 +12,6 @@ import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.cluster.placement.Capacity;
 import io.shredlog.env.Refusal;
-import io.shredlog.erasureapi.DeclaredLinks;
 import io.shredlog.imports.Import;
 import io.shredlog.imports.ImportJob.Order;
 import io.shredlog.imports.source.TopicSettings;
@@ -46,7 +45,6 @@ record Admission(NodeContext node, Rows rows) {
       policy.requireSafeDefaults();
 
       PurposeNames.require(rows, policy.purposeNames());
-      DeclaredLinks.requireReadable(rows, policy);
     } else if (lacksPolicy(topic.name(), order, null)) {
       throw Refusal.invalid(
           "There is no policy. Add TOPIC.yaml to --policies. To have one drafted, give --match its name alone, with no --policies, and run `shredlog policy suggest`.");

@@ -15,7 +15,6 @@ import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.env.Refusal;
-import io.shredlog.erasureapi.DeclaredLinks;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.api.Step;
 import io.shredlog.migration.model.Deed;
@@ -542,7 +541,6 @@ final class Steps {
     // A restore has its policies before it has the purposes' names.
     if (Restoring.find(tx) == null) {
       PurposeNames.require(tx, policy.purposeNames());
-      DeclaredLinks.requireReadable(tx, policy);
     }
     // A drill masks by whatever its original has, which may be compacted no longer.
     if (changed.compacted() && Restoring.find(tx) == null) {

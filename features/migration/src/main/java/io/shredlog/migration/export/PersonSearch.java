@@ -3,11 +3,9 @@ package io.shredlog.migration.export;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Release;
 import io.shredlog.env.Sha256;
 import io.shredlog.env.Workers;
 import io.shredlog.erasureapi.ErasureRoutes;
@@ -93,12 +91,10 @@ public final class PersonSearch {
   }
 
   private CompletableFuture<Found> answer(Rows rows, String user, Search search, boolean traces) {
-    if (traces) {
-      Releases.require(rows, Release.V0_6, "Finding people's other ids");
-    } else if (search.rivals() != null) {
+    if (!traces && search.rivals() != null) {
       throw Refusal.invalid("`rivals` is for `person/find`.");
     }
-    List<String> ids = idsOf(rows, search);
+    List<String> ids = idsOf(search);
     Pass pass = search.pass() == null ? null : passOf(user, search.pass());
     if (pass != null && ids != null) {
       pass.requireCovers(ids);
@@ -115,7 +111,7 @@ public final class PersonSearch {
         : search(rows, search, place, ExportRoutes.digestOf(ids), ids, traces);
   }
 
-  private static @Nullable List<String> idsOf(Rows rows, Search search) {
+  private static @Nullable List<String> idsOf(Search search) {
     List<String> ids = search.ids();
     if (ids == null) {
       return search.id() == null ? null : List.of(search.id());
@@ -124,7 +120,6 @@ public final class PersonSearch {
       throw Refusal.invalid(
           "Give either `id`, or between 1 and " + ErasureRoutes.MOST_IDS + " `ids`.");
     }
-    Releases.require(rows, Release.V0_6, "Exporting a list of people");
     return ids;
   }
 
@@ -134,10 +129,7 @@ public final class PersonSearch {
 
   private CompletableFuture<Found> begin(Rows rows, String user, List<String> ids, boolean traces) {
     ids.forEach(PersonId::parse);
-    String pass =
-        Releases.allows(rows, Release.V0_6)
-            ? Pass.begin(ids, node.time().bestGuess()).textFor(user, keys.hasher())
-            : null;
+    String pass = Pass.begin(ids, node.time().bestGuess()).textFor(user, keys.hasher());
     // That search is an operator's, and runs beside live work.
     CompletableFuture<FormSearch.Forms> others =
         ids.size() > ExportRoutes.MOST_IDS_WITH_FORMS

@@ -136,7 +136,8 @@ public record MisplacedValues(
    * people, both it and 0.5.0 gave undeclared values to the one who was named.
    */
   public static boolean mayBeMisread(StreamInfo stream, Release soundBy, Release rules) {
-    if (soundBy.covers(rules)) {
+    // No later release has changed the rules.
+    if (soundBy.covers(rules) || soundBy.covers(Release.V0_6)) {
       return false;
     }
     Policy policy = Policy.parse(Objects.requireNonNull(stream.policy()));

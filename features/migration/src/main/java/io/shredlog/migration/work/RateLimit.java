@@ -2,12 +2,10 @@ package io.shredlog.migration.work;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
-import io.shredlog.env.Release;
 import io.shredlog.migration.model.Hosts;
 import io.shredlog.migration.model.Migration;
 import java.time.Duration;
@@ -79,8 +77,6 @@ final class RateLimit {
     double wanted = waiters.stream().mapToLong(Waiter::events).sum() - credit;
     if (stream == null || share == 0 || wanted <= 0) {
       return CompletableFuture.completedFuture(0.0);
-    } else if (!Releases.allows(image, Release.V0_6)) {
-      return CompletableFuture.completedFuture(share * period().toMillis() / 1000);
     }
     var request = new RateBank.Draw(stream.group(0), period().toMillis());
     return node.leaders().call(request.group(), RateBank.DRAW, request);

@@ -39,9 +39,10 @@ record KeeperReleases(Term term, Keepers keepers, StatusReporter reporter) {
           Command.EraseUnlessHeld _,
           Command.SetPurpose _,
           Command.EndKeeps _,
-          Command.ExpireDay _ ->
+          Command.ExpireDay _,
+          Command.JoinParts _,
+          Command.Readmit _ ->
           Release.PREVIOUS;
-      case Command.JoinParts _, Command.Readmit _ -> Release.V0_6;
     };
   }
 }

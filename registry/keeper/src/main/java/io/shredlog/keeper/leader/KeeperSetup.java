@@ -22,7 +22,6 @@ import java.util.function.Supplier;
  * @param intended the nodes that should be the keepers, as far as this node knows
  * @param names of any node, even a keeper that is being replaced
  * @param inUse the release to which the keepers' own cluster has switched
- * @param mayTally whether that cluster or an heir has shut out keepers that know of no tallies
  */
 public record KeeperSetup(
     Env env,
@@ -32,7 +31,6 @@ public record KeeperSetup(
     int shards,
     long memoryBytes,
     Supplier<Release> inUse,
-    BooleanSupplier mayTally,
     BooleanSupplier hasSpareRoom,
     Supplier<List<NodeInfo>> intended,
     Function<NodeId, String> names,

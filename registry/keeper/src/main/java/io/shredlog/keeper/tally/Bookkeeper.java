@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 
 /**
  * For one term of the ledger's leader, copies the tallies into the ledger, and begins a new {@link
@@ -34,18 +33,13 @@ public final class Bookkeeper {
   private final Replica<?> replica;
   private final long term;
   private final Ownership ownership;
-  private final BooleanSupplier allowed;
 
-  /**
-   * @param allowed whether every keeper that could ever lead again reads tallies
-   */
-  public Bookkeeper(
-      Env env, Replica<?> replica, long term, Ownership ownership, BooleanSupplier allowed) {
+  public Bookkeeper(Env env, Replica<?> replica, long term, Ownership ownership) {
     this.env = env;
     this.replica = replica;
     this.term = term;
     this.ownership = ownership;
-    this.allowed = allowed;
+
     loop = replica.loop();
   }
 
@@ -58,8 +52,7 @@ public final class Bookkeeper {
     if (!replica.status().leading() || replica.status().term() != term) {
       return;
     }
-    boolean inUse =
-        ownership.book().number() > 0 || (ownership.registry() != null && allowed.getAsBoolean());
+    boolean inUse = ownership.book().number() > 0 || ownership.registry() != null;
     CompletableFuture<?> looked = inUse ? look() : Futures.done();
     loop.when(
         looked,

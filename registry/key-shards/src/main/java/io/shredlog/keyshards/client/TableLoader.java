@@ -2,8 +2,6 @@ package io.shredlog.keyshards.client;
 
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
-import io.shredlog.env.Release;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.RequestScope;
 import io.shredlog.keyshards.TableMark;
@@ -111,8 +109,7 @@ final class TableLoader {
         && progress.misses >= rows / ROWS_FOR_EACH_MISS_TO_BEGIN
         && now - progress.sinceNanos >= LEAST_WATCH_NANOS) {
       double rowsAMiss = (double) Math.max(0, rows - progress.rowsThen) / progress.misses;
-      if (repays(rows + rowsAMiss * lookUpsAhead / shards.length, USES_OF_A_KEY_TO_BEGIN)
-          && Releases.allows(node.metadata().image(), Release.V0_6)) {
+      if (repays(rows + rowsAMiss * lookUpsAhead / shards.length, USES_OF_A_KEY_TO_BEGIN)) {
         activeAtWipes = progress.wipes;
       }
       progress.misses = 0;

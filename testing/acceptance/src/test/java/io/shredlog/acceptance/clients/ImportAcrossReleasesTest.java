@@ -28,7 +28,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The previous release bears the rows and members that this one writes before the switch. */
 class ImportAcrossReleasesTest {
   @ParameterizedTest
-  @CsvSource({"0.4.0, It may have been taken", "0.5.0, It was taken away here"})
+  @CsvSource({"0.4.0, It may have been taken", "0.6.0, It was taken away here"})
   void importsAndRemovalsHoldThroughAnUpgrade(String version, String why) throws Exception {
     try (var cluster =
             LocalCluster.start(EarlierRelease.require(version).launcher(), List.of(), "--secure");

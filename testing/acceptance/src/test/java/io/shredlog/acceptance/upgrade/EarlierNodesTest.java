@@ -8,20 +8,18 @@ import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Server;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** What nodes of 0.5.0 would get wrong, before the switch and after it. */
+/** What a node of the previous release would get wrong after the switch. */
 class EarlierNodesTest {
   @AutoClose
   private final LocalCluster cluster =
-      LocalCluster.start(EarlierRelease.require("0.5.0").launcher(), List.of());
+      LocalCluster.start(EarlierRelease.require("0.6.0").launcher(), List.of());
 
   private final Shredlog former = cluster.shredlog();
   private final Shredlog later = new Shredlog(Clusters.LAUNCHER, cluster.profile().file());
@@ -34,7 +32,7 @@ class EarlierNodesTest {
     Folders.copy(folder, image);
     former.run("local", "start", cluster.folder());
     upgrade(cluster.servers());
-    await(() -> !later.json("cluster", "status").path("version").asString().equals("0.5.0"));
+    await(() -> !later.json("cluster", "status").path("version").asString().equals("0.6.0"));
 
     stop(new Server(folder));
     Folders.delete(folder);
@@ -44,33 +42,6 @@ class EarlierNodesTest {
     await(() -> later.attempt("copy", "list").text().contains("old image"));
     later.run("local", "start", cluster.folder());
     later.run("erase", "ada", "--yes", "--timeout", 120);
-  }
-
-  @Test
-  void aPolicyWithLinksWaitsForTheSwitch() throws Exception {
-    String policy = "{version: 2, entities: {order: {people: [{id: $.user, owns: [$.email]%s}]}}}";
-    Path plain = Files.writeString(cluster.scratch().resolve("plain.yaml"), policy.formatted(""));
-    Path linked =
-        Files.writeString(
-            cluster.scratch().resolve("linked.yaml"),
-            policy.formatted(", also_known_as: [{id: $.email}]"));
-    former.run("stream", "create", "sealed", "--partitions", 1, "--policy", plain);
-    former.run("stream", "create", "raw", "--partitions", 1, "--plaintext");
-    // Every log node can read it, so only the check stands in its way.
-    upgrade(
-        Stream.of(1, 2, 3).map(n -> new Server(cluster.folder().resolve("node-" + n))).toList());
-
-    assertThat(
-            List.of(
-                later.attempt("stream", "create", "new", "--policy", linked),
-                later.attempt("policy", "apply", "sealed", "--policy", linked, "--yes"),
-                later.attempt("migrate", "readers", "raw", "--policy", linked, "--yes"),
-                later.attempt("migrate", "readers", "sealed", "--policy", linked, "--yes")))
-        .allSatisfy(result -> assertThat(result.err()).contains("A policy with also_known_as"));
-
-    upgrade(cluster.servers());
-    await(() -> !later.json("cluster", "status").path("version").asString().equals("0.5.0"));
-    later.run("policy", "apply", "sealed", "--policy", linked, "--yes");
   }
 
   private void upgrade(List<Server> servers) {

@@ -127,6 +127,8 @@ final class Fixture {
               "--group=0",
               "--exclude=cluster/logs",
               "--exclude=pid",
+              // Random filler, which a keeper makes again.
+              "--exclude=spare-room",
               "-C",
               folder.toString(),
               ".")

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class GoingBackTest {
   @Test
   void mostKeepersGoBackOnEmptyFoldersAndTheMasterKeyStaysOpen() throws Exception {
-    try (var cluster = LocalCluster.start(EarlierRelease.require("0.5.0").launcher(), List.of())) {
+    try (var cluster = LocalCluster.start(EarlierRelease.require("0.6.0").launcher(), List.of())) {
       Shredlog former = cluster.shredlog();
       var later = new Shredlog(Clusters.LAUNCHER, cluster.profile().file());
       List<String> keepers = List.of("keeper-2", "keeper-3", "keeper-4");

@@ -57,7 +57,7 @@ class MixedCommandsTest {
 
   @Test
   void everyDailyCommandWorksThroughAnOldNodeAndThroughANewOne() throws IOException {
-    try (var cluster = LocalCluster.start(EarlierRelease.require("0.5.0").launcher(), List.of())) {
+    try (var cluster = LocalCluster.start(EarlierRelease.require("0.6.0").launcher(), List.of())) {
       Fixture.write(cluster, PLAIN);
       Fixture.write(cluster, HALFWAY);
       cluster.shredlog().run("backup", "create", cluster.scratch().resolve("backup"));

@@ -38,7 +38,7 @@ class StoppedUpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
   void aNodeThatIsUpgradedAloneNamesTheOthersAndLosesNothing(String version) throws IOException {
     try (var cluster = LocalCluster.start(EarlierRelease.require(version).launcher(), List.of())) {
       STREAMS.forEach(stream -> Fixture.write(cluster, stream));
@@ -54,16 +54,16 @@ class StoppedUpgradeTest {
     }
   }
 
-  /** Such nodes of 0.5.0 act as 0.4.0 does, and would pass on to it what it can't read. */
+  /** Such nodes of 0.6.0 act as 0.5.0 does, and would pass on to it what it can't read. */
   @Test
   void thePreviousReleaseIsTurnedAwayIfItsClusterNeverSwitchedToIt() throws IOException {
-    try (var cluster = LocalCluster.start(EarlierRelease.require("0.4.0").launcher(), List.of())) {
+    try (var cluster = LocalCluster.start(EarlierRelease.require("0.5.0").launcher(), List.of())) {
       STREAMS.forEach(stream -> Fixture.write(cluster, stream));
       stop(cluster, "node-2");
-      new Shredlog(EarlierRelease.require("0.5.0").launcher(), cluster.profile().file())
+      new Shredlog(EarlierRelease.require("0.6.0").launcher(), cluster.profile().file())
           .run("local", "start", cluster.folder());
 
-      awaitLine(upgradeAlone(cluster, "node-1"), "node-2 runs release 0.5.0, and is turned away.");
+      awaitLine(upgradeAlone(cluster, "node-1"), "node-2 runs release 0.6.0, and is turned away.");
 
       assertUpgradesWhenStopped(cluster, EVENTS);
     }

@@ -42,7 +42,7 @@ class UpgradeTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"})
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0", "0.6.0"})
   @Execution(ExecutionMode.SAME_THREAD)
   void dataBackupsAndReceiptsOpenWholeAndItsMigrationFinishes(String release) throws Exception {
     try (var cluster =
