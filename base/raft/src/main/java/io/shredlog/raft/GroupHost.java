@@ -20,6 +20,7 @@ public interface GroupHost {
   /**
    * Reads or draws the disk's id, and starts serving. Blocks on the disk.
    *
+   * @param cluster the id of the node's cluster
    * @param witnesses the nodes that remember how new this disk is. The list may include this node.
    *     Every host can be a witness. It is asked for every second, on the control loop.
    * @param outsiders the nodes that can share no group with this one. If only they know that the
@@ -28,16 +29,17 @@ public interface GroupHost {
    */
   static GroupHost start(
       Env env,
+      String cluster,
       NodeMemory memory,
       LogStore.Factory logs,
       Supplier<List<NodeId>> witnesses,
       Predicate<NodeId> outsiders) {
-    return new ReplicaHost(env, memory, logs, witnesses, outsiders);
+    return new ReplicaHost(env, cluster, memory, logs, witnesses, outsiders);
   }
 
   /** The same, with the usual memory, and witnesses that never change. */
   static GroupHost start(Env env, LogStore.Factory logs, List<NodeId> witnesses) {
-    return start(env, NodeMemory.usual(), logs, () -> witnesses, _ -> false);
+    return start(env, "", NodeMemory.usual(), logs, () -> witnesses, _ -> false);
   }
 
   DiskId diskId();
@@ -52,8 +54,14 @@ public interface GroupHost {
    */
   CompletableFuture<Void> whenDiskFoundOld();
 
-  /** Completes if this very start is shown that its folder is an old copy. */
-  CompletableFuture<Rollback> rollback();
+  /**
+   * Completes if this very start is shown that its folder is an old copy. Each call keeps memory
+   * until then, so poll {@link #rollback} instead.
+   */
+  CompletableFuture<Rollback> whenRolledBack();
+
+  /** The same, if that has been shown by now. */
+  Optional<Rollback> rollback();
 
   /**
    * The era of this disk's partitions, once it is known. It is 0 until the disk is first found to

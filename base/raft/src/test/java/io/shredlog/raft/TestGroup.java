@@ -37,6 +37,9 @@ final class TestGroup {
 
   List<NodeId> founders = FOUNDERS;
 
+  /** Whose the nodes are that start from now on. */
+  String cluster = "quayside";
+
   private final List<NodeId> witnesses;
   private final Map<Integer, GroupHost> hosts = new TreeMap<>();
   private final Map<Integer, Replica<Integer>> replicas = new TreeMap<>();
@@ -68,6 +71,7 @@ final class TestGroup {
         node,
         GroupHost.start(
             alteration.apply(machine(node).boot()),
+            cluster,
             memory.apply(node),
             WholeFileLog::new,
             () -> witnesses,

@@ -115,6 +115,7 @@ public final class ClusterMember {
     this.groups =
         GroupHost.start(
             env,
+            settings.clusterId(),
             setup.memory(),
             setup.logs(),
             () -> witnesses(setup, cache.image(), keepers.heirs()),
@@ -260,7 +261,7 @@ public final class ClusterMember {
     reportIfOld();
     listed.thenRun(this::enrolAfterRestarts);
     enrolled
-        .thenRun(() -> UnheardNodes.serve(env, groups.rollback()))
+        .thenRun(() -> UnheardNodes.serve(env, groups::rollback))
         .thenRun(this::accountIfShownOld)
         .thenRun(() -> metadata.watch(loop, this::accountIfListed));
     return current
@@ -278,7 +279,9 @@ public final class ClusterMember {
   }
 
   private void accountIfShownOld() {
-    groups.rollback().thenAccept(own -> account(tx -> OldImages.account(tx, own, storedAtStart)));
+    groups
+        .whenRolledBack()
+        .thenAccept(own -> account(tx -> OldImages.account(tx, own, storedAtStart)));
   }
 
   /** An earlier start may have been shown that the disk is old, and ended before it could act. */

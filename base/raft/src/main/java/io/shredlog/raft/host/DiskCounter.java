@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Future;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -30,11 +31,11 @@ import org.slf4j.LoggerFactory;
  * Finds out whether this disk is an old copy of itself.
  *
  * <p>The disk syncs a rising count and then tells its witnesses. One that heard a higher count than
- * the disk has at boot proves a rollback, which starts a new era. Otherwise the disk is in doubt
- * until the {@link Testimony} is enough, or an operator vouches for it. The doubt is synced with
- * the first count, so that it outlives a restart and is part of any copy. Proof that comes after
- * the disk was trusted starts no era, since its groups may have gone on, but see {@link
- * #standingLeft}.
+ * the disk has at boot proves a rollback, which starts a new era. So does one that has heard
+ * another of the node's disks serve since. Otherwise the disk is in doubt until the {@link
+ * Testimony} is enough, or an operator vouches for it. The doubt is synced with the first count, so
+ * that it outlives a restart and is part of any copy. Proof that comes after the disk was trusted
+ * starts no era, since its groups may have gone on, but see {@link #standingLeft}.
  */
 final class DiskCounter {
   private static final Logger LOG = LoggerFactory.getLogger(DiskCounter.class);
@@ -61,6 +62,8 @@ final class DiskCounter {
   private final Supplier<List<NodeId>> appointed;
   private final Predicate<NodeId> outsiders;
 
+  private final String cluster;
+  private final BooleanSupplier serves;
   private final DiskId id;
   private final long eraAtBoot;
   private final CountFiles files;
@@ -84,6 +87,10 @@ final class DiskCounter {
   private volatile long rollbacks;
   private final long[] writeNanos = new long[5];
   private int writesTimed;
+
+  /** The highest generation that a witness has named of another of this node's disks. */
+  private long rival;
+
   private StoredCount stored;
   private CompletableFuture<Void> writes = Futures.done();
   private volatile boolean counted;
@@ -105,9 +112,13 @@ final class DiskCounter {
   /** Blocks on the disk. */
   DiskCounter(
       Env env,
+      String cluster,
       Supplier<List<NodeId>> witnesses,
       Predicate<NodeId> outsiders,
-      Supplier<CommitPeers> commitPeers) {
+      Supplier<CommitPeers> commitPeers,
+      BooleanSupplier serves) {
+    this.cluster = cluster;
+    this.serves = serves;
     this.commitPeers = commitPeers;
 
     this.outsiders = outsiders;
@@ -123,7 +134,7 @@ final class DiskCounter {
       stored = readCount();
     } else {
       id = new DiskId(env.entropy().hex(8));
-      stored = StoredCount.first(0, 0);
+      stored = StoredCount.first(0, 0, ServingDisks.UNUSED);
       files.forgetSpares();
       files.save(stored);
     }
@@ -136,7 +147,11 @@ final class DiskCounter {
     end = new EndProof(env.disk(), id, stored);
     run =
         new Witness.Run(
-            env.entropy().nextLong() | 1, stored.count(), stored.inDoubt(), !end.wasFound());
+            env.entropy().nextLong() | 1,
+            stored.count(),
+            stored.inDoubt(),
+            !end.wasFound(),
+            stored.generation() == ServingDisks.UNUSED);
     judged = known.isEmpty() || witnesses().isEmpty();
     stored = stored.started(!judged, run.id());
     screened = outsideWitnesses().isEmpty();
@@ -259,8 +274,12 @@ final class DiskCounter {
     return foundOld.copy();
   }
 
-  CompletableFuture<Rollback> rollback() {
+  CompletableFuture<Rollback> whenRolledBack() {
     return rollback.copy();
+  }
+
+  Optional<Rollback> rollback() {
+    return rollback.isDone() ? Optional.of(rollback.resultNow()) : Optional.empty();
   }
 
   /** Ends the doubt, if there is any, without the witnesses. */
@@ -302,7 +321,7 @@ final class DiskCounter {
     } catch (DamagedException damage) {
       LOG.warn("{} The disk is treated as an old copy.", damage.getMessage());
       files.forgetSpares();
-      return StoredCount.first(-1, witnesses().isEmpty() ? 0 : newEra());
+      return StoredCount.first(-1, witnesses().isEmpty() ? 0 : newEra(), 0);
     }
   }
 
@@ -330,9 +349,10 @@ final class DiskCounter {
     boolean opening = env.clock().nanos() - bootNanos < OPENING.toNanos();
     CommitPeers peers = opening ? now.and(lastRun.withNoneHeard()) : now;
     boolean last = stopped;
+    long generation = serves.getAsBoolean() ? rival + 1 : ServingDisks.UNUSED;
     return write(
         old -> {
-          StoredCount next = old.next(old.inDoubt() ? peers.and(lastRun) : peers);
+          StoredCount next = old.next(old.inDoubt() ? peers.and(lastRun) : peers, generation);
           return last ? end.atStop(next) : next;
         });
   }
@@ -391,7 +411,9 @@ final class DiskCounter {
             stored.inDoubt(),
             stored.trustedCount(),
             env.clock().epochMillis(),
-            shownOld);
+            shownOld,
+            cluster,
+            stored.generation());
     var reply = env.rpc().call(node, Witness.REPORT, report, PERIOD);
     loop.when(reply, answer -> heard(node, answer), _ -> asking.remove(node));
     return reply;
@@ -408,12 +430,13 @@ final class DiskCounter {
     }
     told.add(node);
     rollbacks = Math.max(rollbacks, answer.rollbacks());
+    rival = Math.max(rival, answer.rival());
     // Counting goes on during the doubt, so an old disk may have passed the count that it lacks.
     boolean overtaken = !judged && answer.trustedCount() > stored.trustedCount();
     StoredCount doubted = judged ? atVerdict : stored;
     if (doubted != null && doubted.lacks(answer.earlierRun(), answer.earlierCount())) {
       recordRollback(node, Math.max(answer.trustedCount(), answer.earlierCount()));
-    } else if (answer.earlierCount() > run.foundCount() || overtaken) {
+    } else if (answer.earlierCount() > run.foundCount() || overtaken || answer.replaced()) {
       recordRollback(node, answer.trustedCount());
     }
     if (answer.earlierCount() >= stored.count()) {

@@ -60,6 +60,7 @@ final class HostedReplica<R> implements Replica<R> {
   private final DiskCounter counter;
   private final boolean oneOfMany;
   private final boolean prompt;
+  private final boolean foundedFromSettings;
   private final int leastVoters;
   private final OptionalLong foundingEra;
   private final GroupFiles files;
@@ -99,6 +100,7 @@ final class HostedReplica<R> implements Replica<R> {
     this.resources = resources;
     oneOfMany = spec.oneOfMany();
     prompt = spec.prompt();
+    foundedFromSettings = spec.origin() == GroupSpec.Origin.BOOTSTRAP;
     leastVoters = spec.leastVoters();
     foundingEra =
         oneOfMany && spec.origin() == GroupSpec.Origin.FOUNDER
@@ -168,6 +170,15 @@ final class HostedReplica<R> implements Replica<R> {
             upkeep.tick();
           });
     }
+  }
+
+  /**
+   * Whether it shows that the group goes on from this disk. One that is founded from settings
+   * doesn't, since nodes that have all started without their mounts found it afresh.
+   */
+  boolean servesFromDisk() {
+    ReplicaStatus now = status;
+    return !foundedFromSettings && now.standing() == Standing.SOUND && now.lastIndex() > 0;
   }
 
   Upkeep upkeep() {

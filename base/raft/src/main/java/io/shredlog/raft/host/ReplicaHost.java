@@ -58,6 +58,7 @@ public final class ReplicaHost implements GroupHost {
   /** See {@link GroupHost#start}. */
   public ReplicaHost(
       Env env,
+      String cluster,
       NodeMemory memory,
       LogStore.Factory logs,
       Supplier<List<NodeId>> witnesses,
@@ -78,7 +79,14 @@ public final class ReplicaHost implements GroupHost {
             group -> reopener.test(group),
             group -> hostFinder.apply(group));
     var witness = new Witness(env);
-    counter = new DiskCounter(env, witnesses, outsiders, this::commitPeers);
+    counter =
+        new DiskCounter(
+            env,
+            cluster,
+            witnesses,
+            outsiders,
+            this::commitPeers,
+            () -> replicas.values().stream().anyMatch(HostedReplica::servesFromDisk));
     marks = new CommitMarks(env, this::noteCommitted);
     env.rpc().serve(Witness.REPORT, witness::hear);
     env.rpc().serve(Rollback.ASK_DISK, (_, disk) -> testify(witness, disk));
@@ -96,7 +104,7 @@ public final class ReplicaHost implements GroupHost {
       return CompletableFuture.failedFuture(
           Refusal.notFound("This node no longer runs on disk " + disk + "."));
     }
-    Rollback own = rollback().getNow(null);
+    Rollback own = rollback().orElse(null);
     if (own != null) {
       return witness
           .met()
@@ -123,7 +131,12 @@ public final class ReplicaHost implements GroupHost {
   }
 
   @Override
-  public CompletableFuture<Rollback> rollback() {
+  public CompletableFuture<Rollback> whenRolledBack() {
+    return counter.whenRolledBack();
+  }
+
+  @Override
+  public Optional<Rollback> rollback() {
     return counter.rollback();
   }
 

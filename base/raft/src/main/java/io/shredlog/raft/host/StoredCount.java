@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param everOld it was once shown to be old, though no new era may have begun
  * @param run the run that wrote it; 0 after a clean stop, and before release 0.3.0
  * @param runsInDoubt the runs that have begun since the doubt did, or null if those are not known
+ * @param generation see {@link ServingDisks}
  */
 record StoredCount(
     long count,
@@ -28,7 +29,8 @@ record StoredCount(
     boolean everOld,
     @JsonProperty("company") CommitPeers commitPeers,
     long run,
-    @Nullable List<Start> runsInDoubt) {
+    @Nullable List<Start> runsInDoubt,
+    long generation) {
   private static final int MOST_RUNS = 64;
 
   /** A run, and the count at which the one before had left this disk. */
@@ -39,8 +41,9 @@ record StoredCount(
     commitPeers = Objects.requireNonNullElse(commitPeers, CommitPeers.NONE);
   }
 
-  static StoredCount first(long count, long era) {
-    return new StoredCount(count, era, 0, false, 0, false, false, CommitPeers.NONE, 0, List.of());
+  static StoredCount first(long count, long era, long generation) {
+    return new StoredCount(
+        count, era, 0, false, 0, false, false, CommitPeers.NONE, 0, List.of(), generation);
   }
 
   long eraOfPartitions() {
@@ -60,7 +63,8 @@ record StoredCount(
         everOld,
         commitPeers,
         newRun,
-        runsWith(new Start(newRun, from)));
+        runsWith(new Start(newRun, from)),
+        generation);
   }
 
   private @Nullable List<Start> runsWith(Start newRun) {
@@ -93,10 +97,11 @@ record StoredCount(
         everOld,
         commitPeers,
         0,
-        runsInDoubt);
+        runsInDoubt,
+        generation);
   }
 
-  StoredCount next(CommitPeers now) {
+  StoredCount next(CommitPeers now, long leastGeneration) {
     return new StoredCount(
         count + 1,
         era,
@@ -107,7 +112,8 @@ record StoredCount(
         everOld,
         now,
         run,
-        runsInDoubt);
+        runsInDoubt,
+        Math.max(generation, leastGeneration));
   }
 
   StoredCount atLeast(long least) {
@@ -121,12 +127,23 @@ record StoredCount(
         everOld,
         commitPeers,
         run,
-        runsInDoubt);
+        runsInDoubt,
+        generation);
   }
 
   StoredCount judged(long judgedEra) {
     return new StoredCount(
-        count, judgedEra, partitionEra, false, 0, false, everOld, commitPeers, run, List.of());
+        count,
+        judgedEra,
+        partitionEra,
+        false,
+        0,
+        false,
+        everOld,
+        commitPeers,
+        run,
+        List.of(),
+        generation);
   }
 
   /** A witness has heard that count from a later state of the disk. */
@@ -142,6 +159,7 @@ record StoredCount(
         true,
         commitPeers,
         run,
-        runsInDoubt);
+        runsInDoubt,
+        generation);
   }
 }

@@ -80,8 +80,10 @@ final class Witness {
    * @param foundInDoubt whether the run before ended before the disk was trusted
    * @param mayBeImage whether nothing shows that the run before ended at that count; false before
    *     release 0.3.0
+   * @param foundUnused whether the disk had never served; false before release 0.7.0
    */
-  record Run(long id, long foundCount, boolean foundInDoubt, boolean mayBeImage) {}
+  record Run(
+      long id, long foundCount, boolean foundInDoubt, boolean mayBeImage, boolean foundUnused) {}
 
   /**
    * A disk that is still in doubt may be working for some of its groups. It alone can tell whether
@@ -91,6 +93,8 @@ final class Witness {
    * @param epochMillis the sender's wall clock; 0 before release 0.3.0
    * @param shownOld whether anyone has shown this run that the disk is old; false before release
    *     0.5.0
+   * @param cluster null before release 0.7.0
+   * @param generation see {@link ServingDisks}
    */
   record Report(
       DiskId disk,
@@ -99,7 +103,9 @@ final class Witness {
       boolean inDoubt,
       long trustedCount,
       long epochMillis,
-      boolean shownOld) {}
+      boolean shownOld,
+      @Nullable String cluster,
+      long generation) {}
 
   /**
    * What a witness can say of a run's disk.
@@ -112,6 +118,8 @@ final class Witness {
    * @param cut given to a disk in doubt, if the witness vouches because everything stopped together
    * @param runCount the highest that it has heard from this very run; 0 before release 0.3.0
    * @param earlierRun the run that reported the earlier count, or 0 if that is not known
+   * @param rival see {@link ServingDisks#rivalOf}; 0 before release 0.7.0
+   * @param replaced see {@link ServingDisks#showsReplaced}
    */
   record Answer(
       long earlierCount,
@@ -121,10 +129,45 @@ final class Witness {
       @Nullable Roll silence,
       @Nullable Roll cut,
       long runCount,
-      long earlierRun) {
+      long earlierRun,
+      long rival,
+      boolean replaced) {
+    Answer(
+        long earlierCount,
+        long trustedCount,
+        long rollbacks,
+        boolean vouches,
+        @Nullable Roll silence,
+        @Nullable Roll cut) {
+      this(earlierCount, trustedCount, rollbacks, vouches, silence, cut, 0, 0, 0, false);
+    }
+
     Answer withRuns(long count, long earlier) {
       return new Answer(
-          earlierCount, trustedCount, rollbacks, vouches, silence, cut, count, earlier);
+          earlierCount,
+          trustedCount,
+          rollbacks,
+          vouches,
+          silence,
+          cut,
+          count,
+          earlier,
+          rival,
+          replaced);
+    }
+
+    Answer withRival(long generation, boolean hasReplacedIt) {
+      return new Answer(
+          earlierCount,
+          trustedCount,
+          rollbacks,
+          vouches,
+          silence,
+          cut,
+          runCount,
+          earlierRun,
+          generation,
+          hasReplacedIt);
     }
   }
 
@@ -139,12 +182,14 @@ final class Witness {
    * @param nodes the latest disk to report is last
    * @param running those that were not known to have stopped; absent from release 0.1.0's files
    * @param met oldest first; absent before release 0.5.0
+   * @param serving absent before release 0.7.0
    */
   record Stored(
       Map<Integer, List<Heard>> nodes,
       @Nullable List<Integer> running,
       long rollbacks,
-      @Nullable List<Rollback> met) {}
+      @Nullable List<Rollback> met,
+      @Nullable List<ServingDisks.Serving> serving) {}
 
   /** How much this node knows of the time before another's present run. */
   private enum Gap {
@@ -179,6 +224,7 @@ final class Witness {
   private final Map<Integer, CompletableFuture<Void>> runsSaved = new TreeMap<>();
 
   private final List<Rollback> met = new ArrayList<>();
+  private final ServingDisks serving = new ServingDisks();
   private long rollbacks;
   private List<Integer> running = List.of();
   private @Nullable Roll lastStop;
@@ -222,7 +268,12 @@ final class Witness {
           boolean isNews = lastHeard(from.value(), report.disk()).run() != run;
           boolean isFoundOld =
               showsOldDisk(from.value(), report) && meet(new Rollback(from, report.disk(), run));
-          Answer answer = answer(from.value(), report);
+          changed |= serving.hear(from.value(), report);
+          Answer answer =
+              answer(from.value(), report)
+                  .withRival(
+                      serving.rivalOf(from.value(), report),
+                      serving.showsReplaced(from.value(), report));
           Heard known = lastHeard(from.value(), report.disk());
           if (known.run() != run) {
             return (isFoundOld ? save() : Futures.done())
@@ -246,6 +297,7 @@ final class Witness {
     boolean isDelayed = arrival != null && arrival.earlierRun() == run;
     boolean wasReplaced = known.count() > 0 && !disksOf(node).getLast().equals(known);
     return report.shownOld()
+        || serving.showsReplaced(node, report)
         || (known.run() != run && !isDelayed && (wasReplaced || isBehind(report, known)));
   }
 
@@ -269,6 +321,7 @@ final class Witness {
 
   private void restore(Stored stored) {
     met.addAll(Objects.requireNonNullElse(stored.met(), List.of()));
+    serving.restore(Objects.requireNonNullElse(stored.serving(), List.of()));
     nodes.putAll(stored.nodes());
     rollbacks = stored.rollbacks();
     running = stored.running() == null ? List.copyOf(nodes.keySet()) : stored.running();
@@ -288,7 +341,7 @@ final class Witness {
       Gap gap = gapBefore(node, report, known);
       arrivals.put(
           node, new Arrival(run, known.run(), known.count(), gap, silenceBefore(node, report)));
-      if (isBehind(report, known)) {
+      if (isBehind(report, known) || serving.showsReplaced(node, report)) {
         rollbacks++;
       }
       if (stoppedWithThisNode(node, report, known)) {
@@ -314,13 +367,11 @@ final class Witness {
         rollbacks,
         true,
         silentNanos == null ? null : rollSince(silentNanos),
-        arrival.gap() == Gap.SHARED ? lastStop : null,
-        0,
-        0);
+        arrival.gap() == Gap.SHARED ? lastStop : null);
   }
 
   private Answer withoutVouching(long earlierCount, Heard known) {
-    return new Answer(earlierCount, known.trustedCount(), rollbacks, false, null, null, 0, 0);
+    return new Answer(earlierCount, known.trustedCount(), rollbacks, false, null, null);
   }
 
   private @Nullable Long silenceBefore(int node, Report report) {
@@ -365,8 +416,15 @@ final class Witness {
       var disks = new ArrayList<>(disksOf(node));
       disks.remove(known);
       disks.add(now);
-      int first = Math.max(0, disks.size() - DISKS_PER_NODE);
-      nodes.put(node, List.copyOf(disks.subList(first, disks.size())));
+      if (disks.size() > DISKS_PER_NODE) {
+        // Starts on empty folders must not push out the disk whose images may come back.
+        disks.stream()
+            .filter(one -> !serving.includes(one.disk()))
+            .findFirst()
+            .filter(oldest -> !oldest.equals(now))
+            .ifPresent(disks::remove);
+      }
+      nodes.put(node, List.copyOf(disks));
       heardNanos.put(node, env.clock().nanos());
       ended.remove(node);
       changed = true;
@@ -401,6 +459,7 @@ final class Witness {
     return !heardNanos.containsKey(node)
         && report.inDoubt()
         && known.count() > 0
+        && disksOf(node).getLast().equals(known)
         && unheard >= 0
         && unheard <= UNSAVED_COUNTS;
   }
@@ -463,7 +522,8 @@ final class Witness {
   private CompletableFuture<Void> write() {
     nextSave = null;
     changed = false;
-    var stored = new Stored(new TreeMap<>(nodes), running, rollbacks, List.copyOf(met));
+    var stored =
+        new Stored(new TreeMap<>(nodes), running, rollbacks, List.copyOf(met), serving.stored());
     return env.threads()
         .disk()
         .run(() -> FORMAT.write(env.disk(), PATH, stored))

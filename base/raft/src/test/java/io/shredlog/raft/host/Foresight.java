@@ -30,6 +30,14 @@ public final class Foresight {
     return witness.hear(
         node,
         new Witness.Report(
-            now.disk(), now.count() + 60, now.run(), false, 0, now.epochMillis() + 60_000, false));
+            now.disk(),
+            now.count() + 60,
+            now.run(),
+            false,
+            0,
+            now.epochMillis() + 60_000,
+            false,
+            now.cluster(),
+            now.generation()));
   }
 }

@@ -21,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -142,13 +143,12 @@ public final class UnheardNodes {
   }
 
   /** Call it once the node has enrolled, which accounts for any disk but the recorded one. */
-  public static void serve(Env env, CompletableFuture<Rollback> own) {
+  public static void serve(Env env, Supplier<Optional<Rollback>> own) {
     env.rpc()
         .serve(
             OWN,
             (_, _) ->
-                CompletableFuture.completedFuture(
-                    own.isDone() ? new Rollback[] {own.resultNow()} : new Rollback[0]));
+                CompletableFuture.completedFuture(own.get().stream().toArray(Rollback[]::new)));
   }
 
   /**

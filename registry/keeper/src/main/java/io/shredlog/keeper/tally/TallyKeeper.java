@@ -116,7 +116,7 @@ public final class TallyKeeper {
   }
 
   private Memory memory() {
-    if (damaged || host.rollback().isDone()) {
+    if (damaged || host.rollback().isPresent()) {
       return Memory.LOST;
     }
     return switch (standing.get()) {

@@ -45,7 +45,7 @@ final class Inspector {
         everRolledBack.add(machine.id());
       }
       if (site.node(machine.id())
-          .filter(node -> node.context().groups().rollback().isDone())
+          .filter(node -> node.context().groups().rollback().isPresent())
           .isPresent()) {
         askedBeforeFoundOld.computeIfAbsent(
             machine.disk(), _ -> Set.copyOf(truth.erasures().keySet()));
