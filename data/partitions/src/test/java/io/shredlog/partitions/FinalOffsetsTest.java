@@ -14,9 +14,12 @@ import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.raft.GroupId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
-/** A stream is deleted while a partition can't say how far it has gone. */
+/** A stream is deleted while a partition goes on, or can't say how far it has gone. */
 class FinalOffsetsTest {
   private final LogWorld log = LogWorld.plaintext(3);
   private final GroupId partition = log.replica(1).replica().id();
@@ -41,6 +44,27 @@ class FinalOffsetsTest {
     log.world.runFor(ofSeconds(5));
 
     assertThat(log.offer(batch("made again")).baseOffset()).isGreaterThan(used);
+  }
+
+  @Test
+  void itsNamesakeBeginsPastEveryAppendOfAProducerThatKeepsTrying() {
+    log.offer(batch("first"));
+    int leader = log.leader();
+    var sent = new ArrayList<CompletableFuture<Appender.Result>>();
+
+    var deleted = node().streams().delete("orders");
+    while (!deleted.isDone()) {
+      sent.add(LogWorld.send(log.partitions(leader).appender(), batch("retried")));
+      log.world.runFor(Duration.ofNanos(20_000));
+    }
+    log.world.await(deleted);
+    log.world.await(
+        node().streams().create(new NewStream("orders", 2, Contents.PLAINTEXT, null, 0, 0)));
+    log.world.runFor(ofSeconds(5));
+
+    long next = log.offer(batch("made again")).baseOffset();
+    assertThat(sent.stream().map(log.world::await).filter(one -> one.outcome() == Outcome.OK))
+        .allSatisfy(acknowledged -> assertThat(acknowledged.baseOffset()).isLessThan(next));
   }
 
   private void loseItsMajority() {

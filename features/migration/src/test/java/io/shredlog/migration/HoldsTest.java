@@ -23,6 +23,7 @@ import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.holds.DeletionCheck;
+import io.shredlog.partitions.holds.EventDeletion;
 import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.records.Event;
 import io.shredlog.sealing.ids.KeyIds;
@@ -34,6 +35,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Retention and deletion under legal holds. The events' timestamps are long past. */
@@ -200,11 +202,12 @@ class HoldsTest {
     LOG_NODES.forEach(node -> assertTrue(logBytes(quayside, node) < 200_000));
   }
 
-  @Test
-  void norDoTheyOnceTheyAreReleased() {
-    var quayside = sealed(7, 0, 300_000);
+  @ParameterizedTest
+  @CsvSource({"300000, 8000", "400000, 12000", "350000, 10000", "200000, 8000"})
+  void norDoTheyOnceTheyAreReleased(long limit, int events) {
+    var quayside = sealed(7, 0, limit);
     hold(quayside, 7, "CASE-7");
-    quayside.append(0, IntStream.range(0, 8000).mapToObj(n -> Orders.order(n, 7, n)).toList());
+    quayside.append(0, IntStream.range(0, events).mapToObj(n -> Orders.order(n, 7, n)).toList());
     quayside.world.runFor(Duration.ofSeconds(20));
     long expired = state(quayside).expiredOffset();
     assertTrue(expired > 3000);
@@ -214,6 +217,18 @@ class HoldsTest {
 
     assertEquals(state(quayside).expiredOffset(), state(quayside).startOffset());
     assertTrue(state(quayside).startOffset() < expired + 500, "live events were pushed out");
+  }
+
+  @Test
+  void whatAPurgeTakesFromBetweenThemIsNotServedFromACache() {
+    var quayside = sealed(7, 0, 0);
+    hold(quayside, 0, "CASE-0");
+    List<Event> events = quayside.append(0, Orders.history(0, 100, 50));
+    assertEquals(events, quayside.read("app", 0, 0));
+
+    quayside.call(EventDeletion.TRIM, new EventDeletion.Trim(STREAM, 0, 100, null, true));
+
+    assertEquals(about(events, 0), quayside.read("app", 0, 0));
   }
 
   @Test

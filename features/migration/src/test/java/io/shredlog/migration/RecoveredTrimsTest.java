@@ -5,8 +5,10 @@ import static io.shredlog.migration.Quayside.STREAM;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
@@ -36,6 +38,23 @@ class RecoveredTrimsTest {
 
   private void trim(long offset) {
     quayside.call(EventDeletion.TRIM, new EventDeletion.Trim(STREAM, 0, offset, null));
+  }
+
+  private void hold(String person) {
+    quayside.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of(person), "CASE-1"));
+  }
+
+  private void retainFor(long millis) {
+    quayside.call(
+        StreamRoutes.ALTER, new Streams.Alteration(STREAM, null, millis, null, null, null));
+  }
+
+  private void seal(String policy) {
+    quayside.readers(policy).writers().backfill().cutover().retire();
+  }
+
+  private List<Long> offsetsWhenFirstServed() {
+    return quayside.read("app", 0, startWhenFirstServed()).stream().map(Event::offset).toList();
   }
 
   private void putImagesBack() {
@@ -95,6 +114,87 @@ class RecoveredTrimsTest {
     quayside.call(ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of("1"), null));
     quayside.world.runFor(ofSeconds(15));
     assertThat(startWhenFirstServed()).isEqualTo(3);
+  }
+
+  @Test
+  void aJobsPurgeIsRepeatedToo() {
+    seal(Orders.POLICY);
+    takeImages();
+    quayside.call(EventDeletion.TRIM, new EventDeletion.Trim(STREAM, 0, 25, null, true));
+
+    putImagesBack();
+
+    assertThat(startWhenFirstServed()).isEqualTo(25);
+  }
+
+  @Test
+  void soIsWhatRetentionDeletedBeforeItWasLengthened() {
+    takeImages();
+    retainFor(1000);
+    quayside.world.runFor(ofSeconds(10));
+    assertThat(startWhenFirstServed()).isEqualTo(40);
+    retainFor(0);
+
+    putImagesBack();
+
+    assertThat(startWhenFirstServed()).isEqualTo(40);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aQuarantinedEventStaysForALaterHoldButNotForOneThatWasOverridden(boolean heldLater) {
+    seal(Orders.POLICY + "unattributed: quarantine\n");
+    quayside.append(0, List.of(Orders.event(40, "{\"type\":\"call\"}")));
+    quayside.append(0, Orders.history(41, 1, 10));
+    takeImages();
+    trimBeforeOrAfterAHold(41, heldLater);
+
+    putImagesBack();
+
+    assertThat(startWhenFirstServed()).isEqualTo(heldLater ? 40 : 41);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void soDoAllEventsOfAStreamWithNoPolicy(boolean heldLater) {
+    takeImages();
+    trimBeforeOrAfterAHold(25, heldLater);
+
+    putImagesBack();
+
+    assertThat(startWhenFirstServed()).isEqualTo(heldLater ? 0 : 25);
+    quayside.call(ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of("77"), null));
+    quayside.world.runFor(ofSeconds(15));
+    assertThat(startWhenFirstServed()).isEqualTo(25);
+  }
+
+  private void trimBeforeOrAfterAHold(long offset, boolean heldLater) {
+    if (heldLater) {
+      trim(offset);
+      hold("77");
+    } else {
+      hold("77");
+      quayside.call(EventDeletion.TRIM, new EventDeletion.Trim(STREAM, 0, offset, true));
+    }
+  }
+
+  @Test
+  void aPurgeSparesThoseWhomOnlyALaterPolicyFinds() {
+    String sellers = "      - id: $.seller.id\n        owns: [$.seller.name]\n";
+    String buyersOnly = Orders.POLICY.replace(sellers, "").replace("$.seller.id]", "$.seller.**]");
+    assertThat(buyersOnly).doesNotContain("id: $.seller.id");
+    seal(buyersOnly);
+    takeImages();
+    seal(Orders.POLICY);
+    hold("3");
+    quayside.call(EventDeletion.TRIM, new EventDeletion.Trim(STREAM, 0, 5, null, true));
+    // Person 3 sells in the first event, and buys in the fourth.
+    assertThat(offsetsWhenFirstServed()).startsWith(0L, 3L, 5L);
+
+    putImagesBack();
+
+    quayside.world.runFor(ofSeconds(60));
+    assertThat(offsetsWhenFirstServed()).startsWith(0L, 3L, 5L);
   }
 
   @ParameterizedTest

@@ -2,6 +2,8 @@ package io.shredlog.partitions.holds;
 
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.Grant;
+import io.shredlog.cluster.HoldStamp;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
@@ -20,6 +22,7 @@ import io.shredlog.raft.GroupId;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Deletes a partition's oldest events on request, unless a legal hold covers any of them. */
@@ -116,22 +119,42 @@ public final class EventDeletion {
             .thenCompose(
                 doomed -> RequestScope.confirmEmptying(List.of(group)).thenApply(_ -> doomed));
     if (Boolean.TRUE.equals(asked.keepHeld()) && stream.policy() != null) {
-
-      return stretch.thenCompose(doomed -> drop(PURGE, doomed)).thenApply(Trimmed::new);
+      return stretch.thenCompose(
+          doomed ->
+              dropAndSave(
+                  rows,
+                  PURGE,
+                  doomed,
+                  tx ->
+                      SavedOffset.EXPIRED.raise(
+                          tx, stream.id(), asked.partition(), doomed.before())));
     }
+    boolean overrides = Boolean.TRUE.equals(asked.overrideHolds());
+    HoldStamp stamp = HoldStamp.of(rows);
     return stretch.thenCompose(
         doomed ->
             holds
-                .check(
-                    stream,
-                    List.of(doomed),
-                    Boolean.TRUE.equals(asked.overrideHolds()),
-                    "stream trim")
-                .thenCompose(_ -> drop(DROP, doomed))
+                .check(stream, List.of(doomed), overrides, "stream trim")
                 .thenCompose(
-                    start ->
-                        save(rows, stream.id(), asked.partition(), doomed.before())
-                            .thenApply(_ -> new Trimmed(start))));
+                    _ ->
+                        dropAndSave(
+                            rows,
+                            DROP,
+                            doomed,
+                            tx ->
+                                SavedOffset.TRIMMED.raiseChecked(
+                                    tx,
+                                    stream.id(),
+                                    asked.partition(),
+                                    doomed.before(),
+                                    stamp,
+                                    overrides))));
+  }
+
+  private CompletableFuture<Trimmed> dropAndSave(
+      Rows rows, Method<Stretch, Long> method, Stretch doomed, Consumer<MetadataEdit> saving) {
+    return drop(method, doomed)
+        .thenCompose(start -> save(rows, saving).thenApply(_ -> new Trimmed(start)));
   }
 
   /** The leader goes on with a trim that its caller has stopped waiting for. */
@@ -146,12 +169,12 @@ public final class EventDeletion {
                         : error));
   }
 
-  private CompletableFuture<Void> save(Rows rows, String streamId, int partition, long offset) {
+  private CompletableFuture<Void> save(Rows rows, Consumer<MetadataEdit> saving) {
     if (Restoring.isLoading(rows)) {
       return Futures.done();
     }
     return node.metadata()
-        .update(tx -> SavedOffset.TRIMMED.raise(tx, streamId, partition, offset))
+        .update(saving)
         .exceptionally(
             _ -> {
               throw Refusal.timedOut(

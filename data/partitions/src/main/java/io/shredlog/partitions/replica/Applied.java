@@ -21,8 +21,7 @@ import java.util.stream.Stream;
  * @param keepFrom no entry before this one will be read again
  * @param appendTerm the term of the last entry that a producer appended, or 0
  * @param kept all that is left below the moved offset, in order of offset
- * @param spent the copies that are in force no more and still take room, but for small ones of held
- *     events
+ * @param spent the copies that are in force no more and still take room
  * @param trimOwed whether events have been dropped since the files last were
  */
 public record Applied(
@@ -162,11 +161,7 @@ public record Applied(
       compacted = compaction.withRoundUndone();
     } else if (control instanceof StateChange.Keep copy && copy.fits(state)) {
       left = Copies.replacing(kept, copy.from(), copy.to(), copy.keptAt(entryIndex));
-      replaced =
-          Copies.within(kept, copy.from(), copy.to()).stream()
-              .filter(
-                  old -> old.bytes() >= KeptEvents.SMALL_BYTES || old.to() > state.expiredOffset())
-              .toList();
+      replaced = Copies.within(kept, copy.from(), copy.to());
       owed = true;
       compacted = compaction.withRoundUndone();
     } else if (control instanceof StateChange.Trim trim && trim.fits(state)) {

@@ -52,7 +52,7 @@ final class Leadership {
 
     PartitionState state = partition.state();
     if (partition.hasBegun() && !state.migrating() && partition.lacksTrim()) {
-      trimmer.repeat(partition.orders().trimOf(state));
+      trimmer.repeat(stream);
     }
     if (partition.serves()) {
       trimmer.tick(stream);

@@ -8,6 +8,7 @@ import io.shredlog.cluster.marks.Closing;
 import io.shredlog.cluster.marks.ExpectedPolicy;
 import io.shredlog.cluster.marks.SavedOffset;
 import io.shredlog.cluster.recovery.RecoveryCount;
+import io.shredlog.keyshards.Restoring;
 import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionHistory;
 import io.shredlog.partitions.PartitionId;
@@ -19,12 +20,13 @@ import org.jspecify.annotations.Nullable;
  * after a recovery, so every such comparison is made here.
  *
  * @param stream null once it has been deleted
- * @param closing whether the stream is about to be deleted or promoted
+ * @param closing whether the stream is deleted, or about to be deleted or promoted
  * @param restoring whether a backup is being loaded into it alone
  * @param leastRecoveries see {@link RecoveryCount#inForce}
  * @param policyVersion see {@link PartitionHistory#orderedVersion}
  * @param expectedPolicy see {@link ExpectedPolicy}
- * @param trimmedTo see {@link SavedOffset#TRIMMED}
+ * @param deletedTo how far the partition has been trimmed, or has expired. A drill leaves what had
+ *     expired, since its stream may have yet to get the policy by which holds are kept.
  * @param expiredTo see {@link SavedOffset#EXPIRED}
  */
 public record Orders(
@@ -35,7 +37,7 @@ public record Orders(
     long leastRecoveries,
     int policyVersion,
     @Nullable String expectedPolicy,
-    long trimmedTo,
+    long deletedTo,
     long expiredTo,
     OffsetFloor floor) {
 
@@ -44,16 +46,20 @@ public record Orders(
     PartitionId id = partition.id();
     StreamInfo named = image.get(StreamInfo.TABLE, id.stream());
     StreamInfo stream = named != null && named.id().equals(streamId) ? named : null;
+    long expiredTo = SavedOffset.EXPIRED.of(image, streamId, id.index());
     return new Orders(
         image,
         stream,
-        image.get(Closing.TABLE, streamId) != null,
+        // The commit that deletes a stream lifts its mark too.
+        stream == null || image.get(Closing.TABLE, streamId) != null,
         RestoredPartition.loadingInto(image, streamId, id.index()) != null,
         stream == null ? 0 : RecoveryCount.inForce(image, stream.group(id.index())),
         partition.history().orderedVersion(image),
         ExpectedPolicy.textFor(image, streamId),
-        SavedOffset.TRIMMED.of(image, streamId, id.index()),
-        SavedOffset.EXPIRED.of(image, streamId, id.index()),
+        Math.max(
+            SavedOffset.TRIMMED.of(image, streamId, id.index()),
+            expiredTo > 0 && Restoring.find(image) == null ? expiredTo : 0),
+        expiredTo,
         new OffsetFloor(image, streams, id, streamId));
   }
 
@@ -68,7 +74,7 @@ public record Orders(
     return stream != null && stream.keptMillis() > 0;
   }
 
-  boolean policyIsLackedBy(PartitionState state) {
+  public boolean policyIsLackedBy(PartitionState state) {
     PartitionState.AttachedPolicy policy = state.policy();
     return (policy == null ? 0 : policy.version()) < policyVersion;
   }
@@ -81,8 +87,8 @@ public record Orders(
   }
 
   /** How far a log in this state is to be trimmed. */
-  long trimOf(PartitionState state) {
-    return Math.min(trimmedTo, state.appendedEnd());
+  public long trimOf(PartitionState state) {
+    return Math.min(deletedTo, state.appendedEnd());
   }
 
   /**

@@ -102,7 +102,7 @@ public final class PartitionMachine implements StateMachine<PartitionState> {
   }
 
   /** No event ever had a lower offset. Any thread may ask. */
-  long firstOffset() {
+  public long firstOffset() {
     return firstOffset;
   }
 

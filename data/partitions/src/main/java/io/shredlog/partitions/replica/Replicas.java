@@ -1,5 +1,6 @@
 package io.shredlog.partitions.replica;
 
+import io.shredlog.cluster.GatheredEdits;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.Hosting;
 import io.shredlog.cluster.NodeContext;
@@ -57,6 +58,7 @@ public final class Replicas {
 
   public final NodeContext node;
   public final LegalHolds holds;
+  public final GatheredEdits edits;
   private final OutboundScrub outbound;
   final LogLoads loads;
   final TermNotes termNotes;
@@ -81,6 +83,7 @@ public final class Replicas {
     this.permit = permit;
     this.producerRoom = producerRoom;
     holds = new LegalHolds(node);
+    edits = new GatheredEdits(node.metadata(), node.env().threads().sharedLoop());
     outbound = new OutboundScrub(node, keys);
     loads = new LogLoads(node, outbound);
     termNotes = new TermNotes(node, keys);

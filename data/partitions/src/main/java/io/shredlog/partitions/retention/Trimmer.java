@@ -32,6 +32,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -73,12 +74,16 @@ public final class Trimmer {
 
   private final Retention retention;
   private final DeletedTypes deletedTypes;
+  private final SavedExpiry savedExpiry;
 
   /** What every kept event is kept for, if that is known. */
   private @Nullable Keeping keptFor;
 
   /** In a table, the expired events that stay because they supersede held ones. */
   private volatile Set<Long> lastRecords = Set.of();
+
+  /** How many policies the log had when a hold last put off the repeating of a trim. */
+  private volatile int putOffUnder = -1;
 
   private volatile boolean keepsNameless;
   private @Nullable Long failingSinceNanos;
@@ -99,6 +104,7 @@ public final class Trimmer {
     env = node.env();
     retention = new Retention(new UndatedEvents(partition, env.threads().bulk()));
     deletedTypes = new DeletedTypes(node, partition, machine, sequencer);
+    savedExpiry = new SavedExpiry(host, partition, machine);
     this.partition = partition;
     this.machine = machine;
     this.sequencer = sequencer;
@@ -112,6 +118,7 @@ public final class Trimmer {
   public void tick(StreamInfo stream) {
     Applied applied = machine.applied();
     long began = env.clock().nanos();
+    savedExpiry.raise();
     if (lastPass.isDone() && deletedTypes.lacksConsumers()) {
       lastPass = deletedTypes.note(0, 0, Set.of());
     }
@@ -143,7 +150,7 @@ public final class Trimmer {
                 partition.history(),
                 agreed.getAsLong(),
                 began)
-            .or(() -> inherited(applied));
+            .or(() -> putOff(applied));
     PartitionState state = applied.state();
     boolean expires = due.filter(trim -> trim.offset() > state.expiredOffset()).isPresent();
     boolean reviews =
@@ -172,9 +179,9 @@ public final class Trimmer {
     }
   }
 
-  /** A restore puts what a hold had kept in one file with events that have not expired. */
-  private Optional<StateChange.Trim> inherited(Applied applied) {
-    long offset = partition.inheritedExpiry();
+  /** A trim whose repeat was put off is due like any other. */
+  private Optional<StateChange.Trim> putOff(Applied applied) {
+    long offset = partition.orders().trimOf(applied.state());
     return offset > applied.state().expiredOffset()
         ? Optional.of(
             Retention.upTo(offset, applied, partition.settledIndex(), partition.log().spans()))
@@ -220,11 +227,52 @@ public final class Trimmer {
     }
   }
 
-  /** Starts to repeat an operator's trim that a recovery took back, unless a pass is under way. */
-  public void repeat(long offset) {
+  /** Starts to repeat what a recovery or a restore took back, unless a pass is under way. */
+  public void repeat(StreamInfo stream) {
     if (lastPass.isDone()) {
-      node.alarms().watch("trim " + partition.id() + " again", dropBefore(offset, true));
+      long offset = partition.orders().trimOf(partition.state());
+      node.alarms()
+          .watch(
+              "trim " + partition.id() + " again",
+              afterLastPass(
+                  held ->
+                      checkedTo(stream, held)
+                          .thenComposeAsync(checked -> repeat(offset, checked, held), loop)));
     }
+  }
+
+  /** Below what offset no event can be that of someone who is held now. */
+  private CompletableFuture<Long> checkedTo(StreamInfo believed, LegalHolds.Held held) {
+    if (held.people().isEmpty()) {
+      return CompletableFuture.completedFuture(NEVER);
+    }
+    return node.metadata()
+        .latest()
+        .thenApply(
+            image -> {
+              StreamInfo stream = StreamInfo.withId(image, believed.id());
+              return (stream != null && !stream.mayHoldPersonalData())
+                      || HoldStamp.isOverridden(image, believed.id())
+                  ? NEVER
+                  : SavedOffset.TRIMMED.checkedOf(image, believed.id(), partition.id().index());
+            });
+  }
+
+  /** Only the stream's present policy can pick out held people's events. */
+  private CompletableFuture<?> repeat(long offset, long checkedTo, LegalHolds.Held held) {
+    PartitionState state = partition.state();
+    if (checkedTo >= offset
+        || (state.policy() != null && !partition.orders().policyIsLackedBy(state))) {
+      return dropBefore(offset, Math.min(offset, checkedTo), held);
+    }
+    CompletableFuture<?> checked =
+        checkedTo > state.expiredOffset() ? dropBefore(checkedTo, checkedTo, held) : Futures.done();
+    return checked.thenRun(() -> putOffUnder = state.policies().size());
+  }
+
+  /** Whether a hold keeps what this log has yet to trim, so that nothing is to wait for that. */
+  public boolean hasPutOffRepeat(PartitionState state) {
+    return putOffUnder == state.policies().size();
   }
 
   /**
@@ -233,31 +281,33 @@ public final class Trimmer {
    * @param checked whoever asks has had the events checked, or has overridden the holds
    */
   public CompletableFuture<Long> dropBefore(long offset, boolean checked) {
-    CompletableFuture<Long> pass =
-        lastPass
-            .handle((_, _) -> offset)
-            // A shared answer may predate a release, and would keep that person's events.
-            .thenCompose(_ -> holds.refresh())
-            .thenComposeAsync(held -> dropBefore(offset, checked, held), loop)
-            .thenApply(_ -> machine.applied().state().startOffset());
-    lastPass = pass;
-    return pass;
+    return afterLastPass(held -> dropBefore(offset, checked ? offset : 0, held))
+        .thenApply(_ -> machine.applied().state().startOffset());
   }
 
-  private CompletableFuture<?> dropBefore(long offset, boolean checked, LegalHolds.Held held) {
+  private CompletableFuture<?> afterLastPass(Function<LegalHolds.Held, CompletableFuture<?>> pass) {
+    lastPass =
+        lastPass
+            .handle((_, _) -> true)
+            // A shared answer may predate a release, and would keep that person's events.
+            .thenCompose(_ -> holds.refresh())
+            .thenComposeAsync(pass::apply, loop);
+    return lastPass;
+  }
+
+  private CompletableFuture<?> dropBefore(long offset, long checkedTo, LegalHolds.Held held) {
     Applied applied = machine.applied();
     PartitionState state = applied.state();
     var trim =
         Optional.of(
                 Retention.upTo(offset, applied, partition.settledIndex(), partition.log().spans()))
             .filter(_ -> offset > state.expiredOffset());
+    var pass =
+        new Pass(keeping(held, held.people().isEmpty() ? NEVER : checkedTo), state, Futures::done);
     if (state.policy() == null) {
-      return trim.isEmpty() || !checked
-          ? Futures.done()
-          : sequencer.propose(trim.get()).thenAccept(after -> requireSame(after, 0));
+      return trim.isEmpty() || checkedTo < offset ? Futures.done() : pass.propose(trim.get());
     }
-    Keeping keeping = keeping(held, held.people().isEmpty() ? NEVER : checked ? offset : 0);
-    return new Pass(keeping, state, Futures::done).run(trim);
+    return pass.run(trim);
   }
 
   /** Fails unless the retention is still the same: this node's metadata may be of any age. */
@@ -301,6 +351,7 @@ public final class Trimmer {
     reviewedAtNanos = endedAtNanos;
     if (error == null) {
       failingSinceNanos = null;
+      savedExpiry.raise();
     } else if (failingSinceNanos == null) {
       failingSinceNanos = beganNanos;
     } else if (endedAtNanos - failingSinceNanos > OVERDUE_NANOS) {
