@@ -86,6 +86,7 @@ final class Catastrophes {
   private final SimWorld world;
   private final RandomGenerator random;
   private final Runbook runbook;
+  private final Trims trims;
   private final Repository repository = new Repository(new Shelf(new TreeMap<>()));
   private final List<String> reached = new ArrayList<>();
   private List<KeyRows.Key> keysBefore = List.of();
@@ -100,6 +101,7 @@ final class Catastrophes {
     world = site.world();
     random = world.random();
     runbook = new Runbook(site);
+    trims = new Trims(site);
   }
 
   /** Brings one about, and runs the manual's commands. Gives what it has reached. */
@@ -125,6 +127,7 @@ final class Catastrophes {
   /** No plaintext is left, and no key of the erased, not even one that only the lost disks had. */
   void checkEnd() {
     restored.clear();
+    trims.checkEnd();
     business.inspector().checkDisks(true);
     new KeyRows(site).checkMasterKey(site);
     Map<KeyId, Integer> people = peopleByKey();
@@ -138,25 +141,30 @@ final class Catastrophes {
   }
 
   private void restoreAll(int from, int at) {
+    trims.makeStreams();
     timeline.advanceTo(from, AMPLE);
     note(Kind.RESTORE.from(timeline.name()));
     List<SimMachine> machines = allButKeepers();
-    List<SimDisk> images = machines.stream().map(machine -> machine.disk().copy()).toList();
+    var earlier = new EarlierDisks(site, machines);
     List<Long> ends = ends();
+    earlier.setAside();
+    trims.trim().forEach(this::note);
     goOnUntil(at, AMPLE);
     note(Kind.RESTORE.at(timeline.name()));
-    for (int i = 0; i < machines.size(); i++) {
-      machines.get(i).replaceDisk(images.get(i));
-    }
+    earlier.putBack().forEach(this::note);
     restored.addAll(machines);
     mayEndAt(ends);
     machines.forEach(site::boot);
+    if (earlier.wereReplaced()) {
+      runbook.recoverControllerIfLost();
+    }
     runbook.recoverPartitions();
     runbook.recoverKeyShards(_ -> {});
   }
 
   /** Two log nodes, or two controllers. Half of the time the third has been cut off. */
   private void loseTwoNodes(int from, int at) {
+    trims.makeStreams();
     List<NodeInfo> nodes =
         new ArrayList<>(site.members(random.nextInt(3) == 0 ? Role.CONTROLLER : Role.LOG));
     Collections.shuffle(nodes, random);
@@ -174,6 +182,7 @@ final class Catastrophes {
       note(Kind.TWO_NODES.from(timeline.name()));
       world.network().isolate(nodes.get(2).id());
       site.shun(nodes.get(2).id());
+      trims.trim().forEach(this::note);
       // Some steps wait for every node.
       goOnUntil(at, Duration.ofSeconds(15));
     }

@@ -56,7 +56,12 @@ public final class RecoveryScenario implements Nemesis.Target {
   public static Stream<String> required() {
     return Stream.concat(
         Arrays.stream(Catastrophes.Kind.values()).flatMap(Catastrophes.Kind::required),
-        Stream.concat(Stream.of(Catastrophes.ROOT_BEFORE), LostPartition.required()));
+        Stream.of(
+                Stream.of(Catastrophes.ROOT_BEFORE),
+                LostPartition.required(),
+                EarlierDisks.required(),
+                Trims.required())
+            .flatMap(some -> some));
   }
 
   @Override

@@ -1,8 +1,6 @@
 package io.shredlog.scenarios.system;
 
 import io.shredlog.cluster.Role;
-import io.shredlog.cluster.health.StatusRoutes;
-import io.shredlog.env.Nothing;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
 import io.shredlog.envsim.SimWorld;
@@ -59,7 +57,7 @@ final class Refits {
     var machines = new ArrayList<>(site.machines(role));
     Collections.shuffle(machines, world.random());
     for (SimMachine machine : machines) {
-      awaitHealthy();
+      new Runbook(site).awaitHealthy();
       machine.replaceDisk(new SimDisk());
       long until = world.nanos() + world.random().nextLong(LONGEST_WITHHELD.toNanos());
       world
@@ -71,13 +69,6 @@ final class Refits {
       site.boot(machine);
       site.demand("a node starts on an empty disk", site::allStarted, site::describeReplicas);
     }
-    awaitHealthy();
-  }
-
-  private void awaitHealthy() {
-    site.demand(
-        "the cluster is healthy",
-        () -> new Terminal(site).call(StatusRoutes.STATUS, Nothing.NOTHING).healthy(),
-        site::describeReplicas);
+    new Runbook(site).awaitHealthy();
   }
 }

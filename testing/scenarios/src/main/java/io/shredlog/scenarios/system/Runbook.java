@@ -4,8 +4,10 @@ import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.KeyRecoveryRoutes;
 import io.shredlog.backup.client.KeyRecoveryJob;
+import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
+import io.shredlog.cluster.health.StatusRoutes;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.env.Nothing;
 import io.shredlog.erasureapi.KeeperHandler;
@@ -14,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** The commands of the manual's page on recovery, as an operator runs them. */
 record Runbook(Site site) {
@@ -34,6 +37,14 @@ record Runbook(Site site) {
         site::describeReplicas);
   }
 
+  /** Runs {@code cluster status} until it says {@code healthy}. */
+  void awaitHealthy() {
+    site.demand(
+        "the cluster is healthy",
+        () -> new Terminal(site).call(StatusRoutes.STATUS, Nothing.NOTHING).healthy(),
+        site::describeReplicas);
+  }
+
   /** Runs {@code backup revoke} for all but those. */
   void revokeBackupsBut(List<String> kept) {
     var terminal = new Terminal(site);
@@ -41,6 +52,19 @@ record Runbook(Site site) {
       if (backup.state() != BackupInfo.State.REVOKED && !kept.contains(backup.id())) {
         terminal.call(BackupRoutes.REVOKE, new BackupRoutes.Of(backup.id()));
       }
+    }
+  }
+
+  /** Runs {@code cluster recover}, if the controller or the audit trail finds no leader. */
+  void recoverControllerIfLost() {
+    boolean led =
+        site.within(
+            NOTICE.multipliedBy(3),
+            () ->
+                Stream.of(GroupKind.CONTROLLER, GroupKind.AUDIT)
+                    .noneMatch(kind -> site.leadersOf(kind.group(0)).isEmpty()));
+    if (!led) {
+      new Terminal(site).insist(PartitionRecovery.RECOVER_CONTROLLER, Nothing.NOTHING);
     }
   }
 
