@@ -42,6 +42,7 @@ import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.compaction.CompactionRoutes;
 import io.shredlog.partitions.holds.EventDeletion;
+import io.shredlog.raft.core.Terms;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.BatchWriter;
 import io.shredlog.records.BlockBatch;
@@ -523,6 +524,8 @@ class PartitionRestoreTest {
     loseAndRestore(site);
     long used = lastOffset(site.visit("cy"));
 
+    site.loseLogNodes();
+    makeWitnessesForget(site);
     site.putBack(found);
     site.cluster.awaitJoined();
     site.sleep(ofSeconds(15));
@@ -534,6 +537,35 @@ class PartitionRestoreTest {
 
     assertThat(lastOffset(site.visit("di"))).isGreaterThan(used + LostOffsets.SKIP / 2);
     assertThat(names(site)).containsExactly("ADA", "BEN", "DI");
+  }
+
+  @Test
+  void ifWitnessesKnowThatTheyWereReplacedTheyElectNobody() {
+    Site site = site(POLICY).visit("ada");
+    site.backUp(store);
+    site.visit("ben").sleep(ofSeconds(3));
+    List<SimDisk> found = site.images();
+    loseAndRestore(site);
+    long used = lastOffset(site.visit("cy"));
+
+    site.putBack(found);
+    site.cluster.awaitJoined();
+    site.sleep(ofSeconds(15));
+    assertThat(site.hasAlarm("disk-rolled-back")).isTrue();
+    site.call(PartitionRecovery.RECOVER_ALL, NOTHING);
+
+    assertThat(lastOffset(site.visit("di"))).isGreaterThan(used + LostOffsets.SKIP / 2);
+    assertThat(names(site)).containsExactly("ADA", "BEN", "DI");
+  }
+
+  /** Otherwise they would keep replaced disks from leading at all. It leaves them stopped. */
+  private static void makeWitnessesForget(Site site) {
+    for (var machine : site.world.machines()) {
+      if (!site.logNodes().contains(machine.id().value())) {
+        machine.kill();
+        machine.disk().remove("witnessed-disks");
+      }
+    }
   }
 
   private static void recoverFrom(Site site, int survivor) {
@@ -556,13 +588,26 @@ class PartitionRestoreTest {
     site.visit("cy").sleep(ofSeconds(2));
     SimDisk restored = site.images().getLast();
     site.loseLogNodes();
+    makeWitnessesForget(site);
     site.putBack(found);
     site.cluster.awaitJoined();
     site.sleep(ofSeconds(15));
     assertThat(site.tryVisit("early")).isEqualTo(Outcome.TRY_AGAIN);
 
     site.cluster.machine(3).replaceDisk(restored);
+    makeWitnessesForget(site);
     site.cluster.startAll();
+    var group = StreamInfo.require(site.cluster.context(1).metadata().image(), STREAM).group(0);
+    site.world.runUntil(
+        "one of them hears of the later term",
+        () ->
+            Stream.of(1, 2)
+                .flatMap(node -> site.cluster.context(node).groups().find(group).stream())
+                .anyMatch(replica -> Terms.recoveries(replica.status().term()) > 0));
+    // It must not win the election that follows.
+    site.cluster.machine(3).pause();
+    site.sleep(ofSeconds(10));
+    site.cluster.machine(3).resume();
     site.cluster.awaitJoined();
     site.sleep(ofSeconds(20));
 
