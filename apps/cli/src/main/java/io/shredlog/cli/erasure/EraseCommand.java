@@ -5,6 +5,7 @@ import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Waiting;
 import io.shredlog.cli.links.PeopleOptions;
 import io.shredlog.cli.links.Selection;
+import io.shredlog.cli.search.SearchPass;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -28,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -150,18 +152,21 @@ final class EraseCommand extends ClusterCommand {
               .formatted(ExportRoutes.MOST_IDS_WITH_FORMS));
     }
     links = ErasureRoutes.Links.LISTED;
-    var chosen = new WholePeople(found, client()::callPatiently, ref, this::progress);
+    SearchPass.Cluster cluster = client()::callPatiently;
+    var chosen = new WholePeople(() -> found.upToDate(cluster, ref, this::progress), cluster);
     whole = chosen;
     say(PeopleOptions.describe(chosen.chosen()));
-    if (chosen.ids().isEmpty()) {
-      reportNobody();
-    } else {
-      erase(chosen.ids());
+    try {
+      if (chosen.ids().isEmpty()) {
+        reportNobody();
+      } else {
+        erase(chosen.ids());
+      }
+    } catch (Refusal refusal) {
+      throw dryRun ? refusal : chosen.namingTheHeld(refusal);
     }
     if (!dryRun) {
       chosen.requireNoneHeld();
-    } else if (!chosen.chosen().held().isEmpty()) {
-      say("Left out for a legal hold: " + count(chosen.chosen().held().size()) + ".");
     }
   }
 
@@ -181,6 +186,11 @@ final class EraseCommand extends ClusterCommand {
           Stream.concat(ids.stream(), others.stream().map(OtherCase::knownAs)).distinct().toList();
       preview = wholePreview(ids);
     }
+    if (whole != null && preview.neverSeen() > 0) {
+      // A linked id need have no events of its own.
+      UnseenIds.name(
+          whole.askedFor(), preview.historyUnsealed(), client()::callPatiently, this::say);
+    }
     String counts = describe(preview) + purposes.wouldKeep(preview);
     if (dryRun) {
       print(preview, () -> counts);
@@ -192,19 +202,32 @@ final class EraseCommand extends ClusterCommand {
     long askedAtNanos = System.nanoTime();
     confirmation.require(
         "Erasing " + purposes.what(count(ids.size(), whole)) + " can't be undone.");
-    ids = whole == null ? ids : whole.stillDue(this::say);
+    if (whole != null) {
+      whole.lookAgain(this::say);
+    }
+    startedAtNanos += System.nanoTime() - askedAtNanos;
+
+    var requests = new ArrayList<List<String>>();
+    var answers = new ArrayList<Accepted>();
+    Consumer<List<String>> send =
+        some -> {
+          requests.addAll(IdOptions.requests(some));
+          IdOptions.requests(some).forEach(request -> answers.add(submit(request)));
+        };
+    if (whole == null) {
+      send.accept(ids);
+    } else {
+      ids = whole.sendInParts(send, this::say);
+    }
     if (ids.isEmpty()) {
       reportNobody();
       return;
     }
-    startedAtNanos += System.nanoTime() - askedAtNanos;
-
     List<List<String>> batches = IdOptions.batches(ids);
-    List<List<String>> requests = IdOptions.requests(ids);
-    Accepted accepted = submit(requests);
+    Accepted accepted = sum(answers);
     // A hold may last for months, so it is waited for only within a time limit.
     if (accepted.held() > 0 && timeout != null && releasedInTime(batches)) {
-      accepted = submit(requests);
+      accepted = sum(requests.stream().map(this::submit).toList());
     }
     Reached reached = await(accepted);
     // A position may stand for others too, and not for an earlier batch.
@@ -345,14 +368,16 @@ final class EraseCommand extends ClusterCommand {
     }
   }
 
-  private Accepted submit(List<List<String>> batches) {
+  private Accepted submit(List<String> ids) {
+    return inTime(
+        ErasureRoutes.ERASE,
+        purposes.request(ids, ref, links),
+        "The request may or may not have been accepted: run it again.");
+  }
+
+  private static Accepted sum(List<Accepted> answers) {
     var sum = Accepted.of(ErasureState.ERASED, 0, 0, 0, List.of(), List.of());
-    for (List<String> batch : batches) {
-      Accepted one =
-          inTime(
-              ErasureRoutes.ERASE,
-              purposes.request(batch, ref, links),
-              "The request may or may not have been accepted: run it again.");
+    for (Accepted one : answers) {
       sum =
           Accepted.of(
                   one.state().reached(ErasureState.ERASED_IN_PART)
@@ -469,9 +494,9 @@ final class EraseCommand extends ClusterCommand {
           "Still readable in streams with no policy: %s. See `shredlog migrate run`."
               .formatted(String.join(", ", reached.readableIn())));
     }
-    // A linked id need have no events of its own.
     if (before.neverSeen() > 0 && whole == null) {
-      say(unmatched(before.neverSeen(), before.neverSeenIds(), before.historyUnsealed()));
+      String nobody = UnseenIds.nobody(before.historyUnsealed());
+      say(UnseenIds.describe(before.neverSeen(), before.neverSeenIds(), nobody));
     }
     if (before.historyUnsealed()
         && !reached.state().reached(ErasureState.ERASED_IN_PART)
@@ -529,17 +554,6 @@ final class EraseCommand extends ClusterCommand {
   private long nanosLeft() {
     return (timeout == null ? Long.MAX_VALUE : timeout.toNanos())
         - (System.nanoTime() - startedAtNanos);
-  }
-
-  static String unmatched(int count, List<String> first, boolean historyUnsealed) {
-    int unnamed = count - first.size();
-    return "%s matched nobody%s: '%s'%s. Check %s spelling and kind."
-        .formatted(
-            count == 1 ? "1 id" : "%,d ids".formatted(count),
-            historyUnsealed ? " in what is sealed so far" : "",
-            String.join("', '", first),
-            unnamed > 0 ? " and %,d more".formatted(unnamed) : "",
-            count == 1 ? "its" : "their");
   }
 
   private static String describe(Preview preview) {

@@ -3,6 +3,7 @@ package io.shredlog.cli.erasure;
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.Confirmation;
 import io.shredlog.cli.Text;
+import io.shredlog.cli.links.PeopleFolder;
 import io.shredlog.cli.links.PeopleOptions;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
@@ -10,9 +11,10 @@ import io.shredlog.erasureapi.ErasureRoutes.HoldsChanged;
 import io.shredlog.erasureapi.ErasureRoutes.Preview;
 import io.shredlog.keeper.ErasureState;
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
-import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +46,10 @@ final class HoldCommands {
     @Override
     protected void run() throws IOException {
       boolean isWhole = found.givenInPlaceOf(people.anyGiven());
-      List<String> all =
-          isWhole ? found.toHold(client()::call, ref) : people.read(this::say, this::client);
+      PeopleFolder.Hold hold = isWhole ? found.toHold(client()::callPatiently, ref) : null;
+      Map<String, List<String>> byRef =
+          hold != null ? hold.byRef() : Map.of(ref, people.read(this::say, this::client));
+      List<String> all = byRef.values().stream().flatMap(List::stream).toList();
       if (!people.passedOver().isEmpty() && preview(all.subList(0, 1)).historyUnsealed()) {
         throw Refusal.invalid(
             "The file's ids are padded, and may be in unsealed history either way, so nobody was held. "
@@ -53,10 +57,16 @@ final class HoldCommands {
       }
       HoldsChanged changed =
           sum(
-              all,
-              ids ->
-                  client()
-                      .callPatiently(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(ids, ref)));
+              byRef.entrySet().stream()
+                  .flatMap(
+                      some ->
+                          requests(some.getValue())
+                              .map(
+                                  ids ->
+                                      client()
+                                          .callPatiently(
+                                              ErasureRoutes.HOLD_ADD,
+                                              new ErasureRoutes.AddHold(ids, some.getKey())))));
       print(
           changed,
           () ->
@@ -76,7 +86,10 @@ final class HoldCommands {
             "Stream '%s' has no policy, so nobody can tell whose its events are, and its retention waits for the release of every hold. See `shredlog migrate run %<s`."
                 .formatted(stream));
       }
-      nameDoubtfulIds(all, isWhole);
+      if (hold != null) {
+        describe(hold);
+      }
+      nameDoubtfulIds(all, hold != null ? hold.people() : all, isWhole);
       if (changed.erasing() > 0) {
         throw Refusal.conflict(
             "It is too late for %s, whose erasure was already accepted. See `shredlog erasure show ID`."
@@ -84,9 +97,25 @@ final class HoldCommands {
       }
     }
 
+    private void describe(PeopleFolder.Hold hold) {
+      hold.byRef().entrySet().stream()
+          .filter(some -> !some.getKey().equals(ref))
+          .forEach(
+              some ->
+                  say(
+                      "%,d of the ids were held already, so this folder holds them under '%s', which only its own release lifts."
+                          .formatted(some.getValue().size(), some.getKey())));
+      if (hold.unchecked() > 0) {
+        say(
+            "The search is unchecked for %s, who may have ids that are not held. Run `shredlog person find` and this command again."
+                .formatted(EraseCommand.count(hold.unchecked())));
+      }
+    }
+
     /** The holds are placed by now, so a search that fails doesn't fail the command. */
-    private void nameDoubtfulIds(List<String> all, boolean isWhole) {
+    private void nameDoubtfulIds(List<String> all, List<String> askedFor, boolean isWhole) {
       boolean warnsOfLinks = !isWhole;
+      boolean historyUnsealed = false;
       try {
         for (List<String> ids : IdOptions.batches(all)) {
           Preview preview = preview(ids);
@@ -104,25 +133,11 @@ final class HoldCommands {
           if (preview.keysUnknown()) {
             throw Refusal.unavailable("A key shard is not answering. Run this again once it does.");
           }
-          if (!isWhole) {
-            nameUnseen(ids, preview.historyUnsealed());
-          }
+          historyUnsealed |= preview.historyUnsealed();
         }
+        UnseenIds.name(askedFor, historyUnsealed, client()::call, this::say);
       } catch (Refusal refusal) {
         say("The ids were not searched for other forms. " + refusal.getMessage());
-      }
-    }
-
-    private void nameUnseen(List<String> ids, boolean historyUnsealed) {
-      List<String> unseen =
-          client().call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(ids)).people().stream()
-              .filter(person -> Boolean.FALSE.equals(person.hasKey()))
-              .filter(person -> !person.state().reached(ErasureState.ACCEPTED))
-              .map(ErasureRoutes.Person::id)
-              .toList();
-      if (!unseen.isEmpty()) {
-        List<String> first = unseen.stream().limit(ErasureRoutes.MOST_NAMED).toList();
-        say(EraseCommand.unmatched(unseen.size(), first, historyUnsealed));
       }
     }
 
@@ -147,12 +162,26 @@ final class HoldCommands {
       if (isWhole && ref == null) {
         throw Refusal.invalid("Give --ref CASE, since some of those ids may be others' too.");
       }
-      List<String> all =
-          isWhole
-              ? found.toRelease(client()::call, Objects.requireNonNull(ref), this::say)
-              : people.read(this::say, this::client);
+      if (isWhole) {
+        found.release(client()::call, Objects.requireNonNull(ref), this::release);
+      } else {
+        release(Collections.singletonMap(ref, people.read(this::say, this::client)));
+      }
+    }
+
+    private void release(PeopleFolder.Release release) {
+      if (release.staying() > 0) {
+        say(
+            "%,d ids are not released, since their person's own row says no."
+                .formatted(release.staying()));
+      }
+      release(release.byRef());
+    }
+
+    private void release(Map<? extends @Nullable String, List<String>> byRef) {
       List<ErasureRoutes.Shown> shown =
-          IdOptions.batches(all).stream()
+          byRef.values().stream()
+              .flatMap(all -> IdOptions.batches(all).stream())
               .map(ids -> client().call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(ids)))
               .toList();
       long waiting =
@@ -168,12 +197,17 @@ final class HoldCommands {
       }
       HoldsChanged changed =
           sum(
-              all,
-              ids ->
-                  client()
-                      .callPatiently(
-                          ErasureRoutes.HOLD_RELEASE,
-                          new ErasureRoutes.ReleaseHold(ids, ref, shown.getFirst().asOf())));
+              byRef.entrySet().stream()
+                  .flatMap(
+                      some ->
+                          requests(some.getValue())
+                              .map(
+                                  ids ->
+                                      client()
+                                          .callPatiently(
+                                              ErasureRoutes.HOLD_RELEASE,
+                                              new ErasureRoutes.ReleaseHold(
+                                                  ids, some.getKey(), shown.getFirst().asOf())))));
       print(
           changed,
           () ->
@@ -213,10 +247,12 @@ final class HoldCommands {
         || (person.held() && person.kept() != null);
   }
 
-  private static HoldsChanged sum(List<String> ids, Function<List<String>, HoldsChanged> change) {
-    return ids.stream()
-        .gather(Gatherers.windowFixed(ErasureRoutes.MOST_RELEASED))
-        .map(change)
+  private static Stream<List<String>> requests(List<String> ids) {
+    return ids.stream().gather(Gatherers.windowFixed(ErasureRoutes.MOST_RELEASED));
+  }
+
+  private static HoldsChanged sum(Stream<HoldsChanged> parts) {
+    return parts
         .reduce(
             (a, b) ->
                 new HoldsChanged(
@@ -228,6 +264,6 @@ final class HoldCommands {
                         .flatMap(one -> Stream.ofNullable(one.inPart()))
                         .reduce(Integer::sum)
                         .orElse(null)))
-        .orElseThrow();
+        .orElseGet(() -> new HoldsChanged(0, 0, 0, List.of()));
   }
 }

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Invariant: it only grows, and adding an answer twice changes nothing. So a search may be cut
  * off or repeated anywhere, and a link outlasts the erasure that destroys its event.
  *
- * @param claims by each person who was asked for, the ids that they claim
+ * @param claims by each id, those that it claims. One that was not asked for has a few at most.
  * @param linking the ids that claim any other
  * @param overlong the ids that claim one which an answer had no room for
  * @param claimants by each id, who claims it in any letter case
@@ -47,8 +48,16 @@ record Evidence(
       return new Span(Math.min(first, other.first), Math.max(last, other.last));
     }
 
+    /** Only a span with no start covers an event with no date. */
     boolean covers(Span other) {
-      return first <= other.first && other.last <= last;
+      return first <= other.first
+          && other.last <= last
+          && (first == Long.MIN_VALUE || !isNoDate(other.first));
+    }
+
+    /** A time before 1973 is absent, or is in seconds or days, so the event may be today's. */
+    static boolean isNoDate(long millis) {
+      return millis < 100_000_000_000L;
     }
   }
 
@@ -74,13 +83,17 @@ record Evidence(
    */
   void add(Traces traces, List<String> ids, Set<String> people) {
     for (Link link : traces.links()) {
-      String by = link.person() != null ? ids.get(link.person()) : link.by();
+      String by =
+          link.person() != null
+              ? ids.get(link.person())
+              : Objects.requireNonNullElse(link.by(), SOMEONE);
       if (link.person() != null) {
         linking.add(by);
       }
       if (link.person() != null && link.id().isEmpty()) {
         overlong.add(by);
-      } else if (link.person() != null && people.contains(by)) {
+      } else if (link.person() != null
+          && (people.contains(by) || claimsOf(by).size() <= Leads.MOST_FURTHER)) {
         claims
             .computeIfAbsent(by, _ -> new TreeMap<>())
             .computeIfAbsent(link.id(), _ -> new Claim(new TreeMap<>()))
@@ -90,7 +103,7 @@ record Evidence(
       for (int claimed : link.listedAs()) {
         SortedSet<String> all = claimants.computeIfAbsent(ids.get(claimed), _ -> new TreeSet<>());
         if (all.size() < MOST_CLAIMANTS) {
-          all.add(by == null ? SOMEONE : by);
+          all.add(by);
         }
       }
     }
@@ -113,6 +126,14 @@ record Evidence(
 
   Set<String> claimantsOf(String id) {
     return orNone(claimants.get(id));
+  }
+
+  boolean hasNoTrace(String id) {
+    return !seen.containsKey(id) && !claimants.containsKey(id);
+  }
+
+  int livesOf(String id) {
+    return readmitted.getOrDefault(id, 0);
   }
 
   Set<String> formsOf(String id) {

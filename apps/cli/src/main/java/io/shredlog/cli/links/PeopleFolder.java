@@ -1,23 +1,22 @@
 package io.shredlog.cli.links;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toSet;
+
 import io.shredlog.cli.links.LinkSearch.State;
 import io.shredlog.cli.links.PeopleFile.Line;
 import io.shredlog.cli.links.PeopleFile.Verdict;
-import io.shredlog.cli.links.Verdicts.Row;
 import io.shredlog.cli.search.Gaps;
 import io.shredlog.cli.search.SearchPass;
 import io.shredlog.env.Refusal;
 import io.shredlog.node.Documents;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -54,6 +53,7 @@ public final class PeopleFolder {
    * @param people those in the file
    * @param otherIds their other ids that are sure, or have been accepted
    * @param active how many people are left out for having been seen lately
+   * @param unseen those in the file whom no event names or claims
    */
   public record Summary(
       int people,
@@ -62,20 +62,25 @@ public final class PeopleFolder {
       int active,
       boolean linksDeclared,
       Gaps notSearched,
-      List<String> importing) {}
+      List<String> importing,
+      List<String> unseen) {}
+
+  /**
+   * The ids to hold for a matter.
+   *
+   * @param byRef by the reference to hold them under
+   * @param people those of them who were asked for
+   * @param unchecked how many of those may have ids that the search has not found
+   */
+  public record Hold(Map<String, List<String>> byRef, List<String> people, int unchecked) {}
 
   /**
    * The ids to release for a matter.
    *
+   * @param byRef by the reference that they are held under
    * @param staying how many were held and are not among them, for a no on their person's own row
    */
-  public record Release(List<String> ids, int staying) {}
-
-  /** By matter, the ids that this folder has had held. A verdict may change after its hold. */
-  private record Holds(Map<String, Set<String>> ids) {}
-
-  /** Each person's lines, of which the first is their own. */
-  private record Review(List<List<Line>> people, List<List<Line>> active, boolean isInFile) {}
+  public record Release(Map<String, List<String>> byRef, int staying) {}
 
   private final Files files;
   private final LinkSearch.Host host;
@@ -122,9 +127,17 @@ public final class PeopleFolder {
     var search = new LinkSearch(state, host);
     search.complete();
     save(state);
-    Review review = review(search, files.read(PeopleFile.NAME));
-    write(review, state);
-    List<Line> lines = review.people.stream().flatMap(List::stream).toList();
+    byte[] edited = files.read(PeopleFile.NAME);
+    Set<String> held = holds().ofEveryMatter();
+    // The verdicts that keep people held don't become yes for want of their file.
+    var review =
+        new Review(
+            search,
+            edited == null && !held.isEmpty()
+                ? PeopleFile.text(List.of()).getBytes(UTF_8)
+                : edited);
+    write(review, search, held);
+    List<Line> lines = review.people.stream().flatMap(one -> one.lines().stream()).toList();
     return new Summary(
         review.people.size(),
         (int) lines.stream().filter(l -> !l.row().isOwn() && l.verdict() == Verdict.YES).count(),
@@ -132,50 +145,98 @@ public final class PeopleFolder {
         review.active.size(),
         !state.declared().isEmpty(),
         search.gaps(),
-        List.copyOf(state.importing()));
+        List.copyOf(state.importing()),
+        review.people.stream()
+            .map(one -> one.family().person())
+            .filter(state.evidence()::hasNoTrace)
+            .toList());
   }
 
   /** The ids to hold for a matter, by the search as it stands. They are noted for the release. */
-  public List<String> toHold(String ref, Doubts doubts) throws IOException {
-    Review review = review(finished(), files.read(PeopleFile.NAME));
-    List<String> ids = select(review, doubts).requireSomeone().ids();
-    Holds holds = holds();
-    holds.ids.computeIfAbsent(ref, _ -> new HashSet<>()).addAll(ids);
+  public Hold toHold(String matter, Doubts doubts, SearchPass.Cluster cluster) throws IOException {
+    Review review = review(finished());
+    var chosen = new Selection(review.toHold(doubts), Set.of(), 0, List.of(), List.of());
+    FolderHolds holds = holds();
+    Map<String, List<String>> byRef = holds.add(matter, chosen.requireSomeone().ids(), cluster);
     save(HOLDS, holds);
-    return ids;
+    long unchecked =
+        review.people.stream()
+            .filter(one -> one.own().verdict() != Verdict.NO)
+            .filter(
+                one -> one.lines().stream().anyMatch(l -> l.doubts().contains(Verdicts.UNCHECKED)))
+            .count();
+    return new Hold(
+        byRef, chosen.people().stream().map(Selection.Person::person).toList(), (int) unchecked);
   }
 
-  /** Those that would be held now, and those that were, but for the people who are left out. */
-  public Release toRelease(String ref, Doubts doubts) throws IOException {
-    Review review = review(finished(), files.read(PeopleFile.NAME));
-    Set<String> held = holds().ids.getOrDefault(ref, Set.of());
-    var ids = new TreeSet<>(held);
-    ids.addAll(select(review, doubts).ids());
-    review.people.stream()
-        .filter(lines -> lines.getFirst().verdict() == Verdict.NO)
-        .flatMap(List::stream)
-        .forEach(line -> ids.remove(line.row().id()));
-    if (ids.isEmpty()) {
+  /** Those that this folder holds for a matter, but for the people who are left out. */
+  public Release toRelease(String matter) throws IOException {
+    FolderHolds holds = holds();
+    if (!holds.knows(matter)) {
+      throw Refusal.conflict(
+          "Nothing was released, since %s has held nobody for that --ref. Give the folder and the reference that `hold add` had, or release the ids themselves."
+              .formatted(files));
+    }
+    Set<String> held = holds.of(matter);
+    Set<String> staying = review(finished()).toLeaveHeld(held);
+    if (!held.isEmpty() && staying.containsAll(held)) {
       throw Selection.nobody();
     }
     return new Release(
-        List.copyOf(ids), (int) held.stream().filter(id -> !ids.contains(id)).count());
+        holds.byRef(matter, id -> !staying.contains(id)),
+        (int) held.stream().filter(staying::contains).count());
   }
 
-  private Holds holds() throws IOException {
-    return Objects.requireNonNullElse(load(HOLDS, Holds.class), new Holds(new HashMap<>()));
+  /** Notes that the cluster has done it. */
+  public void released(Release release) throws IOException {
+    FolderHolds holds = holds();
+    release.byRef.forEach(holds::released);
+    save(HOLDS, holds);
   }
 
-  /** Whom to act on, once what has been appended since is searched. New doubts go into the file. */
-  public Selection catchUpAndSelect(Doubts doubts) throws IOException {
+  private FolderHolds holds() throws IOException {
+    return Objects.requireNonNullElseGet(load(HOLDS, FolderHolds.class), FolderHolds::none);
+  }
+
+  /**
+   * Whom to act on, once what has been appended since is searched. New doubts go into the file.
+   * Every id that is chosen has been searched for, and in a sweep every other id of its person.
+   */
+  public Look lookAgain(Doubts doubts) throws IOException {
     LinkSearch search = finished();
+    // The file is read once, so that no yes comes after the search that it needs.
+    byte[] edited = files.read(PeopleFile.NAME);
     search.catchUp();
-    save(search.state);
-    Review review = review(search, files.read(PeopleFile.NAME));
-    if (!review.isInFile) {
-      write(review, search.state);
+    var review = new Review(search, edited);
+    Set<String> due = unsearched(search, review);
+    if (!due.isEmpty()) {
+      search.follow(due);
+      // That may have taken long.
+      search.catchUp();
+      review = new Review(search, edited);
     }
-    return select(review, doubts);
+    save(search.state);
+    if (!Arrays.equals(edited, files.read(PeopleFile.NAME))) {
+      return lookAgain(doubts);
+    }
+    Set<String> held = holds().ofEveryMatter();
+    if (!review.isInFile(held)) {
+      write(review, search, held);
+    }
+    return new Look(review.select(doubts, files + "/" + PeopleFile.NAME), search, review);
+  }
+
+  private static Set<String> unsearched(LinkSearch search, Review review) {
+    Set<String> searched = search.searched();
+    return review.people.stream()
+        .map(Review.Person::family)
+        .filter(
+            family ->
+                family.rows().stream()
+                    .filter(row -> search.isSweep() || review.saysYes(row))
+                    .anyMatch(row -> !searched.contains(row.id())))
+        .map(Family::person)
+        .collect(toSet());
   }
 
   private LinkSearch finished() throws IOException {
@@ -187,76 +248,20 @@ public final class PeopleFolder {
     return new LinkSearch(state, host);
   }
 
-  private static Review review(LinkSearch search, byte @Nullable [] edited) {
-    List<List<Row>> all = search.families().toList();
-    PeopleFile file =
-        edited == null ? null : new PeopleFile(edited, all.stream().flatMap(List::stream));
-    var people = new ArrayList<List<Line>>();
-    var active = new ArrayList<List<Line>>();
-    for (List<Row> rows : all) {
-      if (search.isActive(rows)) {
-        active.add(rows.stream().map(row -> new Line(row, Verdict.NO, row.doubts())).toList());
-      } else {
-        people.add(
-            rows.stream().map(row -> file == null ? Line.of(row) : file.lineOf(row)).toList());
-      }
-    }
-    return new Review(
-        people,
-        active,
-        file != null
-            && people.stream().flatMap(List::stream).allMatch(file::shows)
-            && active.stream().map(List::getFirst).noneMatch(file::has));
+  private Review review(LinkSearch search) throws IOException {
+    return new Review(search, files.read(PeopleFile.NAME));
   }
 
-  private void write(Review review, State state) throws IOException {
-    if (state.unlessSeenSince() != null) {
-      files.write(ACTIVE, PeopleFile.text(review.active.stream().flatMap(List::stream).toList()));
+  private void write(Review review, LinkSearch search, Set<String> held) throws IOException {
+    if (search.isSweep()) {
+      files.write(ACTIVE, PeopleFile.text(review.linesOfActive()));
     }
-    files.write(
-        PeopleFile.NAME, PeopleFile.text(review.people.stream().flatMap(List::stream).toList()));
-  }
-
-  private Selection select(Review review, Doubts doubts) {
-    var people = new ArrayList<Selection.Person>();
-    var settled = new HashSet<String>();
-    var open = new ArrayList<Line>();
-    for (List<Line> lines : review.people) {
-      Line own = lines.getFirst();
-      lines.forEach(line -> settled.add(line.row().id()));
-      if (own.verdict() != Verdict.NO) {
-        lines.stream().filter(line -> line.verdict() == Verdict.OPEN).forEach(open::add);
-      }
-      if (isTaken(own, doubts)) {
-        List<String> ids =
-            lines.stream().filter(l -> isTaken(l, doubts)).map(l -> l.row().id()).toList();
-        people.add(new Selection.Person(own.row().person(), ids));
-      }
-    }
-    if (doubts == Doubts.REFUSE && !open.isEmpty()) {
-      Line first = open.getFirst();
-      throw Refusal.conflict(
-          "Nothing was done, since %,d of the ids in %s/%s may be someone else's, such as '%s' for '%s' (%s). Give each ? the verdict yes or no, or add --doubts skip to leave them out."
-              .formatted(
-                  open.size(),
-                  files,
-                  PeopleFile.NAME,
-                  first.row().id(),
-                  first.row().person(),
-                  String.join(" ", first.doubts())));
-    }
-    List<String> active = review.active.stream().map(l -> l.getFirst().row().person()).toList();
-    return new Selection(
-        people, settled, doubts == Doubts.SKIP ? open.size() : 0, active, List.of());
-  }
-
-  private static boolean isTaken(Line line, Doubts doubts) {
-    return line.verdict() == Verdict.YES
-        || (line.verdict() == Verdict.OPEN && doubts == Doubts.TAKE);
+    files.write(PeopleFile.NAME, PeopleFile.text(review.linesOfFile(held)));
   }
 
   private @Nullable State load() throws IOException {
-    return load(STATE, State.class);
+    State state = load(STATE, State.class);
+    return state == null ? null : state.upToDate();
   }
 
   private <T> @Nullable T load(String name, Class<T> type) throws IOException {

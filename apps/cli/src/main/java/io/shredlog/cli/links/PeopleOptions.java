@@ -41,33 +41,33 @@ public final class PeopleOptions {
   }
 
   /** For a hold, which is to be quick, and harms nobody by taking a doubtful id. */
-  public List<String> toHold(SearchPass.Cluster cluster, String ref) throws IOException {
-    try (var files = LockedFolder.open(Objects.requireNonNull(folder))) {
-      return files.search(cluster, null, null, _ -> {}).toHold(ref, orElse(Doubts.TAKE));
+  public PeopleFolder.Hold toHold(SearchPass.Cluster cluster, String ref) throws IOException {
+    try (var files = open()) {
+      return files.search(cluster, null, null, _ -> {}).toHold(ref, orElse(Doubts.TAKE), cluster);
     }
   }
 
-  public List<String> toRelease(SearchPass.Cluster cluster, String ref, Consumer<String> say)
+  /** Has the action release what the folder holds for a matter, and then forgets those holds. */
+  public void release(SearchPass.Cluster cluster, String ref, Consumer<PeopleFolder.Release> action)
       throws IOException {
-    try (var files = LockedFolder.open(Objects.requireNonNull(folder))) {
-      PeopleFolder.Release release =
-          files.search(cluster, null, null, _ -> {}).toRelease(ref, orElse(Doubts.TAKE));
-      if (release.staying() > 0) {
-        say.accept(
-            "%,d ids are not released, since their person's own row says no."
-                .formatted(release.staying()));
-      }
-      return release.ids();
+    try (var files = open()) {
+      PeopleFolder search = files.search(cluster, null, null, _ -> {});
+      PeopleFolder.Release release = search.toRelease(ref);
+      action.accept(release);
+      search.released(release);
     }
   }
 
   /** For what can't be taken back. It first searches what has been appended since. */
-  public Selection upToDate(
-      SearchPass.Cluster cluster, @Nullable String ref, Consumer<String> progress)
+  public Look upToDate(SearchPass.Cluster cluster, @Nullable String ref, Consumer<String> progress)
       throws IOException {
-    try (var files = LockedFolder.open(Objects.requireNonNull(folder))) {
-      return files.search(cluster, ref, null, progress).catchUpAndSelect(orElse(Doubts.REFUSE));
+    try (var files = open()) {
+      return files.search(cluster, ref, null, progress).lookAgain(orElse(Doubts.REFUSE));
     }
+  }
+
+  private LockedFolder open() throws IOException {
+    return LockedFolder.open(Objects.requireNonNull(folder));
   }
 
   private Doubts orElse(Doubts usual) {
@@ -80,7 +80,14 @@ public final class PeopleOptions {
         + (chosen.skipped() == 0 ? "" : " Left out in doubt: %,d ids.".formatted(chosen.skipped()))
         + (chosen.active().isEmpty()
             ? ""
-            : " Left out as active: %,d people.".formatted(chosen.active().size()));
+            : " Left out as active: %,d people.".formatted(chosen.active().size()))
+        + (chosen.held().isEmpty()
+            ? ""
+            : " Left out for a legal hold: %s."
+                .formatted(
+                    chosen.held().size() == 1
+                        ? "1 person"
+                        : "%,d people".formatted(chosen.held().size())));
   }
 
   /** For a command that was given plain ids. */

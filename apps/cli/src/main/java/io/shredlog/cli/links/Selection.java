@@ -1,14 +1,18 @@
 package io.shredlog.cli.links;
 
+import static java.util.stream.Collectors.toSet;
+
 import io.shredlog.cli.search.SearchPass;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.IdParts;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
@@ -65,19 +69,77 @@ public record Selection(
           .filter(ErasureRoutes.Person::held)
           .forEach(one -> kept.add(one.id()));
     }
-    for (int before = 0; before < kept.size(); ) {
-      before = kept.size();
-      people.stream()
-          .filter(one -> one.ids.stream().anyMatch(kept::contains))
-          .forEach(one -> kept.addAll(one.ids));
-    }
+    Set<String> out =
+        withWhoeverSharesAnId(
+            people.stream()
+                .filter(one -> one.ids.stream().anyMatch(kept::contains))
+                .map(Person::person)
+                .collect(toSet()));
     return new Selection(
-        people.stream().filter(one -> !kept.contains(one.person)).toList(),
+        only(person -> !out.contains(person)).people,
         settled,
         skipped,
         active,
-        Stream.concat(held.stream(), people.stream().map(Person::person).filter(kept::contains))
+        Stream.concat(held.stream(), people.stream().map(Person::person).filter(out::contains))
             .toList());
+  }
+
+  public Selection only(Predicate<String> wanted) {
+    return with(people.stream().filter(one -> wanted.test(one.person)).toList());
+  }
+
+  /** The same, with other people in it. */
+  public Selection with(List<Person> others) {
+    return new Selection(others, settled, skipped, active, held);
+  }
+
+  public Set<String> withWhoeverSharesAnId(Set<String> some) {
+    return some.isEmpty()
+        ? some
+        : groups().stream()
+            .filter(group -> group.stream().map(Person::person).anyMatch(some::contains))
+            .flatMap(List::stream)
+            .map(Person::person)
+            .collect(toSet());
+  }
+
+  /** Parts of about so many ids, with no id in two of them. */
+  public List<Selection> inParts(int ids) {
+    var parts = new ArrayList<List<Person>>();
+    int room = 0;
+    for (List<Person> group : groups()) {
+      if (room <= 0) {
+        parts.add(new ArrayList<>());
+        room = ids;
+      }
+      parts.getLast().addAll(group);
+      room -= group.stream().mapToInt(one -> one.ids.size()).sum();
+    }
+    return parts.stream().map(this::with).toList();
+  }
+
+  /** The people whom shared ids join. */
+  private List<List<Person>> groups() {
+    var byId = new HashMap<String, List<Person>>();
+    people.forEach(
+        one -> one.ids.forEach(id -> byId.computeIfAbsent(id, _ -> new ArrayList<>(1)).add(one)));
+    var placed = new HashSet<String>();
+    var groups = new ArrayList<List<Person>>();
+    for (Person first : people) {
+      if (placed.add(first.person)) {
+        var group = new ArrayList<>(List.of(first));
+        for (int at = 0; at < group.size(); at++) {
+          for (String id : group.get(at).ids) {
+            Stream.ofNullable(byId.remove(id))
+                .flatMap(List::stream)
+                .filter(one -> placed.add(one.person))
+                .forEach(group::add);
+          }
+        }
+        groups.add(group);
+      }
+    }
+    return groups;
   }
 
   /**

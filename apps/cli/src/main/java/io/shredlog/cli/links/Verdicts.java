@@ -2,132 +2,148 @@ package io.shredlog.cli.links;
 
 import io.shredlog.cli.links.Evidence.Claim;
 import io.shredlog.cli.links.Evidence.Span;
+import io.shredlog.cli.links.Family.Row;
+import io.shredlog.cli.links.Leads.Lead;
+import io.shredlog.cli.links.Leads.Way;
 import io.shredlog.sealing.ids.PersonId;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 
 /**
- * Says which ids may be a person's, and what is doubtful about each.
+ * Says what is doubtful about each id that may be a person's.
  *
  * @param people those who were asked for
- * @param checked the ids for which everyone's links have been read
+ * @param searched the ids for which the whole log has been read, with everyone's links
  * @param declared the links that policies declare now
- * @param mayMissAnyones whether events that could not be read may have anyone's link, or show that
- *     they are active
+ * @param mayMissRivals whether events that could not be read may show that an id is someone else's
+ * @param mayMissAnyones whether they may have anyone's link, or show that they are active
  */
 record Verdicts(
     Evidence evidence,
     Set<String> people,
-    Set<String> checked,
+    Set<String> searched,
     Set<String> declared,
+    boolean isSweep,
+    boolean mayMissRivals,
     boolean mayMissAnyones) {
   static final String UNCHECKED = "unchecked";
 
   private static final int MANY = 100;
 
-  /**
-   * One id that may be a person's.
-   *
-   * @param doubts words, some with a count that makes one more rival or life a new doubt
-   * @param foundAt the policy's link, or how else it came up
-   */
-  record Row(String person, String id, List<String> doubts, String foundAt, @Nullable Span seen) {
-    boolean isOwn() {
-      return id.equals(person);
+  /** What programs write for want of an id, such as the advertising id of those who opted out. */
+  private static final Pattern PLACEHOLDER =
+      Pattern.compile("(?i)([^:]*:)?(null|nil|none|nan|undefined|unknown|anonymous|n/a|[0-]+|-1)");
+
+  Family of(String person) {
+    var leads = new Leads(evidence, person);
+    var idsAt = new HashMap<String, Map<String, Integer>>();
+    var rows = new ArrayList<Row>();
+    for (Lead lead : leads.all()) {
+      var doubts = new ArrayList<String>();
+      if (lead.way() != Way.ASKED) {
+        // A stand-in's claimants have rows of their own.
+        long rivals =
+            lead.way() != Way.CLAIM && leads.standsIn(lead.id()) ? 0 : rivalsFor(person, lead);
+        if (rivals > 0) {
+          doubts.add("shared:" + rivals);
+        }
+        addDoubts(person, lead, idsAt, doubts);
+      }
+      if (evidence.overlong().contains(lead.id()) || isUnchecked(lead, leads)) {
+        doubts.add(UNCHECKED);
+      }
+      // A link may be from an earlier life of either end, and the id someone else's by now.
+      if (lead.lives() > 0) {
+        doubts.add("readmitted:" + lead.lives());
+      }
+      Span seen = evidence.seen().get(lead.id());
+      rows.add(new Row(person, lead.id(), lead.through(), doubts, foundAt(lead), seen));
     }
+    return new Family(rows, leads.unfollowed());
   }
 
-  /** The first is the id that was asked for. */
-  List<Row> of(String person) {
-    var rows = new LinkedHashMap<String, Row>();
-    add(
-        rows,
-        person,
-        person,
-        mayMissAnyones || evidence.overlong().contains(person)
-            ? withLives(UNCHECKED, person, person)
-            : readmitted(person, person),
-        "asked for");
+  private boolean isUnchecked(Lead lead, Leads leads) {
+    if (lead.way() == Way.ASKED) {
+      return mayMissAnyones
+          || !leads.unfollowed().isEmpty()
+          || (isSweep && !leads.all().stream().map(Lead::id).allMatch(searched::contains));
+    }
+    return mayMissRivals
+        || !searched.contains(lead.id())
+        || leads.unfollowed().contains(lead.id())
+        || (lead.way() == Way.CLAIM && timeOf(lead).isEmpty());
+  }
 
-    Map<String, Claim> claims = evidence.claimsOf(person);
-    var idsAt = new HashMap<String, Integer>();
-    claims.values().stream()
-        .flatMap(claim -> claim.declared().keySet().stream())
-        .forEach(link -> idsAt.merge(link, 1, Integer::sum));
-    claims.forEach(
-        (id, claim) ->
-            add(rows, person, id, doubts(person, id, claim, idsAt), claim.declared().firstKey()));
+  private void addDoubts(
+      String person, Lead lead, Map<String, Map<String, Integer>> idsAt, List<String> doubts) {
+    String id = lead.id();
 
-    for (String id : List.copyOf(rows.keySet())) {
-      for (String form : evidence.formsOf(id)) {
-        add(rows, person, form, withLives("form", person, form), "another form of an id");
+    if (lead.way() == Way.CLAIM) {
+      Span seen = evidence.seen().get(id);
+      if (seen != null && timeOf(lead).filter(theirs -> !theirs.covers(seen)).isPresent()) {
+        doubts.add("outside");
+      }
+      Map<String, Integer> counts = idsAt.computeIfAbsent(lead.through(), this::idsByLink);
+      if (claimOf(lead).declared().keySet().stream()
+          .anyMatch(link -> counts.getOrDefault(link, 0) > MANY)) {
+        doubts.add("many");
       }
     }
-    for (String id : evidence.claimantsOf(person)) {
-      if (!id.equals(Evidence.SOMEONE)) {
-        add(rows, person, id, withLives("chain", person, id), "it claims the person");
-      }
-    }
-    return List.copyOf(rows.values());
-  }
-
-  private void add(
-      Map<String, Row> rows, String person, String id, List<String> doubts, String at) {
-    rows.putIfAbsent(id, new Row(person, id, doubts, at, evidence.seen().get(id)));
-  }
-
-  private List<String> doubts(String person, String id, Claim claim, Map<String, Integer> idsAt) {
-    var doubts = new ArrayList<String>();
-    long rivals = evidence.claimantsOf(id).stream().filter(by -> !by.equals(person)).count();
-    if (rivals > 0) {
-      doubts.add("shared:" + rivals);
-    }
-    Span seen = evidence.seen().get(id);
-    // An amendment may have taken a link back since it was found.
-    Optional<Span> theirs =
-        claim.declared().entrySet().stream()
-            .filter(link -> declared.contains(link.getKey()))
-            .map(Map.Entry::getValue)
-            .reduce(Span::and);
-    if (seen != null && theirs.isPresent() && !theirs.get().covers(seen)) {
-      doubts.add("outside");
-    }
-    if (claim.declared().keySet().stream().anyMatch(link -> idsAt.getOrDefault(link, 0) > MANY)) {
-      doubts.add("many");
-    }
-    if (evidence.linking().contains(id)) {
+    if (lead.way() == Way.CLAIMANT
+        || (lead.way() == Way.CLAIM && !lead.through().equals(person))
+        || evidence.linking().contains(id)) {
       doubts.add("chain");
     }
     if (people.contains(id)) {
       doubts.add("listed");
     }
     // Erasing the text 17.0 also erases 17, of whom the link says nothing.
-    if (new PersonId(id).forms().size() > 1) {
+    if (lead.way() == Way.FORM || new PersonId(id).forms().size() > 1) {
       doubts.add("form");
     }
-    if (!checked.contains(id) || theirs.isEmpty()) {
-      doubts.add(UNCHECKED);
+    if (PLACEHOLDER.matcher(id).matches()) {
+      doubts.add("placeholder");
     }
-    doubts.addAll(readmitted(person, id));
-    return doubts;
   }
 
-  private List<String> withLives(String doubt, String person, String id) {
-    var doubts = new ArrayList<>(List.of(doubt));
-    doubts.addAll(readmitted(person, id));
-    return doubts;
+  private long rivalsFor(String person, Lead lead) {
+    return evidence.claimantsOf(lead.id()).stream()
+        .filter(by -> !by.equals(person) && !by.equals(lead.through()))
+        .count();
   }
 
-  /** A link may be from an earlier life of either end, and the id someone else's by now. */
-  private List<String> readmitted(String person, String id) {
-    Map<String, Integer> lives = evidence.readmitted();
-    int times = lives.getOrDefault(person, 0) + (id.equals(person) ? 0 : lives.getOrDefault(id, 0));
-    return times == 0 ? List.of() : List.of("readmitted:" + times);
+  private Map<String, Integer> idsByLink(String claimant) {
+    var counts = new HashMap<String, Integer>();
+    evidence.claimsOf(claimant).values().stream()
+        .flatMap(claim -> claim.declared().keySet().stream())
+        .forEach(link -> counts.merge(link, 1, Integer::sum));
+    return counts;
+  }
+
+  private Claim claimOf(Lead lead) {
+    return Objects.requireNonNull(evidence.claimsOf(lead.through()).get(lead.id()));
+  }
+
+  /** When a claimed id is the claimant's. An amendment may have taken its links back. */
+  private Optional<Span> timeOf(Lead lead) {
+    return claimOf(lead).declared().entrySet().stream()
+        .filter(link -> declared.contains(link.getKey()))
+        .map(Map.Entry::getValue)
+        .reduce(Span::and);
+  }
+
+  private String foundAt(Lead lead) {
+    return switch (lead.way()) {
+      case ASKED -> "asked for";
+      case CLAIM -> claimOf(lead).declared().firstKey();
+      case FORM -> "another form of an id";
+      case CLAIMANT -> "it claims the person";
+    };
   }
 }

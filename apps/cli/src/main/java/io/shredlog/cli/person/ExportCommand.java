@@ -75,7 +75,7 @@ public final class ExportCommand extends ClusterCommand {
     }
     if (out != null && isWhole) {
       warnsOfLinks = false;
-      Selection chosen = found.upToDate(client()::callPatiently, ref, this::progress);
+      Selection chosen = found.upToDate(client()::callPatiently, ref, this::progress).chosen();
       say(PeopleOptions.describe(chosen));
       writeAll(chosen.requireSomeone().ids(), chosen.people(), out);
       return;

@@ -2,6 +2,7 @@ package io.shredlog.cli.person;
 
 import io.shredlog.cli.ClusterCommand;
 import io.shredlog.cli.erasure.IdOptions;
+import io.shredlog.cli.erasure.UnseenIds;
 import io.shredlog.cli.links.LockedFolder;
 import io.shredlog.cli.links.PeopleFolder.Summary;
 import io.shredlog.env.Refusal;
@@ -103,6 +104,9 @@ final class FindCommand extends ClusterCommand {
       text.append(
           "Still being imported: %s. What may depend on the rest is unchecked.\n"
               .formatted(String.join(", ", found.importing())));
+    }
+    if (!found.unseen().isEmpty()) {
+      text.append(UnseenIds.describe(found.unseen(), "no event")).append('\n');
     }
     if (found.doubts() > 0) {
       text.append("Give each ? in the column 'verdict' a yes or a no.\n");

@@ -45,7 +45,7 @@ public final class SearchPass {
     void add(Place place, Found found) throws IOException;
 
     /** Follows each answer, when {@link #progress} accounts for just what has been added. */
-    void settled() throws IOException;
+    default void settled() throws IOException {}
   }
 
   /**
@@ -56,9 +56,9 @@ public final class SearchPass {
    */
   public record Progress(
       Map<String, String> streams, List<Place> left, Gaps gaps, long read, long position) {
-    /** For a pass that has ended, and is to read on from these places. */
+    /** For a pass that has ended, and is to read on from places that cover its gaps again. */
     public Progress goingOnFrom(List<Place> places) {
-      return new Progress(streams, places, gaps, 0, position);
+      return new Progress(streams, places, Gaps.NONE, 0, position);
     }
   }
 

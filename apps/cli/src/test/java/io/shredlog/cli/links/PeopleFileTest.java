@@ -7,10 +7,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cli.links.Family.Row;
 import io.shredlog.cli.links.PeopleFile.Line;
 import io.shredlog.cli.links.PeopleFile.Verdict;
-import io.shredlog.cli.links.Verdicts.Row;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -18,11 +19,11 @@ class PeopleFileTest {
   private static final String HEADER = "person,id,verdict,doubt\n";
 
   private static Row row(String id, String... doubts) {
-    return new Row("17", id, List.of(doubts), "orders", null);
+    return new Row("17", id, "17", List.of(doubts), "orders", null);
   }
 
   private static List<Verdict> read(String text, Row... rows) {
-    var file = new PeopleFile(text.getBytes(UTF_8), Stream.of(rows));
+    var file = new PeopleFile(text.getBytes(UTF_8), List.of(new Family(List.of(rows), Set.of())));
     return Stream.of(rows).map(row -> file.lineOf(row).verdict()).toList();
   }
 
@@ -69,6 +70,26 @@ class PeopleFileTest {
         "Reviewed in May;;;;\r\nNote;ID;Person;Doubt;Verdict\r\n;;;;\r\nok;b;17;outside; Yes\r\n;007;17;;N\r\n";
 
     assertThat(read(text, row("007"), row("b", "outside"))).containsExactly(NO, YES);
+  }
+
+  @Test
+  void noSeparatorMakesAFormulaOrADateOfAnId() {
+    Row[] rows = {row("a;=6*7;b"), row("MAR1"), row("1-sep")};
+    String text = PeopleFile.text(Stream.of(rows).map(Line::of).toList());
+
+    assertThat(text).doesNotContain(";").contains("=\"\"MAR1", "=\"\"1-sep");
+    assertThat(read(text, rows)).containsOnly(YES);
+    // As release 0.6.0 wrote it.
+    assertThat(read(HEADER + "17,a;=6*7;b,no,\n", rows[0])).containsExactly(NO);
+  }
+
+  @Test
+  void rowsCountWhereverSortingHasPutTheHeader() {
+    String text = "May's requests,,,\n17,a,no,\n17,b,yes,\n\ufeff" + HEADER + "17,c,no,\n";
+
+    assertThat(read(text, row("a"), row("b"), row("c"))).containsExactly(NO, YES, NO);
+    assertThatThrownBy(() -> read("1.7E+1,a,no,\n" + HEADER, row("a")))
+        .hasMessageContaining("Line 1", "did not find");
   }
 
   @Test

@@ -81,8 +81,13 @@ class WholePeopleTest {
     Path found = find("request", 1);
     assertThat(rows(found))
         .containsExactly(
-            "1 yes", "2.0 ? chain form", "ada@x yes", "home@x ? shared:1", "reused@x ? outside");
-    assertThat(erase(found).err()).contains("3 of the ids", "--doubts skip");
+            "1 yes",
+            "2.0 ? chain form",
+            "ada@x yes",
+            "home@x ? shared:1",
+            "reused@x ? outside",
+            "Home@x ? chain");
+    assertThat(erase(found).err()).contains("4 of the ids", "--doubts skip");
     decide(found, "reused@x", "yes");
     Path out = cluster.scratch().resolve("export");
     shredlog.run("person", "export", "--people", found, "--doubts", "skip", "--out", out);
@@ -94,6 +99,7 @@ class WholePeopleTest {
     shop.append(List.of(order(3, "reused@x", 0), order(1, "later@x", 0)));
     decide(found, "home@x", "no");
     decide(found, "2.0", "no");
+    decide(found, "Home@x", "no");
     assertThat(erase(found).exitCode()).isOne();
     assertThat(rows(found)).contains("reused@x ? shared:1 outside", "later@x ? unchecked");
     assertThat(erased("1", "ada@x")).isEmpty();
@@ -119,6 +125,7 @@ class WholePeopleTest {
             order(11, "held@x", 1),
             order(11, "both@x", 1),
             order(12, "free@x", 1),
+            event("invoice", "\"user\":12,\"email\":\"free@x\"", 1),
             order(13, "both@x", 1)));
     Path found = find("holds", 11, 12);
     shredlog.run("hold", "add", "--people", found, "--ref", "C-1");
@@ -128,6 +135,9 @@ class WholePeopleTest {
     shredlog.run("hold", "release", "--people", found, "--ref", "C-1");
 
     assertThat(erase(found, "--doubts", "skip").err()).contains("legal hold", "'11'");
+    // Tax is kept, so this ends with a refusal of its own.
+    assertThat(shredlog.attempt("erase", "--people", found, "--doubts", "skip", "--yes").err())
+        .contains("Left out for a legal hold: 1 person", "are kept", "No request is kept");
     shredlog.run("hold", "release", "held@x", "--ref", "C-2");
     assertThat(erased("11", "held@x", "12", "free@x")).containsExactly("12", "free@x");
     erase(found, "--doubts", "skip").orThrow();
@@ -147,6 +157,23 @@ class WholePeopleTest {
         .contains("2 ids are not released");
     shredlog.run("hold", "release", 16, "stays@x", "--ref", "C-3");
     assertThat(shredlog.json("hold", "list", "--ref", "C-3")).isEmpty();
+  }
+
+  @Test
+  void twoFoldersOfOneMatterEachHoldASharedId() throws Exception {
+    shop.append(List.of(order(17, "pair@x", 1), order(18, "pair@x", 1)));
+    Path first = find("first-of-two", 17);
+    Path second = find("second-of-two", 18, 1800);
+    shredlog.run("hold", "add", "--people", first, "--ref", "C-4");
+    assertThat(shredlog.run("hold", "add", "--people", second, "--ref", "C-4").err())
+        .contains("'C-4/", "1 id matched nobody", "'1800'");
+
+    assertThat(shredlog.run("hold", "release", "--people", first, "--ref", "C-4").out())
+        .contains("1 free, 0 being erased, 1 still held");
+    assertThat(shredlog.run("hold", "release", "--people", second, "--ref", "C-4").out())
+        .contains("3 free, 0 being erased, 0 still held");
+    assertThat(erase(second, "--doubts", "skip", "--dry-run").err())
+        .contains("1 id matched nobody", "'1800'");
   }
 
   @Test
@@ -332,7 +359,8 @@ class WholePeopleTest {
     IntStream.rangeClosed(0, 100).forEach(n -> events.add(order(84, n + "@many", 1)));
     shop.append(events);
 
-    assertThat(rows(find("chains", 81))).containsExactly("81 yes", "82 ? chain", "83 ? chain");
+    assertThat(rows(find("chains", 81)))
+        .containsExactly("81 yes", "82 ? chain", "83 ? chain", "far@x ? chain");
     assertThat(rows(find("many", 84)).stream().skip(1))
         .hasSize(101)
         .allMatch(r -> r.endsWith("? many"));

@@ -63,7 +63,7 @@ final class Officer implements PeopleFolder.Files {
         at,
         (folder, cluster) -> {
           Selection chosen =
-              folder.catchUpAndSelect(PeopleFolder.Doubts.SKIP).withoutTheHeld(cluster);
+              folder.lookAgain(PeopleFolder.Doubts.SKIP).chosen().withoutTheHeld(cluster);
           check(at.site(), chosen);
           List<String> ids = chosen.inOrderOfErasure(at.site().world().random());
           int half = at.site().world().random().nextInt(ids.size() + 1);
