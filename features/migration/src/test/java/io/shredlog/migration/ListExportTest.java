@@ -54,8 +54,17 @@ class ListExportTest {
     quayside.append(0, List.of(Orders.event(0, "{\"buyer\":1,\"note\":\"his\",\"to\":2}")));
     quayside.readers(buyers).writers().backfill().cutover().retire();
     assertThat(export(quayside, List.of("2", "3"), null)).containsExactly(List.of(), List.of());
+    List<String> ids = List.of("2", "3");
+    Found before = begin(quayside, ids);
+    var recheck = new Recheck(ids, before.pass(), Long.MAX_VALUE);
+    assertThat(quayside.call(RECHECK, recheck).streams()).isEqualTo(before.streams());
 
     quayside.readers(buyers.replace("[$.note]}", "[$.note]}, {id: $.to}"));
+
+    // What a pass found under the earlier policy is void.
+    assertThat(quayside.call(RECHECK, recheck).streams())
+        .isNotEqualTo(before.streams())
+        .isEqualTo(begin(quayside, ids).streams());
 
     assertThat(export(quayside, List.of("2", "3"), null))
         .containsExactly(List.of("{\"buyer\":1,\"note\":null,\"to\":2}"), List.of());

@@ -126,11 +126,13 @@ public final class ExportCommand extends ClusterCommand {
   private void printOne(String id) throws IOException {
     var events = new ArrayList<Exported>();
     SearchPass pass;
+    SearchPass.Overtaken overtaken;
     do {
       events.clear();
       pass = begin(List.of(id));
       pass.run(collecting(pass, events));
-    } while (!pass.overtaken().isEmpty());
+      overtaken = pass.overtaken();
+    } while (overtaken.everything() || !overtaken.people().isEmpty());
     events.sort(
         Comparator.comparing(Exported::stream)
             .thenComparingInt(Exported::partition)

@@ -22,6 +22,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -64,11 +66,24 @@ final class ExportFolder {
    * @param events how many each person's file has, or {@link #DUE}
    * @param pass the one that is under way, for the first of those who are due
    * @param spooled the lengths of its spool
+   * @param streams the marks under which anything was found. Release 0.6.0 kept none.
    */
   private record State(
-      String list, int[] events, Gaps gaps, SearchPass.@Nullable Progress pass, long[] spooled) {
-    static State betweenPasses(String list, int[] events, Gaps gaps) {
-      return new State(list, events, gaps, null, new long[FindSpool.PARTS]);
+      String list,
+      int[] events,
+      Gaps gaps,
+      SearchPass.@Nullable Progress pass,
+      long[] spooled,
+      @Nullable Map<String, String> streams) {
+    static State betweenPasses(
+        String list, int[] events, Gaps gaps, @Nullable Map<String, String> streams) {
+      return new State(list, events, gaps, null, new long[FindSpool.PARTS], streams);
+    }
+
+    static State fresh(String list, int people) {
+      int[] events = new int[people];
+      Arrays.fill(events, DUE);
+      return betweenPasses(list, events, Gaps.NONE, Map.of());
     }
   }
 
@@ -137,16 +152,26 @@ final class ExportFolder {
       if (filesIn(folder).size() > 1) {
         throw Refusal.conflict(folder + " is not an empty folder. Give a new one.");
       }
-      int[] events = new int[ids.size()];
-      Arrays.fill(events, DUE);
-      return State.betweenPasses(list, events, Gaps.NONE);
+      return State.fresh(list, ids.size());
     }
     State saved = Documents.JSON.readValue(Files.readAllBytes(stateFile()), State.class);
     if (!saved.list().equals(list)) {
       throw Refusal.conflict(
           folder + " has an unfinished export of another list. Give that list, or a new folder.");
     }
-    return saved;
+    return saved.streams() == null ? startAgain(list) : saved;
+  }
+
+  /** Until the files are written again, the index is missing, and each person is due. */
+  private State startAgain(String list) throws IOException {
+    tell.accept(
+        "The streams have changed since the export began, so they are read from the start.");
+    State fresh = State.fresh(list, ids.size());
+    save(fresh);
+    for (int person = 0; person < ids.size(); person++) {
+      Files.deleteIfExists(fileOf(person));
+    }
+    return fresh;
   }
 
   private void save(State state) throws IOException {
@@ -167,22 +192,24 @@ final class ExportFolder {
     return due;
   }
 
-  private State pass(State saved, List<Integer> people) throws IOException {
+  private State pass(State state, List<Integer> people) throws IOException {
     SearchPass pass = begin.apply(people.stream().map(ids::get).toList());
-    State state = saved;
-    if (saved.pass() != null && pass.resume(saved.pass())) {
+    if (!pass.follows(Objects.requireNonNull(state.streams()))
+        || (state.pass() != null && !pass.resume(state.pass()))) {
+      return startAgain(state.list());
+    } else if (state.pass() != null) {
       tell.accept("Going on from where the last run stopped.");
-    } else if (saved.pass() != null) {
-      tell.accept("The streams have changed since the last run, so they are read from the start.");
-      state = State.betweenPasses(saved.list(), saved.events(), saved.gaps());
-      save(state);
     }
     try (var spool = new FindSpool(work, state.spooled())) {
       var saver = new Saver(state, pass, spool);
       pass.run(saver);
       saver.finish();
 
-      Set<Integer> overtaken = pass.overtaken();
+      SearchPass.Overtaken since = pass.overtaken();
+      if (since.everything()) {
+        return startAgain(state.list());
+      }
+      Set<Integer> overtaken = since.people();
       for (int nth : overtaken) {
         // A run that stopped while it wrote the files may have left this one.
         Files.deleteIfExists(fileOf(people.get(nth)));
@@ -200,7 +227,8 @@ final class ExportFolder {
             "%,d of these people were erased meanwhile, so they are searched for again."
                 .formatted(overtaken.size()));
       }
-      return State.betweenPasses(state.list(), events, state.gaps().and(pass.progress().gaps()));
+      SearchPass.Progress end = pass.progress();
+      return State.betweenPasses(state.list(), events, state.gaps().and(end.gaps()), end.streams());
     }
   }
 
@@ -266,7 +294,13 @@ final class ExportFolder {
 
     private void save() throws IOException {
       ExportFolder.this.save(
-          new State(before.list(), before.events(), before.gaps(), pass.progress(), spool.sync()));
+          new State(
+              before.list(),
+              before.events(),
+              before.gaps(),
+              pass.progress(),
+              spool.sync(),
+              before.streams()));
       savedNanos = System.nanoTime();
     }
   }

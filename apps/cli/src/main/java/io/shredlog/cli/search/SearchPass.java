@@ -3,6 +3,7 @@ package io.shredlog.cli.search;
 import io.shredlog.cli.Waiting;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.migration.api.ExportRoutes;
+import io.shredlog.migration.api.ExportRoutes.Erased;
 import io.shredlog.migration.api.ExportRoutes.Found;
 import io.shredlog.migration.api.ExportRoutes.Place;
 import io.shredlog.migration.api.ExportRoutes.Recheck;
@@ -61,6 +62,14 @@ public final class SearchPass {
       return new Progress(streams, places, Gaps.NONE, 0, position);
     }
   }
+
+  /**
+   * What must be searched for again.
+   *
+   * @param people those who were erased during the pass
+   * @param everything a stream has changed, so that its values may be in the wrong people's shares
+   */
+  public record Overtaken(Set<Integer> people, boolean everything) {}
 
   private record Asked(Place place, CompletableFuture<Found> answer) {}
 
@@ -129,7 +138,7 @@ public final class SearchPass {
 
   /** Goes on from an earlier run. Returns false if its places may mean something else by now. */
   public boolean resume(Progress earlier) {
-    if (first.pass() == null || !streams.entrySet().containsAll(earlier.streams().entrySet())) {
+    if (first.pass() == null || !follows(earlier.streams())) {
       return false;
     }
     // A stream that has come, or got its policy, since then is still to be read from its start.
@@ -139,6 +148,11 @@ public final class SearchPass {
     read = earlier.read();
     position = earlier.position();
     return true;
+  }
+
+  /** Whether what was found under those marks still stands. */
+  public boolean follows(Map<String, String> earlier) {
+    return streams.entrySet().containsAll(earlier.entrySet());
   }
 
   /** The answer that began it. */
@@ -258,11 +272,13 @@ public final class SearchPass {
     (place.coversOneOffset() ? waitingLarge : waiting).add(place);
   }
 
-  /** For a pass that has ended: those who were erased during it, and must be searched for again. */
-  public Set<Integer> overtaken() {
-    String pass = first.pass();
-    return pass == null || position == Long.MAX_VALUE
-        ? Set.of()
-        : Set.copyOf(cluster.call(ExportRoutes.RECHECK, new Recheck(ids, pass, position)).people());
+  /** For a pass that has ended. */
+  public Overtaken overtaken() {
+    var recheck = new Recheck(ids, Objects.requireNonNull(first.pass()), position);
+    Erased since = cluster.call(ExportRoutes.RECHECK, recheck);
+    // A node of release 0.6.0 gives no marks.
+    Map<String, String> now = Objects.requireNonNullElse(since.streams(), streams);
+    return new Overtaken(
+        Set.copyOf(since.people()), !now.entrySet().containsAll(streams.entrySet()));
   }
 }

@@ -50,6 +50,7 @@ class ExportFolderTest {
     int listsSent;
     int failsAfter = Integer.MAX_VALUE;
     String erasesMidway;
+    int changesAtSearch;
 
     @Override
     public synchronized <Q, R> R call(Route<Q, R> route, Q request) {
@@ -61,7 +62,8 @@ class ExportFolderTest {
           IntStream.range(0, list.ids().size())
               .filter(n -> erasedAt.getOrDefault(list.ids().get(n), 0L) > list.position())
               .boxed()
-              .toList());
+              .toList(),
+          Map.of("s", mark));
     }
 
     Found find(Search search) {
@@ -81,6 +83,9 @@ class ExportFolderTest {
       }
       if (++searches > failsAfter) {
         throw Refusal.unavailable("The cluster is away.");
+      }
+      if (searches == changesAtSearch) {
+        mark = "mended";
       }
       if (erasesMidway != null && searches == 6) {
         erasedAt.put(erasesMidway, erasedAt.size() + 1L);
@@ -170,6 +175,43 @@ class ExportFolderTest {
     log.mark = "second";
 
     assertWhole(export(IDS, Duration.ZERO));
+  }
+
+  @Test
+  void soIsOneWhosePolicyChangesDuringThePass() throws IOException {
+    log.changesAtSearch = 6;
+
+    assertWhole(export(IDS, Duration.ZERO));
+  }
+
+  @Test
+  void andTheFilesOfEarlierPassesAreWrittenAgain() throws IOException {
+    log.erasesMidway = "1";
+    stopAfter(14);
+    assertThat(folder.resolve("0.jsonl")).exists();
+    log.mark = "second";
+
+    assertWhole(export(IDS, Duration.ZERO));
+  }
+
+  @Test
+  void anUnfinishedFolderOfTheLastReleaseStartsAgain() throws IOException {
+    stopAfter(8);
+    Path state = folder.resolve(ExportFolder.UNFINISHED).resolve("state.json");
+    Files.writeString(state, Files.readString(state).replace(",\"streams\":{}}", "}"));
+    var told = new ArrayList<String>();
+
+    assertWhole(
+        new ExportFolder(
+                folder,
+                IDS,
+                some -> new SearchPass(log, some, "T", null),
+                _ -> {},
+                told::add,
+                Duration.ZERO)
+            .export("T", null));
+
+    assertThat(told).singleElement().asString().contains("from the start");
   }
 
   @Test

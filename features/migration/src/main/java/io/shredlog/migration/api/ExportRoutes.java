@@ -264,8 +264,14 @@ public final class ExportRoutes {
     }
   }
 
-  /** Those who have been erased since, wholly or in part, by their numbers in the list. */
-  public record Erased(List<Integer> people) {}
+  /**
+   * What has overtaken a pass.
+   *
+   * @param people those who have been erased since, wholly or in part, by their numbers in the list
+   * @param streams the marks as they are now. If one of the first answer's is not among them, all
+   *     that was found is void.
+   */
+  public record Erased(List<Integer> people, @Nullable Map<String, String> streams) {}
 
   /**
    * An event that names the person. Other people's values in it are null.

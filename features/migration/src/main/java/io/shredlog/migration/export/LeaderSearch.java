@@ -1,5 +1,7 @@
 package io.shredlog.migration.export;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Budget;
 import io.shredlog.env.ByteBudget;
@@ -7,6 +9,7 @@ import io.shredlog.env.Codec;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Sha256;
 import io.shredlog.env.Workers;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.migration.api.ExportRoutes.Found;
@@ -37,6 +40,7 @@ final class LeaderSearch {
    * @param other an id such as 17.0 has another form
    * @param listed the list itself, if the caller has it
    * @param tracing if traces are wanted, and not events
+   * @param policy the digest of the one that the caller takes the answer to follow, from 0.7.0 on
    */
   record Request(
       GroupId group,
@@ -46,7 +50,8 @@ final class LeaderSearch {
       @Nullable String list,
       WantedIds.@Nullable Listed listed,
       @Nullable Long mostEvents,
-      @Nullable Tracing tracing) {}
+      @Nullable Tracing tracing,
+      @Nullable String policy) {}
 
   /**
    * What a search for links adds.
@@ -91,6 +96,10 @@ final class LeaderSearch {
     this.lists = new RecentLists(node.env().clock());
   }
 
+  static String digestOf(String policy) {
+    return Sha256.hex(policy.getBytes(UTF_8));
+  }
+
   void start() {
     node.env().threads().sharedLoop().every(RecentLists.KEPT_FOR, lists::dropIdle);
     node.env()
@@ -111,7 +120,8 @@ final class LeaderSearch {
       return CompletableFuture.completedFuture(Found.needingIds(request.place()));
     }
     long mostEvents = Objects.requireNonNullElse(request.mostEvents(), Long.MAX_VALUE);
-    var order = new PartitionScan.Order(wanted, claimed, request.place(), mostEvents);
+    var order =
+        new PartitionScan.Order(wanted, claimed, request.place(), mostEvents, request.policy());
     GroupId group = request.group();
     return memory.run(
         SEARCH_BYTES,

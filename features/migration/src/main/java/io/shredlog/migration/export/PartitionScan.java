@@ -52,8 +52,14 @@ abstract sealed class PartitionScan permits PartitionSearch, PartitionTraces {
    * What to search for, where, and for about how many events.
    *
    * @param claimed the list in any letter case, if strangers' links to it are wanted too
+   * @param policy the digest of the one to read by
    */
-  record Order(WantedIds wanted, @Nullable WantedIds claimed, Place place, long mostEvents) {}
+  record Order(
+      WantedIds wanted,
+      @Nullable WantedIds claimed,
+      Place place,
+      long mostEvents,
+      @Nullable String policy) {}
 
   /** An order as a leader has taken it up. */
   record Job(
@@ -102,8 +108,14 @@ abstract sealed class PartitionScan permits PartitionSearch, PartitionTraces {
   PartitionScan(Job job) {
     PartitionState state = job.partition.state();
     PartitionState.AttachedPolicy policy = state.policy();
-    if (policy == null) {
+    String expected = job.order.policy;
+    if (policy == null
+        || (expected != null && !expected.equals(LeaderSearch.digestOf(policy.text())))) {
       throw notAttached();
+    }
+    // Only under a lease does this node know of every life.
+    if (!job.keys.leased()) {
+      throw Refusal.unavailable("This node can't reach the keepers. Try again.");
     }
     Place place = job.order.place;
     env = job.env;

@@ -1,12 +1,11 @@
 package io.shredlog.migration.export;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
-import io.shredlog.env.Sha256;
+import io.shredlog.env.Release;
 import io.shredlog.env.Workers;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.FormSearch;
@@ -37,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
@@ -137,7 +137,7 @@ public final class PersonSearch {
             : forms.otherForms(ids);
     return others.thenApplyAsync(
         found -> {
-          Found first = everyPlace(rows, found, pass, traces);
+          Found first = everyPlace(rows, found, pass);
           return traces
               ? first.with(
                   new Traces(
@@ -175,23 +175,18 @@ public final class PersonSearch {
     }
   }
 
-  private Found everyPlace(
-      Rows rows, FormSearch.Forms others, @Nullable String pass, boolean traces) {
+  private Found everyPlace(Rows rows, FormSearch.Forms others, @Nullable String pass) {
     var links = new ArrayList<String>();
     var parsed = new HashMap<String, Policy>();
     var places = new ArrayList<Place>();
     var unsearchable = new ArrayList<String>();
-    var marks = new TreeMap<String, String>();
+
     for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
       String policy = stream.policy();
       if (policy != null) {
         for (int partition = 0; partition < stream.partitions(); partition++) {
           places.add(new Place(stream.name(), partition, 0, null));
         }
-        // Another policy may find other links, and other people, in the events that were read.
-        String read = traces ? "." + Sha256.hex(policy.getBytes(UTF_8)) : "";
-        marks.put(
-            stream.name(), stream.id() + "." + stream.partitions() + "." + keys.epoch() + read);
         links.addAll(
             PartitionTraces.linksOf(
                 stream.name(), stream.id(), parsed.computeIfAbsent(policy, Policy::parse)));
@@ -200,7 +195,21 @@ public final class PersonSearch {
       }
     }
     List<String> named = others.found().stream().map(ErasureRoutes.OtherCase::knownAs).toList();
-    return Found.first(places, unsearchable, named, others.partial(), pass, marks).declaring(links);
+    return Found.first(places, unsearchable, named, others.partial(), pass, marks(rows))
+        .declaring(links);
+  }
+
+  /** Another policy may find other people, and other links, in the events that were read. */
+  private Map<String, String> marks(Rows rows) {
+    var marks = new TreeMap<String, String>();
+    for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
+      String policy = stream.policy();
+      if (policy != null) {
+        String place = stream.id() + "." + stream.partitions() + "." + keys.epoch();
+        marks.put(stream.name(), place + "." + LeaderSearch.digestOf(policy));
+      }
+    }
+    return marks;
   }
 
   private CompletableFuture<Found> search(
@@ -230,14 +239,24 @@ public final class PersonSearch {
       Listed folded = rivals && ids != null ? Listed.of(ids, keys.hasher(), true) : null;
       tracing = new Tracing(stream.id(), links, rivals ? digest + " " + true : null, folded);
     }
+    String expected = Releases.allows(rows, Release.V0_7) ? LeaderSearch.digestOf(policy) : null;
     Request request;
     if (listed != null && search.id() != null && !traces) {
       List<KeyId> both = listed.ids().toList();
       KeyId other = both.size() > 1 ? both.getFirst() : null;
-      request = new Request(group, both.getLast(), other, place, null, null, most, null);
+      request = new Request(group, both.getLast(), other, place, null, null, most, null, expected);
     } else {
       request =
-          new Request(group, null, null, place, digest + " " + ignoresCase, listed, most, tracing);
+          new Request(
+              group,
+              null,
+              null,
+              place,
+              digest + " " + ignoresCase,
+              listed,
+              most,
+              tracing,
+              expected);
     }
     return node.leaders().call(group, LeaderSearch.SEARCH, request, PER_TRY, LIMIT);
   }
@@ -264,7 +283,7 @@ public final class PersonSearch {
         }
       }
     }
-    return new Erased(List.copyOf(people));
+    return new Erased(List.copyOf(people), marks(rows));
   }
 
   private void addErased(Listed listed, KeyIds ids, long since, Set<Integer> people) {
