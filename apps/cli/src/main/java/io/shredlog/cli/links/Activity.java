@@ -1,7 +1,6 @@
 package io.shredlog.cli.links;
 
 import io.shredlog.cli.links.Family.Row;
-import io.shredlog.sealing.ids.PersonId;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,7 +18,7 @@ final class Activity {
   static final String DOUBT = "active";
 
   private final Set<String> people = new HashSet<>();
-  private final Set<PersonId> ids = new HashSet<>();
+  private final Set<String> ids = new HashSet<>();
 
   /** With no date, nobody is active. */
   Activity(List<Family> all, @Nullable Long sinceMillis) {
@@ -27,26 +26,25 @@ final class Activity {
     all.stream()
         .filter(one -> sinceMillis != null && one.isSeenSince(sinceMillis))
         .forEach(due::add);
-    Map<PersonId, List<Family>> owners = due.isEmpty() ? Map.of() : sureOwners(all);
+    Map<String, List<Family>> owners = due.isEmpty() ? Map.of() : sureOwners(all);
     while (!due.isEmpty()) {
       Family family = due.remove();
       if (people.add(family.person())) {
         family.ids().stream()
-            .map(PersonId::new)
+            .map(Namesakes::nameOf)
             .filter(ids::add)
             .forEach(id -> due.addAll(owners.getOrDefault(id, List.of())));
       }
     }
   }
 
-  private static Map<PersonId, List<Family>> sureOwners(List<Family> all) {
-    var owners = new HashMap<PersonId, List<Family>>();
+  private static Map<String, List<Family>> sureOwners(List<Family> all) {
+    var owners = new HashMap<String, List<Family>>();
     for (Family family : all) {
       for (Row row : family.rows()) {
         if (row.isOwn() || row.doubts().isEmpty()) {
-          for (PersonId form : new PersonId(row.id()).forms()) {
-            owners.computeIfAbsent(form, _ -> new ArrayList<>(1)).add(family);
-          }
+          Namesakes.reachedBy(row.id())
+              .forEach(name -> owners.computeIfAbsent(name, _ -> new ArrayList<>(1)).add(family));
         }
       }
     }
@@ -59,6 +57,6 @@ final class Activity {
 
   /** Whether erasing this id would take one that may be an active person's. */
   boolean covers(String id) {
-    return !ids.isEmpty() && new PersonId(id).forms().stream().anyMatch(ids::contains);
+    return !ids.isEmpty() && Namesakes.reachedBy(id).anyMatch(ids::contains);
   }
 }

@@ -182,9 +182,7 @@ public final class PeopleFolder {
     if (!held.isEmpty() && staying.containsAll(held)) {
       throw Selection.nobody();
     }
-    return new Release(
-        holds.byRef(matter, id -> !staying.contains(id)),
-        (int) held.stream().filter(staying::contains).count());
+    return new Release(holds.byRef(matter, id -> !staying.contains(id)), staying.size());
   }
 
   /** Notes that the cluster has done it. */

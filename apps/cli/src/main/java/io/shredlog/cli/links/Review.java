@@ -7,7 +7,6 @@ import io.shredlog.cli.links.PeopleFile.Line;
 import io.shredlog.cli.links.PeopleFile.Verdict;
 import io.shredlog.cli.links.PeopleFolder.Doubts;
 import io.shredlog.env.Refusal;
-import io.shredlog.sealing.ids.PersonId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -116,7 +115,7 @@ final class Review {
     return chosen;
   }
 
-  /** The ids of those whose own row says no. It refuses if a held person's own row is missing. */
+  /** The held ids of those whose own row says no. It refuses if such a row is missing. */
   Set<String> toLeaveHeld(Set<String> held) {
     List<Person> all = Stream.concat(people.stream(), activeAmong(held).stream()).toList();
     for (Person person : all) {
@@ -127,9 +126,14 @@ final class Review {
                 .formatted(PeopleFile.NAME, PeopleFile.quoted(person.family.person())));
       }
     }
-    return all.stream()
-        .filter(person -> person.own().verdict() == Verdict.NO)
-        .flatMap(person -> person.family.ids().stream())
+    Set<String> staying =
+        all.stream()
+            .filter(person -> person.own().verdict() == Verdict.NO)
+            .flatMap(person -> person.family.ids().stream())
+            .map(Namesakes::nameOf)
+            .collect(toSet());
+    return held.stream()
+        .filter(id -> Namesakes.reachedBy(id).anyMatch(staying::contains))
         .collect(toSet());
   }
 
@@ -172,8 +176,8 @@ final class Review {
     var rows = new HashMap<String, Row>();
     for (Person person : people) {
       if (person.own().verdict() != Verdict.YES) {
-        rows.put(new PersonId(person.family.person()).text(), person.family.own());
-        accepted(person).forEach(row -> rows.putIfAbsent(new PersonId(row.id()).text(), row));
+        rows.put(Namesakes.nameOf(person.family.person()), person.family.own());
+        accepted(person).forEach(row -> rows.putIfAbsent(Namesakes.nameOf(row.id()), row));
       }
     }
     return rows;
@@ -187,8 +191,8 @@ final class Review {
       fault =
           "has more links than the file lists, and erasing it would destroy them. Give it a no, or put it on the list and search into a new folder";
     } else if (!leftOut.isEmpty()) {
-      for (PersonId form : new PersonId(row.id()).forms()) {
-        Row other = leftOut.get(form.text());
+      for (String name : Namesakes.reachedBy(row.id()).toList()) {
+        Row other = leftOut.get(name);
         if (other != null) {
           fault =
               "is also the row %s, whose person is left out by their own row. Make the two agree"

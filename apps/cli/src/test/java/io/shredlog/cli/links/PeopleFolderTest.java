@@ -52,6 +52,13 @@ class PeopleFolderTest {
   }
 
   @Test
+  void norCanAnIdThatWouldEraseHersToo() throws IOException {
+    log.link("17", "ada@x").link("18", "Ada@x").write("17", TODAY, null);
+
+    assertThat(desk.sweep("17", "17.0", "18", "19").select(REFUSE).ids()).containsExactly("19");
+  }
+
+  @Test
   void aTimestampInSecondsIsNoDate() throws IOException {
     log.write("17", TODAY / 1000, null).write("18", LONG_AGO, null);
 

@@ -20,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,12 +93,14 @@ final class PartitionTraces extends PartitionScan {
     // Such an event may have lost its type too.
     lost += hasLostValues(events, event) ? 1 : 0;
     if (claimed != null || !listed.isEmpty()) {
+      var isShown = new AtomicBoolean();
       reader.read(
           events,
           event,
           plan.type(event),
           (rule, person, other) -> {
-            if (take(rule, person, other, isSound ? listed : null, time)) {
+            if (take(rule, person, other, isSound ? listed : null, time)
+                && !isShown.getAndSet(true)) {
               shownKeys.addAll(plan.named(event));
             }
           });
