@@ -908,7 +908,7 @@ public final class SealPlan {
     return (firstPerson(event + 1) - firstPerson(event)) / rowsAPerson(event);
   }
 
-  int rowsAPerson(int event) {
+  public int rowsAPerson(int event) {
     return !paired.isEmpty() && paired.get(event) ? 2 : 1;
   }
 

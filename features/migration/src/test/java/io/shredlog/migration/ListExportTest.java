@@ -71,6 +71,26 @@ class ListExportTest {
   }
 
   @Test
+  void someoneWhoIsSealedUnderTwoIdsGetsHerValues() {
+    var quayside = new Quayside(72, 1);
+    String policy =
+        """
+        version: 2
+        ids: ignore-case
+        entities:
+          order:
+            clear: [key, $.a, $.b]
+            people: [{id: $.a, owns: [$.x]}, {id: $.b, owns: [$.y]}]
+        """;
+    String json = "{\"a\":\"Weiß\",\"x\":%s,\"b\":\"Groß\",\"y\":%s}";
+    quayside.append(0, List.of(Orders.event(0, json.formatted(1, 2))));
+    quayside.readers(policy).writers().backfill().cutover().retire();
+
+    assertThat(export(quayside, List.of("weiß", "GROSS"), null))
+        .containsExactly(List.of(json.formatted(1, null)), List.of(json.formatted(null, 2)));
+  }
+
+  @Test
   void anEventOfManyListedPeopleIsSpreadOverAnswers() {
     var quayside = new Quayside(66, 1);
     String policy =

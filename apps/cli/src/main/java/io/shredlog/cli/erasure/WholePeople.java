@@ -95,11 +95,13 @@ final class WholePeople {
         sendAll.accept(chosen.only(person -> !sent.contains(person)));
       }
     } catch (Refusal refusal) {
-      String done = "The erasure of %s is accepted. As for the rest: ";
+
       throw sent.isEmpty()
           ? refusal
           : reworded(
-              refusal, done.formatted(EraseCommand.count(sent.size())) + refusal.getMessage());
+              refusal,
+              "The erasure of %s is accepted. As for the rest: %s"
+                  .formatted(EraseCommand.count(sent.size()), refusal.getMessage()));
     }
     return chosen.ids();
   }

@@ -67,10 +67,11 @@ final class PartitionSearch extends PartitionScan {
   }
 
   /** Keeps the next person's share of an event, unless it is too large for this answer. */
-  private boolean keep(EventBatch events, int event, List<KeyId> theirs) {
+  private boolean keep(EventBatch events, int event, List<KeyId> listed) {
     if (!takesLarge && events.bodyLength(event) > ENOUGH_BYTES) {
       return false;
     }
+    List<KeyId> theirs = withFormerIds(listed, event);
     maskAllBut(theirs, event);
     if (takesLarge) {
       onlyFind = new Find(masked.event(0), plan.type(event));
@@ -86,6 +87,25 @@ final class PartitionSearch extends PartitionScan {
     foundFor.add(nextPerson);
     shownKeys.addAll(theirs);
     return true;
+  }
+
+  /** Someone whom an earlier release named otherwise has values that need both keys. */
+  private List<KeyId> withFormerIds(List<KeyId> listed, int event) {
+    if (plan.rowsAPerson(event) == 1) {
+      return listed;
+    }
+    var all = new ArrayList<>(listed);
+    List<KeyId> named = plan.named(event);
+    // The pairs come last, after any aliases.
+    for (int second = named.size() - 1; second > 0; second -= 2) {
+      KeyId former = named.get(second);
+      if (listed.contains(named.get(second - 1))
+          && plan.names(event, former)
+          && !former.equals(rules.quarantineKey())) {
+        all.add(former);
+      }
+    }
+    return all;
   }
 
   private void maskAllBut(List<KeyId> theirs, int event) {
