@@ -66,4 +66,4 @@ So the 60 s were not shown on starved keepers. Early drafts of the scripts faile
 
 ## A limit
 
-The audit and the check before a file gets its name may both read it from the node's memory, and retirement counts that as a reading back for six hours. So a short migration can delete its plaintext before any range has been read from a disk. It would take the same damage on every replica to lose anything.
+The audit and the check before a file gets its name may both read it from the node's memory, and retirement counts that as a reading back for six hours. So in 0.6.0 a short migration could delete its plaintext before any range has been read from a disk. It would take the same damage on every replica to lose anything.

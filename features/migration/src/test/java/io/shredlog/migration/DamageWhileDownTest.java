@@ -35,6 +35,20 @@ class DamageWhileDownTest {
     assertThat(quayside.disksShowing(Orders.SECRET)).isEqualTo(LOG_NODES);
   }
 
+  /** A new file's check and its audit may both have read only the node's memory. */
+  @Test
+  void andIfNoDiskHasWhatWasWrittenToIt() {
+    quayside.append(0, Orders.history(0, 400, 50));
+    quayside.readers(Orders.POLICY).writers().backfill().cutover();
+    String range = patrolledLast();
+    LOG_NODES.forEach(node -> quayside.machine(node).disk().flipBit(range, 400));
+
+    quayside.call(MigrationRoutes.RETIRE, Quayside.ORDERS);
+    quayside.world.runFor(Duration.ofSeconds(20));
+
+    assertThat(quayside.disksShowing(Orders.SECRET)).isEqualTo(LOG_NODES);
+  }
+
   /** Makes the history so large that the patrol takes longer than a retirement. */
   private Event padded(Event event) {
     byte[] key = new byte[150_000];

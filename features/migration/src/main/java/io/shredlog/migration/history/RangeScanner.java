@@ -53,7 +53,10 @@ public final class RangeScanner {
   /** A round looks at every file, so with many files the rounds are further apart. */
   private volatile int ticksPerRound = 1;
 
-  /** Files of a replica that is {@code retiring} are read at full speed if they are overdue. */
+  /**
+   * Files of a replica that is {@code retiring} are read at full speed if they are overdue, or have
+   * never been read from the disk.
+   */
   public RangeScanner(
       Env env,
       Loop loop,
@@ -122,13 +125,13 @@ public final class RangeScanner {
     var due = new ArrayList<Held>();
     all.sort(Comparator.comparingLong(Held::unreadNanos).reversed());
     for (Held held : all) {
-      if (held.unreadNanos < SHORTEST_PERIOD.toNanos()
-          || !held.history.rangeFiles().has(held.file)) {
+      RangeFiles files = held.history.rangeFiles();
+      if (!files.has(held.file)) {
         continue;
       }
-      if (held.unreadNanos > LONGEST_PERIOD.toNanos() && retiring.test(held.history)) {
+      if (!files.wasReadBackWithin(LONGEST_PERIOD, held.file) && retiring.test(held.history)) {
         due.add(held);
-      } else if (allowanceBytes > 0) {
+      } else if (held.unreadNanos >= SHORTEST_PERIOD.toNanos() && allowanceBytes > 0) {
         allowanceBytes -= held.file.bytes();
         due.add(held);
       }
@@ -150,7 +153,7 @@ public final class RangeScanner {
     for (History history : histories.all()) {
       history
           .namedFiles()
-          .forEach(f -> held.add(new Held(history, f, history.rangeFiles().nanosSinceReadBack(f))));
+          .forEach(f -> held.add(new Held(history, f, history.rangeFiles().nanosSinceCheck(f))));
     }
     return held;
   }

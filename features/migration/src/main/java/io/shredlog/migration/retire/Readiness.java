@@ -63,7 +63,9 @@ public final class Readiness {
       return false;
     }
     history.sweep();
-    long limit = RangeScanner.LONGEST_PERIOD.toNanos();
-    return build.files().allMatch(file -> history.rangeFiles().nanosSinceReadBack(file) <= limit);
+    return build
+        .files()
+        .allMatch(
+            file -> history.rangeFiles().wasReadBackWithin(RangeScanner.LONGEST_PERIOD, file));
   }
 }
