@@ -8,6 +8,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.readers.ConsumerInfo;
+import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.migration.api.Estate;
 import io.shredlog.migration.api.Estate.Member;
@@ -84,6 +85,28 @@ class EstateRunTest {
     run(null, null);
     assertThat(estate().streams())
         .allMatch(one -> one.step() == Step.RETIRE && one.state() == State.DONE);
+  }
+
+  @Test
+  void aJobUntilTheCutoverMovesWhomeverAPilotHasLeft() {
+    for (String name : List.of("pilot", "archive")) {
+      quayside.call(
+          ConsumerRoutes.SET,
+          new ConsumerRoutes.Declaration(name, "shop.0", Reads.SEALED, null, null));
+    }
+    run(Step.BACKFILL, null);
+    awaitRest();
+    quayside.call(
+        MigrationRoutes.CUTOVER,
+        new MigrationRoutes.Cutover("shop.0", null, List.of("pilot"), false));
+
+    run(Step.CUTOVER, null);
+    awaitRest();
+
+    var rows = quayside.world.await(quayside.anyNode().metadata().latest());
+    StreamInfo stream = StreamInfo.require(rows, "shop.0");
+    assertThat(ConsumerInfo.of(rows, stream)).hasSize(2).allMatch(one -> one.moved(stream));
+    assertThat(estate().streams()).allMatch(one -> one.step() == Step.CUTOVER);
   }
 
   @Test

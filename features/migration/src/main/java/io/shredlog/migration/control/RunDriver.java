@@ -123,7 +123,8 @@ final class RunDriver {
   private static boolean awaitsCutover(Rows rows, ScheduledRun run, Stage stage) {
     return stage.isWithin(Stage.VERIFIED, Stage.MOVING)
         || (stage == Stage.CHECKING
-            && !Steps.unmoved(rows, StreamInfo.require(rows, run.stream())).isEmpty());
+            && (run.until() == Step.CUTOVER
+                || !Steps.unmoved(rows, StreamInfo.require(rows, run.stream())).isEmpty()));
   }
 
   private CompletableFuture<Void> finish(ScheduledRun run, MigrationState survey) {
@@ -133,7 +134,14 @@ final class RunDriver {
             _ ->
                 run.until() == Step.RETIRE
                     ? take(run, steps -> steps.retire(survey.migration().orders().round()))
-                    : Futures.done());
+                    : edits.update(tx -> endCutover(tx, run)));
+  }
+
+  /** A consumer that has appeared meanwhile is moved first. */
+  private static void endCutover(MetadataEdit tx, ScheduledRun run) {
+    if (stands(tx, run) && Steps.unmoved(tx, StreamInfo.require(tx, run.stream())).isEmpty()) {
+      run.cutOver().saveIn(tx);
+    }
   }
 
   /** Does nothing if the run has meanwhile been paused, rolled back or ordered afresh. */

@@ -42,16 +42,30 @@ public record ScheduledRun(
         .filter(migration -> !hasFinished(migration.stage()));
   }
 
+  /**
+   * No stage says that every consumer has moved, and that every node knows. See {@link #cutOver}.
+   */
   private boolean hasFinished(Stage stage) {
-    return until.isBefore(stage.step()) || (until == stage.step() && !stage.underWay());
+    return until == Step.CUTOVER
+        ? !stage.isBefore(Stage.DELETING)
+        : until.isBefore(stage.step()) || (until == stage.step() && !stage.underWay());
+  }
+
+  /** With no cutover left to make. The row stays for the job's estimate. */
+  public ScheduledRun cutOver() {
+    return with(Step.BACKFILL, paused, null);
   }
 
   public ScheduledRun with(boolean nowPaused, @Nullable String newProblem) {
+    return with(until, nowPaused, newProblem);
+  }
+
+  private ScheduledRun with(Step last, boolean nowPaused, @Nullable String newProblem) {
     return new ScheduledRun(
         stream,
         streamId,
         generation,
-        until,
+        last,
         maxRate,
         by,
         epochMillis,
