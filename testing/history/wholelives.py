@@ -12,7 +12,7 @@ from clients import consumer, settings
 from model import History, now
 
 STREAM, PEOPLE, YEAR_MS = "returns", ("Ada", "bo", "r-3"), 365 * 86_400_000
-POLICY = "version: 2\nids: ignore-case\nentities: {sale: {clear: [$.id], people: [{id: $.id, owns: [key, $.own]}, {id: $.id, purpose: ads, owns: [$.ads]}]}}"
+POLICY = "version: 2\nids: ignore-case\nlate_writes: drop\nentities: {sale: {clear: [$.id], people: [{id: $.id, owns: [key, $.own]}, {id: $.id, purpose: ads, owns: [$.ads]}]}}"
 VALUE = re.compile(rb"LIFE-[\w-]+")
 
 

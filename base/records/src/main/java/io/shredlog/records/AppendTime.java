@@ -20,6 +20,18 @@ public final class AppendTime {
     }
   }
 
+  public static boolean isStamped(ByteBuffer batch) {
+    return (batch.slice().getShort(BatchHeader.ATTRIBUTES_AT) & FLAG) != 0;
+  }
+
+  /** A copy of a stamped batch, whose events have the times that their producer gave them. */
+  public static ByteBuffer asProduced(ByteBuffer batch) {
+    ByteBuffer copy = ByteBuffer.allocate(batch.remaining()).put(batch.duplicate()).flip();
+    copy.putShort(
+        BatchHeader.ATTRIBUTES_AT, (short) (copy.getShort(BatchHeader.ATTRIBUTES_AT) & ~FLAG));
+    return copy.putInt(BatchHeader.CRC_AT, BatchHeader.checksum(copy));
+  }
+
   /** The same events and offsets as an uncompressed batch, in one marked batch for each time. */
   public static List<ByteBuffer> split(ByteBuffer batch) {
     if (BatchHeader.count(batch) == 0 || BatchHeader.isControl(batch)) {

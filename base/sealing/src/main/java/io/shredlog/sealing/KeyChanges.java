@@ -3,6 +3,7 @@ package io.shredlog.sealing;
 import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.ids.Purpose;
+import io.shredlog.sealing.schema.SchemaId;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,9 +28,28 @@ public final class KeyChanges {
    * @param from none, if it is clear
    * @param isDeclared whether the policy itself would give it those keys. If not, it gets them for
    *     want of an owner, as when it is undeclared, or its event is damaged or assigned.
+   * @param namedNow everyone whom the present policy finds in the event
    */
   public record Change(
-      long offset, long timestamp, List<OwnedKey> from, List<OwnedKey> to, boolean isDeclared) {}
+      long offset,
+      long timestamp,
+      List<OwnedKey> from,
+      List<OwnedKey> to,
+      boolean isDeclared,
+      List<KeyId> namedNow) {}
+
+  /** Some events can't be judged until these schemas have been added. */
+  public static final class UnknownSchemas extends RuntimeException {
+    private final transient List<String> names;
+
+    UnknownSchemas(List<String> names) {
+      this.names = names;
+    }
+
+    public List<String> names() {
+      return names;
+    }
+  }
 
   private record Span(int end, List<KeyId> keys, boolean hasValue) {}
 
@@ -44,6 +64,7 @@ public final class KeyChanges {
    * last events from the batch: go on from {@link #endOffset}.
    *
    * @param now none, to take every value for a clear one
+   * @throws UnknownSchemas if nobody can tell whom some event names
    */
   public List<Change> in(
       EventBatch opened,
@@ -56,6 +77,11 @@ public final class KeyChanges {
       before.scan(now, opened, form, new KeyBatch());
     }
     after.scan(next, opened, form, new KeyBatch());
+    for (SealPlan plan : wasClear ? List.of(after) : List.of(before, after)) {
+      if (!plan.unknownSchemas().isEmpty()) {
+        throw new UnknownSchemas(plan.unknownSchemas().stream().map(SchemaId::toString).toList());
+      }
+    }
     var changes = new ArrayList<Change>();
     for (int event = 0; event < opened.count(); event++) {
       if (after.named(event).stream().anyMatch(matters)) {
@@ -96,11 +122,17 @@ public final class KeyChanges {
         });
     long offset = after.events().offset(event);
     long timestamp = after.events().timestamp(event);
+    List<KeyId> named = wasClear ? List.of() : before.named(event);
     return pairs.stream()
         .map(
             one ->
                 new Change(
-                    offset, timestamp, then.owned(one.from), later.owned(one.to), one.isDeclared))
+                    offset,
+                    timestamp,
+                    then.owned(one.from),
+                    later.owned(one.to),
+                    one.isDeclared,
+                    named))
         .toList();
   }
 

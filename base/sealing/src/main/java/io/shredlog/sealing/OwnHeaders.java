@@ -7,6 +7,7 @@ import io.shredlog.sealing.policy.CompiledPolicy;
 import java.nio.charset.StandardCharsets;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -69,6 +70,12 @@ public final class OwnHeaders {
   /** Whether it is a copy of one that lists the paths of values that are gone. */
   static boolean isCopiedListOfPaths(EventBatch events, int event, int header) {
     return COPIED_LISTS.contains(servedName(events, event, header));
+  }
+
+  /** Whether a producer's event is one that a reader was served with values gone. */
+  public static boolean isCopyOfMasked(EventBatch events, int event) {
+    return IntStream.range(0, events.headerCount(event))
+        .anyMatch(header -> isCopiedListOfPaths(events, event, header));
   }
 
   /** How many of the event's headers, from the first, are the producer's. */

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -778,6 +779,20 @@ public final class SealPlan {
     return false;
   }
 
+  /** Whether the event has a value, neither empty nor blank, that needs such a key. */
+  public boolean hasValuesUnder(int event, Predicate<KeyId> keys) {
+    if (named(event).stream().noneMatch(keys)) {
+      return false;
+    }
+    visit(event);
+    return IntStream.range(editedFrom, editedTo)
+        .filter(hole -> !isEmpty(hole) && !holes.isBlank(hole, events.bytes()))
+        .map(holes::owner)
+        .filter(owner -> owner != PersonalSpans.NOBODY)
+        .distinct()
+        .anyMatch(owner -> keysOf(event, owner).stream().anyMatch(keys));
+  }
+
   /** Whether {@link #mask} would give the events as they are. */
   public boolean masksNothing() {
     return masker.masksNothing();
@@ -802,7 +817,7 @@ public final class SealPlan {
   }
 
   /** The events last scanned. */
-  EventBatch events() {
+  public EventBatch events() {
     return events;
   }
 

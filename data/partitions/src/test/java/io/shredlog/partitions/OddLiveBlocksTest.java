@@ -83,7 +83,10 @@ class OddLiveBlocksTest {
     var streams = new ArrayList<PartitionId>();
     for (String policy : OddEvents.POLICIES) {
       String name = "odd-" + streams.size();
-      var stream = new Streams.NewStream(name, 1, StreamInfo.Contents.SEALED, policy, 0, 0);
+      // Some events are dated in an ended life.
+      var stream =
+          new Streams.NewStream(
+              name, 1, StreamInfo.Contents.SEALED, policy + "\nlate_writes: drop", 0, 0);
       log.world.await(node().streams().create(stream));
       streams.add(new PartitionId(name, 0));
     }

@@ -11,12 +11,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.marks.ExpectedPolicy;
 import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.erasureapi.Purges;
 import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.erasureapi.ReadmitHandler;
 import io.shredlog.keeper.ErasureState;
@@ -59,7 +62,8 @@ class ReadmissionTest {
 
   @Test
   void herNewEventsHaveValuesAndHerOldOnesNeverDo() {
-    Site site = Site.owner(1, POLICY);
+    String dropping = POLICY + "late_writes: drop";
+    Site site = Site.owner(1, dropping);
     visit(site, "ada", "FUTURE", YEARS);
     long beforeErasure = now(site);
     erase(site, "ada", "T-1", ERASED);
@@ -75,7 +79,7 @@ class ReadmissionTest {
     assertThat(show(site, "ada").state()).isEqualTo(NONE);
     assertThat(show(site, "ada").hasKey()).isTrue();
     assertThat(show(site, "ada").pastLives()).hasSize(1);
-    site.migrateAgain(POLICY);
+    site.migrateAgain(dropping);
     assertThat(site.names()).containsExactly("null", "null", "BACK", "null");
   }
 
@@ -105,6 +109,34 @@ class ReadmissionTest {
         .singleElement()
         .matches(batch -> BlockBatch.isBlock(batch.bytes()));
     assertThat(site.names()).isEqualTo(expected);
+  }
+
+  @Test
+  void itWaitsForAConsumerThatWouldPurgeHerNewLife() {
+    Site site = Site.owner(90, POLICY).visit("ada", "ben", "cy");
+    site.world.await(
+        site.node()
+            .streams()
+            .create(
+                new Streams.NewStream(Purges.TOPIC, 1, StreamInfo.Contents.SEALED, POLICY, 0, 0)));
+    erase(site, "cy", "T-1", ERASED);
+    commitNotices(site, "cy");
+    erase(site, "ada", "T-2", ERASED);
+
+    assertThatThrownBy(() -> readmit(site, "ada")).hasMessageContainingAll("crm", "--override");
+    assertThat(show(site, "ada").state()).isEqualTo(ERASED);
+
+    commitNotices(site, "ada");
+    assertThat(readmit(site, "ada").readmitted()).isOne();
+    erase(site, "ben", "T-3", ERASED);
+    var anyway = new ReadmitHandler.Readmit(List.of("ben"), "BACK", true);
+    assertThat(site.call(ReadmitHandler.READMIT, anyway).readmitted()).isOne();
+  }
+
+  private static void commitNotices(Site site, String through) {
+    site.offsets.clear();
+    site.offsets.add(
+        new OffsetRoutes.Committed("crm", Purges.TOPIC, 0, show(site, through).position(), ""));
   }
 
   @Test

@@ -51,7 +51,20 @@ public final class ReadmitHandler {
 
   private static final Duration PATIENCE = Duration.ofSeconds(20);
 
-  public record Readmit(@PeoplesIds List<String> ids, String ref) {}
+  /** Longer than clients' usual time between commits. */
+  private static final Duration WAIT_FOR_CONSUMERS = Duration.ofSeconds(8);
+
+  private static final Duration POLL = Duration.ofMillis(250);
+
+  /**
+   * @param overrideConsumers whether to go on though consumers have yet to read of the erasures
+   */
+  public record Readmit(
+      @PeoplesIds List<String> ids, String ref, @Nullable Boolean overrideConsumers) {
+    public Readmit(List<String> ids, String ref) {
+      this(ids, ref, null);
+    }
+  }
 
   /**
    * Each distinct id is counted once.
@@ -111,11 +124,15 @@ public final class ReadmitHandler {
 
   private CompletableFuture<Readmitted> readmit(String principal, Readmit request) {
     ErasureRoutes.checkRef(request.ref());
-    long deadline = node.env().clock().nanos() + PATIENCE.toNanos();
+    long began = node.env().clock().nanos();
+    long deadline = began + PATIENCE.toNanos();
     return check(request.ids())
         .thenCompose(
             list ->
-                tellPolicies()
+                (list.due == 0 || Boolean.TRUE.equals(request.overrideConsumers())
+                        ? Futures.done()
+                        : awaitConsumers(list.lastErasure, began))
+                    .thenCompose(_ -> tellPolicies())
                     .thenCompose(_ -> node.time().awaitKnown())
                     .thenCompose(now -> ledger.submit(commandFor(list, now, principal)))
                     .thenApply(ReadmitHandler::positionOf)
@@ -124,6 +141,26 @@ public final class ReadmitHandler {
                             Futures.afterCommit(
                                 RequestScope.regardless(() -> awaitLeases(position, deadline))))
                     .thenApply(_ -> list.answer(List.of())));
+  }
+
+  /** One that read an old life's notice only afterwards would purge the new life's data too. */
+  private CompletableFuture<Void> awaitConsumers(long position, long began) {
+    return behind(position)
+        .thenCompose(
+            names -> {
+              if (names.isEmpty()) {
+                return Futures.done();
+              } else if (node.env().clock().nanos() - began >= WAIT_FOR_CONSUMERS.toNanos()) {
+                throw Refusal.conflict(
+                    "Nobody was readmitted, since these consumers have yet to read of the erasure, and would then purge the new data too: %s. Try again once they have committed on %s. If they purge nothing, add --override-consumers."
+                        .formatted(String.join(", ", names), Purges.TOPIC));
+              }
+              return node.env()
+                  .threads()
+                  .controlLoop()
+                  .sleep(POLL)
+                  .thenCompose(_ -> awaitConsumers(position, began));
+            });
   }
 
   /** A policy is then either ordered, and known to every leader, or will allow for readmissions. */

@@ -37,6 +37,12 @@ final class ReadmitCommand extends ClusterCommand {
   @Option(names = "--dry-run", description = "Only check, and say what would happen.")
   boolean dryRun;
 
+  @Option(
+      names = "--override-consumers",
+      description =
+          "Go on though consumers have yet to read of the erasure, and may purge the new data too.")
+  boolean overrideConsumers;
+
   @Mixin Confirmation confirmation = new Confirmation();
 
   @Override
@@ -52,15 +58,22 @@ final class ReadmitCommand extends ClusterCommand {
       print(planned, () -> describe(planned, "would be") + warning);
       return;
     }
+    String overridden = overrideConsumers ? warning : "";
     if (planned.readmitted() > 0) {
       confirmation.require(
           "New events of %,d erased people will keep their values.%s"
-              .formatted(planned.readmitted(), warning));
+              .formatted(planned.readmitted(), overridden));
     }
     // Even a repeat is sent, since it returns only once every node knows.
-    Readmitted done = askInParts(ids, ReadmitHandler.READMIT, some -> new Readmit(some, ref));
-    var result = new Readmitted(done.readmitted(), done.already(), planned.behind());
-    print(result, () -> describe(result, "were") + warning);
+    Readmitted done =
+        askInParts(
+            ids,
+            ReadmitHandler.READMIT,
+            some -> new Readmit(some, ref, overrideConsumers ? true : null));
+    var result =
+        new Readmitted(
+            done.readmitted(), done.already(), overrideConsumers ? planned.behind() : List.of());
+    print(result, () -> describe(result, "were") + overridden);
   }
 
   private <Q> Readmitted askInParts(

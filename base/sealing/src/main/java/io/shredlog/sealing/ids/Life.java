@@ -21,6 +21,9 @@ public final class Life {
   /** The ledger has an entry for this id once anyone has been readmitted. */
   public static final KeyId ANY = derived("shredlog lives", new KeyId(0, 0)).blind();
 
+  /** A smaller timestamp is missing, or is in seconds. */
+  private static final long LEAST_DATED_MILLIS = 100_000_000_000L;
+
   private Life() {}
 
   /** The id of the life after this one. It is case-blind if this is. */
@@ -61,6 +64,31 @@ public final class Life {
       later.add(next(life));
     }
     return later;
+  }
+
+  /**
+   * What a key is in each of its person's later lives, in order. An event with no stamp names
+   * people by their first life's keys, whenever it was written, so each of those may stand for
+   * these.
+   *
+   * @param key a person's own, or theirs for one of the purposes
+   */
+  public static List<KeyId> laterKeys(KeyId key, List<Purpose> purposes, ErasureEntries ledger) {
+    if (!anyIn(ledger)) {
+      return List.of();
+    }
+    List<KeyId> later = new ArrayList<>(after(key, ledger));
+    for (Purpose purpose : purposes) {
+      for (KeyId owner : purpose.ownersOf(key)) {
+        after(owner, ledger).forEach(life -> later.add(purpose.idOf(life)));
+      }
+    }
+    return later;
+  }
+
+  /** Whether an event's timestamp can say anything of the life that it was written in. */
+  public static boolean isDated(long millis) {
+    return millis >= LEAST_DATED_MILLIS;
   }
 
   private static KeyId derived(String use, KeyId from) {

@@ -14,8 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param declared the entities, without the two built in
  * @param notIds the placeholders that name nobody, as ids are compared
  * @param knownIds whether an event may name only people who have a key, or have been erased
- * @param refusesLateWrites whether a producer's event is refused if it has values whose key is
- *     erased
+ * @param lateWrites what becomes of a producer's event that has values whose key is erased
  * @param keysUnsaid the lines of the people whose record key is decoded if it looks framed, though
  *     they don't say that keys are
  * @param saysKeysAreFramed whether any person has {@code as: schema}
@@ -33,7 +32,7 @@ public record CompiledPolicy(
     NameTable<Boolean> notIds,
     boolean ignoresCase,
     boolean knownIds,
-    boolean refusesLateWrites,
+    Late lateWrites,
     Unattributed unattributed,
     Counting counting,
     List<Integer> keysUnsaid,
@@ -47,6 +46,14 @@ public record CompiledPolicy(
     QUARANTINE,
     /** Kept if it is history, and refused when a producer sends it. */
     QUARANTINE_HISTORY
+  }
+
+  /** What becomes of a new event that has values whose key is erased. */
+  public enum Late {
+    /** It is refused only if their person has been readmitted, and has that key again. */
+    UNSAID,
+    DROP,
+    REFUSE
   }
 
   /** The entity that takes every type that is not listed. */

@@ -8,6 +8,7 @@ import io.shredlog.sealing.ids.Lifetime;
 import io.shredlog.sealing.ids.Purpose;
 import io.shredlog.sealing.json.NameTable;
 import io.shredlog.sealing.policy.Claim.Use;
+import io.shredlog.sealing.policy.CompiledPolicy.Late;
 import io.shredlog.sealing.policy.CompiledPolicy.Unattributed;
 import io.shredlog.sealing.policy.FieldPath.Area;
 import io.shredlog.sealing.policy.FieldPath.Step;
@@ -95,7 +96,7 @@ public final class PolicyParser {
         notIds(fields.get("not_ids"), ignoresCase),
         ignoresCase,
         is(fields.get("known_ids"), "true", "false"),
-        is(fields.get("late_writes"), "refuse", "drop"),
+        lateWrites(fields.get("late_writes")),
         unattributed(fields.get("unattributed")),
         counting(fields.get("message_indexes")),
         List.copyOf(keysUnsaid),
@@ -110,6 +111,10 @@ public final class PolicyParser {
     return setting == null
         ? Unattributed.REFUSE
         : constant(Unattributed.class, setting.oneOf("refuse", "quarantine", "quarantine-history"));
+  }
+
+  private static Late lateWrites(@Nullable Yaml setting) {
+    return setting == null ? Late.UNSAID : constant(Late.class, setting.oneOf("drop", "refuse"));
   }
 
   private static Counting counting(@Nullable Yaml setting) {

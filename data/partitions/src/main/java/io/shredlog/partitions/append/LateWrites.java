@@ -1,28 +1,97 @@
 package io.shredlog.partitions.append;
 
+import io.shredlog.records.AppendTime;
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.OwnHeaders;
 import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.StreamRules;
+import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.Life;
+import io.shredlog.sealing.policy.CompiledPolicy.Late;
+import java.util.List;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /**
- * Keeps a policy with {@code late_writes: refuse} from acknowledging values that it can't store.
+ * Keeps an append from acknowledging values that it can't store: any, under {@code late_writes:
+ * refuse}, and by default those of someone who has been readmitted.
  */
 final class LateWrites {
   private static final String ERASED =
       "The record has values of someone who is erased, or for a purpose that is, and the policy has late_writes: refuse. Leave them out, or give a returning customer a new id.";
+  private static final String ENDED_LIFE =
+      "The record has values of someone who has been readmitted, and its timestamp is not later than their erasure. If it is new, give it the present time, in milliseconds. If it is a replay, leave it out, or amend the policy with late_writes: drop.";
+  private static final String REPLAYED =
+      "The record has values of someone who has been readmitted, and its producer's timestamp is not later than their erasure. Under LogAppendTime they would be stored as new. If it is a replay, leave it out. If it is new, give it the present time, or amend the policy with late_writes: drop.";
 
   private LateWrites() {}
 
-  /**
-   * Rejects a producer's batch, whose keys have been found, if need be. A row may still be deleted.
-   */
+  /** Rejects a producer's batch, whose keys have been found, if need be. */
   static boolean refuses(Submission batch, SealPlan plan, EventBatch events) {
-    if (plan.rules().policy().compiled().refusesLateWrites() && !batch.isLoad()) {
+    Late setting = settingOf(plan);
+    if (batch.isLoad() || setting == Late.DROP) {
+      return batch.invalid();
+    }
+    if (Life.anyIn(plan.rules().erasureEntries())) {
+      IntStream.range(0, events.count())
+          .filter(event -> plan.losesValues(event) || !Life.isDated(events.timestamp(event)))
+          .filter(event -> goesToAnEndedLife(plan, event))
+          .findFirst()
+          .ifPresentOrElse(
+              event -> batch.reject(event, ENDED_LIFE),
+              () -> firstReplayed(batch, plan).ifPresent(event -> batch.reject(event, REPLAYED)));
+    }
+    if (setting == Late.REFUSE && !batch.invalid()) {
+      // A row may still be deleted.
       IntStream.range(0, events.count())
           .filter(event -> events.valueLength(event) >= 0 && plan.losesValues(event))
           .findFirst()
           .ifPresent(event -> batch.reject(event, ERASED));
     }
     return batch.invalid();
+  }
+
+  /**
+   * Whether an event is to be refused because its timestamp gives values to the ended life of
+   * someone who has their key again. What that life still keeps may be sent again with its date. An
+   * event that was served masked is surely a replay, and must not stop the job that passes it on.
+   */
+  static boolean goesToAnEndedLife(SealPlan plan, int event) {
+    StreamRules rules = plan.rules();
+    boolean dated = Life.isDated(plan.events().timestamp(event));
+    return settingOf(plan) != Late.DROP
+        && plan.hasValuesUnder(
+            event, key -> (!dated || isErased(key, rules)) && livesAgain(key, rules))
+        && !OwnHeaders.isCopyOfMasked(plan.events(), event);
+  }
+
+  /**
+   * The producer's time never chooses a life under {@code LogAppendTime}, which is for producers
+   * with bad clocks. It only refuses, and only if it is a date.
+   */
+  private static OptionalInt firstReplayed(Submission batch, SealPlan plan) {
+    if (!AppendTime.isStamped(batch.bytes)
+        || IntStream.range(0, plan.events().count()).allMatch(n -> plan.stampOf(n) == null)) {
+      return OptionalInt.empty();
+    }
+    return TrialScan.first(
+        AppendTime.asProduced(batch.bytes),
+        plan.rules(),
+        (asProduced, event, _) ->
+            Life.isDated(asProduced.events().timestamp(event))
+                && goesToAnEndedLife(asProduced, event));
+  }
+
+  private static boolean livesAgain(KeyId key, StreamRules rules) {
+    List<KeyId> later = Life.laterKeys(key, rules.policy().purposes(), rules.erasureEntries());
+    return !later.isEmpty() && !isErased(later.getLast(), rules);
+  }
+
+  private static boolean isErased(KeyId key, StreamRules rules) {
+    return rules.erasureEntries().erasedAt(key.hi(), key.lo()) != 0;
+  }
+
+  private static Late settingOf(SealPlan plan) {
+    return plan.rules().policy().compiled().lateWrites();
   }
 }

@@ -3,9 +3,7 @@ package io.shredlog.partitions.append;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.replica.ComingPolicy;
 import io.shredlog.partitions.replica.LocalPartition;
-import io.shredlog.records.BatchHeader;
-import io.shredlog.records.EventBatch;
-import io.shredlog.sealing.KeyBatch;
+import io.shredlog.schemas.MissingSchemas;
 import io.shredlog.sealing.LifeStamp;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
@@ -27,7 +25,8 @@ final class UnstampedLives {
   private UnstampedLives() {}
 
   /**
-   * Postpones or rejects a producer's batch if need be, and gives whether it did.
+   * Postpones or rejects a producer's batch if need be, and gives whether it did. It refuses,
+   * retriably, for want of a schema.
    *
    * @param sealing its plan, if it is to be sealed
    */
@@ -61,23 +60,17 @@ final class UnstampedLives {
     return firstIn(batch.bytes, partition.rules(next), sealing).isPresent();
   }
 
-  /** It reads a window at a time, since no room was set aside for this plan. */
   private static OptionalInt firstIn(
       ByteBuffer batch, StreamRules rules, @Nullable SealPlan sealing) {
-    var window = new EventBatch();
-    SealPlan plan = SealPlan.forWindows();
-    int first = 0;
-    while (first < BatchHeader.count(batch)) {
-      window.clear().readWindow(batch, first, Long.MAX_VALUE, Preparer.MAX_DECODED_BYTES);
-      plan.scanLive(rules, window, new KeyBatch());
-      for (int event = 0; event < window.count(); event++) {
-        LifeStamp due = plan.stampOf(event);
-        if (due != null && !due.isWithin(sealing == null ? null : sealing.stampOf(first + event))) {
-          return OptionalInt.of(first + event);
-        }
-      }
-      first += window.count();
-    }
-    return OptionalInt.empty();
+    return TrialScan.first(
+        batch,
+        rules,
+        (plan, event, inBatch) -> {
+          // Without its schema, an event may name anyone.
+          MissingSchemas.requireNone(plan);
+          LifeStamp due = plan.stampOf(event);
+          return (due != null && !due.isWithin(sealing == null ? null : sealing.stampOf(inBatch)))
+              || LateWrites.goesToAnEndedLife(plan, event);
+        });
   }
 }

@@ -1,6 +1,7 @@
 package io.shredlog.partitions.holds;
 
 import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Workers;
 import io.shredlog.partitions.LogCut;
@@ -18,7 +19,10 @@ import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.Opening;
 import io.shredlog.sealing.SealPlan;
+import io.shredlog.sealing.StreamRules.ErasureEntries;
 import io.shredlog.sealing.ids.KeyId;
+import io.shredlog.sealing.ids.Life;
+import io.shredlog.sealing.ids.Purpose;
 import io.shredlog.sealing.policy.Amendment;
 import java.util.BitSet;
 import java.util.Collections;
@@ -49,6 +53,7 @@ public final class HeldEvents {
   private final Map<KeyId, List<String>> held;
   private final int generation;
   private final List<AttachedPolicy> policies;
+  private final ErasureEntries ledger;
   private final BatchWriter picked = new BatchWriter(Compression.ZSTD);
   private final SortedSet<String> refs = new TreeSet<>();
   private final NavigableSet<Long> offsets = new TreeSet<>();
@@ -58,6 +63,7 @@ public final class HeldEvents {
   private final SealPlan plan = new SealPlan();
 
   private PartitionEvents source;
+  private List<Purpose> purposes = List.of();
   private Set<KeyId> under = Set.of();
   private Set<Long> anyway = Set.of();
   private long namelessFrom = Long.MAX_VALUE;
@@ -75,6 +81,7 @@ public final class HeldEvents {
     this.partition = partition;
     this.held = held;
     source = partition;
+    ledger = partition.keys().erasureEntries();
     next = from;
     PartitionState state = partition.state();
     generation = state.oldestGeneration();
@@ -157,6 +164,16 @@ public final class HeldEvents {
   }
 
   private CompletableFuture<Void> sift(Form form, Workers workers) {
+    if (!held.isEmpty() && !partition.keys().leased()) {
+      lackedKeys = true;
+      throw Refusal.unavailable(
+          "This node has no lease, so it can't tell who has been readmitted.");
+    }
+    purposes =
+        policies.stream()
+            .flatMap(one -> partition.rules(one).policy().purposes().stream())
+            .distinct()
+            .toList();
     var wanted = new BitSet();
     var passedOver = new BitSet();
     var nameless = new BitSet();
@@ -263,13 +280,21 @@ public final class HeldEvents {
   private boolean anyHeld(List<KeyId> named) {
     boolean any = false;
     for (KeyId person : named) {
-      List<String> theirs = held.get(person);
-      if (theirs != null) {
-        refs.addAll(theirs);
-        any = true;
+      any |= isHeld(person);
+      // An event with no stamp may be of any life, and its timestamp proves nothing.
+      for (KeyId later : Life.laterKeys(person, purposes, ledger)) {
+        any |= isHeld(later);
       }
     }
     return any;
+  }
+
+  private boolean isHeld(KeyId key) {
+    List<String> theirs = held.get(key);
+    if (theirs != null) {
+      refs.addAll(theirs);
+    }
+    return theirs != null;
   }
 
   private void pick(int event) {

@@ -16,6 +16,7 @@ import io.shredlog.imports.source.SourceReader.Run;
 import io.shredlog.imports.source.SourceTopic;
 import io.shredlog.imports.work.Shares.Share;
 import io.shredlog.migration.audit.ImportLosses;
+import io.shredlog.migration.audit.Loss;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.Partition;
@@ -51,7 +52,11 @@ final class Copier implements ImportTask {
   private static final long FAR_BEHIND = 10_000;
 
   private record Flight(
-      Import row, Appender.Load load, int bytes, CompletableFuture<Appender.Result> result) {}
+      Import row,
+      Appender.Load load,
+      int bytes,
+      LoadPolicies checked,
+      CompletableFuture<Appender.Result> result) {}
 
   /** What has been learnt of one import's loads, which outlasts its setbacks. */
   private static final class Loading {
@@ -202,7 +207,7 @@ final class Copier implements ImportTask {
               }
               // Moves the log on, though the source may never have another event.
               if (end < next) {
-                load(share.row(), index, from, List.of(), next, setbacks);
+                load(share.row(), index, from, List.of(), next, policiesOf(share.row()), setbacks);
               }
             });
     return points;
@@ -210,7 +215,8 @@ final class Copier implements ImportTask {
 
   private void copy(Import row, Run run, Setbacks setbacks) {
     requireTimestamps(row, run);
-    requireNoLoss(row, run);
+    LoadPolicies checked = policiesOf(row);
+    requireNoLoss(run, checked);
     EventBatch events = run.events();
     long from = run.from();
     int next = run.first();
@@ -230,6 +236,7 @@ final class Copier implements ImportTask {
           from,
           batch.length == 0 ? List.of() : List.of(ByteBuffer.wrap(batch)),
           to,
+          checked,
           setbacks);
       from = to;
     } while (next < run.end() && !setbacks.has(row));
@@ -249,18 +256,23 @@ final class Copier implements ImportTask {
     }
   }
 
-  private void requireNoLoss(Import row, Run run) {
-    String policy = StreamInfo.require(metadata.image(), row.stream()).policy();
-    if (policy != null) {
+  private LoadPolicies policiesOf(Import row) {
+    return LoadPolicies.of(metadata.image(), row);
+  }
+
+  private void requireNoLoss(Run run, LoadPolicies policies) {
+    for (String policy : policies.texts()) {
       Partition partition = shares.of(run.topic()).partition(run.partition());
-      losses
-          .firstIn(partition, policy, run.events(), run.first(), run.end())
-          .ifPresent(
-              loss -> {
-                throw ImportStopped.untilResumed(
-                    "The policy would destroy values of the event at offset %d of partition %d. %s Then run `shredlog stream import` again."
-                        .formatted(loss.offset(), run.partition(), loss.why()));
-              });
+      Loss loss =
+          losses.firstIn(partition, policy, run.events(), run.first(), run.end()).orElse(null);
+      if (loss != null && policy.equals(policies.ordered())) {
+        throw ImportStopped.untilResumed(
+            "The policy would destroy values of the event at offset %d of partition %d. %s Then run `shredlog stream import` again."
+                .formatted(loss.offset(), run.partition(), loss.why()));
+      } else if (loss != null) {
+        throw Refusal.unavailable(
+            "The stream's policy is changing, and the new one would destroy values of the next events.");
+      }
     }
   }
 
@@ -275,7 +287,13 @@ final class Copier implements ImportTask {
   }
 
   private void load(
-      Import row, int index, long from, List<ByteBuffer> batches, long to, Setbacks setbacks) {
+      Import row,
+      int index,
+      long from,
+      List<ByteBuffer> batches,
+      long to,
+      LoadPolicies checked,
+      Setbacks setbacks) {
     var partition = new PartitionId(row.stream(), index);
     // An empty log starts wherever its first load does, so that one must not fail unnoticed.
     land(emptyLogs.remove(partition, true) ? 0 : IN_FLIGHT_BYTES, setbacks);
@@ -287,8 +305,11 @@ final class Copier implements ImportTask {
         new Appender.Load(
             Objects.requireNonNull(row.streamId()), partition, from, batches, to, false);
     int bytes = 1 + batches.stream().mapToInt(ByteBuffer::remaining).sum();
-    var result = appender.load(load, () -> LoadBarrier.admits(metadata.image(), row));
-    flights.add(new Flight(row, load, bytes, result));
+    var result =
+        appender.load(
+            load,
+            () -> LoadBarrier.admits(metadata.image(), row) && checked.covers(policiesOf(row)));
+    flights.add(new Flight(row, load, bytes, checked, result));
     flightBytes += bytes;
   }
 
@@ -315,7 +336,8 @@ final class Copier implements ImportTask {
       throw refused(flight.load(), result);
     }
     long barriers = LoadBarrier.changesIn(metadata.image());
-    if (result.outcome() == Outcome.TRY_AGAIN && barriers != loading.barriersMet) {
+    if (result.outcome() == Outcome.TRY_AGAIN
+        && (barriers != loading.barriersMet || !flight.checked.covers(policiesOf(flight.row)))) {
       loading.barriersMet = barriers;
       throw new Setbacks.StartAgain();
     }

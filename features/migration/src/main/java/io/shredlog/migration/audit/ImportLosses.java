@@ -1,6 +1,7 @@
 package io.shredlog.migration.audit;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Refusal;
 import io.shredlog.keeper.LegalHolds;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keyshards.Keys;
@@ -8,6 +9,7 @@ import io.shredlog.partitions.Partition;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
 import io.shredlog.records.EventBatch;
+import io.shredlog.schemas.MissingSchemas;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyChanges;
 import io.shredlog.sealing.StreamRules;
@@ -33,7 +35,10 @@ public final class ImportLosses {
     this.holds = new LegalHolds(node);
   }
 
-  /** The first of some events of which a policy would destroy a value that is to stay. */
+  /**
+   * The first of some events of which a policy would destroy a value that is to stay. It refuses,
+   * retriably, while it lacks the schema of any.
+   */
   public Optional<Loss> firstIn(
       Partition partition, String policy, EventBatch events, int first, int end) {
     StreamRules rules = partition.rules(new AttachedPolicy(1, 1, policy));
@@ -61,12 +66,19 @@ public final class ImportLosses {
           event++) {
         window.add(events, event);
       }
-      Optional<Loss> loss =
-          losses.anyIn(changes.in(window, Form.PRODUCED, null, rules, losses::mayComeWith)).join();
+      Optional<Loss> loss = losses.anyIn(changesIn(window, rules, losses)).join();
       if (loss.isPresent()) {
         return loss;
       }
     }
     return Optional.empty();
+  }
+
+  private List<KeyChanges.Change> changesIn(EventBatch events, StreamRules rules, Losses losses) {
+    try {
+      return changes.in(events, Form.PRODUCED, null, rules, losses::mayComeWith);
+    } catch (KeyChanges.UnknownSchemas unknown) {
+      throw Refusal.unavailable(MissingSchemas.lacking(unknown.names()));
+    }
   }
 }

@@ -1,6 +1,7 @@
 package io.shredlog.migration.audit;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
@@ -16,6 +17,7 @@ import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.View;
 import io.shredlog.raft.GroupId;
 import io.shredlog.schemas.HeldSchemas;
+import io.shredlog.schemas.MissingSchemas;
 import io.shredlog.sealing.Form;
 import io.shredlog.sealing.KeyChanges;
 import io.shredlog.sealing.Policy;
@@ -127,8 +129,10 @@ public final class LossSearch {
     long began = now();
     underWay.values().removeIf(one -> began - one.atNanos > REMEMBERED_FOR.toNanos());
     long deadline = began + MisplacedSearch.ENOUGH_TIME.toNanos();
-    return holds
+    // The metadata may have a schema that was added for this search.
+    return node.metadata()
         .latest()
+        .thenCompose(_ -> holds.latest())
         .thenCombineAsync(
             new LedgerClient(node).progress(),
             (held, ledger) -> new Stint(query, leastEnd, held, ledger.end()),
@@ -273,6 +277,11 @@ public final class LossSearch {
     }
 
     private @Nullable Void skipUnopenable(Throwable error) {
+      if (Futures.cause(error) instanceof KeyChanges.UnknownSchemas unknown) {
+        throw Refusal.conflict(
+            "Nobody can tell yet whether this policy would destroy values in %s. %s"
+                .formatted(partition.id(), MissingSchemas.lacking(unknown.names())));
+      }
       unopenable = MisplacedSearch.unopenableIn(error, next);
       next += unopenable == next ? 1 : 0;
       return null;

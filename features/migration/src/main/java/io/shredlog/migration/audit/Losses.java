@@ -55,9 +55,9 @@ record Losses(
       "Its person is under a legal hold, and another spelling of their id is erased. Keep `ids: match-case` until the hold is released.";
 
   private static final String READMITTED =
-      "It names someone who was erased before its time and has been readmitted, but it was stored without knowing that, so they would count as erased. Leave those values as they are, or let them go with --drop-readmitted. An import can do that only by migrating afterwards.";
+      "It names someone who has been readmitted, and may be from after their erasure. It was stored without knowing that, so their values would go with their erased life. Leave those values as they are, or let them go with --drop-readmitted. An import can do that only by migrating afterwards.";
   private static final String READMITTED_AND_HELD =
-      "It names someone who has been readmitted and is under a legal hold, but it was stored without knowing that they were back, so they would count as erased. Leave those values as they are until the hold is released.";
+      "It names someone who has been readmitted and is under a legal hold, but it was stored without knowing that they were back, so their values would go with their erased life. Leave those values as they are until the hold is released.";
 
   /** A value's key, and the one for a purpose that it would share with an erased spelling. */
   private record Joining(long offset, OwnedKey from, OwnedKey to, String purpose) {}
@@ -65,6 +65,7 @@ record Losses(
   /** Whether gaining a key can be a loss. It is quick, and false for most. */
   boolean mayComeWith(KeyId key) {
     return isErased(key)
+        || !Life.laterKeys(key, next.purposes(), keys.erasureEntries()).isEmpty()
         || (joinsSpellings
             && next.purposes().stream().anyMatch(one -> isErased(one.ownersOf(key).getLast())));
   }
@@ -96,12 +97,25 @@ record Losses(
     return CompletableFuture.completedFuture(Optional.of(new Loss(change.offset(), why)));
   }
 
-  /** If a value would go to a life that had ended by its time, the lives that followed that one. */
+  /**
+   * If a value would go to a life that may have ended by its time, the lives that followed that
+   * one. A key that is still kept counts too, since it goes on that life's date.
+   */
   private Stream<KeyId> laterLivesIn(Change change) {
-    return erasedAmong(change.to()).stream()
+
+    List<KeyId> had = change.from().stream().map(OwnedKey::id).toList();
+    return change.to().stream()
+        .filter(key -> !had.contains(key.id()))
         .map(OwnedKey::own)
-        .filter(life -> Life.isOverBy(change.timestamp(), life, keys.erasureEntries()))
+        .filter(life -> Life.isOverBy(writtenBy(change, life), life, keys.erasureEntries()))
         .flatMap(life -> Life.after(life, keys.erasureEntries()).stream());
+  }
+
+  /** An undated event may be from any time, unless its append gave it to that life already. */
+  private static long writtenBy(Change change, KeyId life) {
+    return Life.isDated(change.timestamp()) || change.namedNow().contains(life)
+        ? change.timestamp()
+        : Long.MAX_VALUE;
   }
 
   /** Why a readable value may not go, if one of its new keys has gone. */

@@ -153,7 +153,8 @@ final class LossCheck {
                       ? requireKeptSurvive(stream, next, at.kept)
                           .thenCompose(_ -> search(stream, queries))
                       : Futures.done();
-              return at.anyReadmitted
+              // What an import copies meanwhile is history too.
+              return at.anyReadmitted || (searches && node.streams().isMirror(rows, stream.name()))
                   ? soFar
                       .thenCompose(_ -> expect(stream, next))
                       .thenCompose(_ -> searches ? searchToEnd(stream, queries) : Futures.done())

@@ -3,6 +3,7 @@ package io.shredlog.migration.control;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
 import io.shredlog.env.Refusal;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.Stage;
@@ -15,7 +16,7 @@ public final class UnstampedStreams {
   private UnstampedStreams() {}
 
   /** Refuses a readmission while there is one. */
-  public static void requireNone(Rows rows) {
+  public static void requireNone(Streams streams, Rows rows) {
     for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
       Migration migration = Migration.find(rows, stream.id());
       if (stream.policy() == null && stream.mayHoldPersonalData()) {
@@ -26,6 +27,10 @@ public final class UnstampedStreams {
           && (migration == null || migration.stage().isBefore(Stage.MARKED))) {
         throw refusal(
             "stream '%s' does not yet seal by its new policy. Run `shredlog migrate writers`"
+                .formatted(stream.name()));
+      } else if (stream.policy() != null && streams.isMirror(rows, stream.name())) {
+        throw refusal(
+            "an import is not finished. See `shredlog stream import-status %s`"
                 .formatted(stream.name()));
       }
     }

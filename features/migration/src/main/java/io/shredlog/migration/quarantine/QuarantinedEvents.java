@@ -152,15 +152,13 @@ final class QuarantinedEvents {
             && earlier.equals(List.of(given.getFirst(), Assigned.ONLY_UNNAMED)))) {
       return CompletableFuture.completedFuture(Nothing.NOTHING);
     }
-    if (given.stream().anyMatch(id -> livesAgain(id, rules))) {
-      throw Refusal.conflict(
-          "Someone who is given has been readmitted, and an assignment would give the event to their erased life, and so destroy its values. Have the producer send it again, mended.");
-    }
     var plan = new SealPlan();
     var owners = new ArrayList<>(given);
     return open(offset)
         .thenCompose(
             _ -> {
+              // Opening has taken a lease, so the node knows of every readmission.
+              requireNoLaterLife(rules, given);
               plan.scan(rules.assigning(Assigned.NONE), page.events(), Form.MASKED, people.clear());
               List<Purpose> purposes = rules.policy().purposesOf(plan.type(0));
               if (plan.isPartlyQuarantined(0) && !purposes.isEmpty()) {
@@ -187,9 +185,14 @@ final class QuarantinedEvents {
         .thenApply(_ -> Nothing.NOTHING);
   }
 
-  private boolean livesAgain(KeyId first, StreamRules rules) {
-    List<KeyId> later = Life.after(first, rules.erasureEntries());
-    return !later.isEmpty() && !isErased(later.getLast());
+  /** An assignment names first lives, so it is refused while a later one has any key. */
+  private void requireNoLaterLife(StreamRules rules, List<KeyId> given) {
+    List<KeyId> later =
+        given.stream().flatMap(id -> Life.after(id, rules.erasureEntries()).stream()).toList();
+    if (!rules.withIdsFor(rules.policy().purposes(), later).stream().allMatch(this::isErased)) {
+      throw Refusal.conflict(
+          "Someone who is given has been readmitted, and an assignment would give the event to their erased life, and so destroy its values. Have the producer send it again, mended.");
+    }
   }
 
   /**

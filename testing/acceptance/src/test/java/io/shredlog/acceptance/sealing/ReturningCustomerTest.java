@@ -7,6 +7,7 @@ import io.shredlog.acceptance.Clusters;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
 import io.shredlog.benchmark.operator.Time;
+import io.shredlog.cluster.marks.ExpectedPolicy;
 import io.shredlog.reader.ReaderSettings;
 import io.shredlog.reader.SealedReader;
 import io.shredlog.records.Event;
@@ -66,6 +67,30 @@ class ReturningCustomerTest {
         shredlog.run("erasure", "receipts", "--ref", ref, "--out", out, "--interim");
         assertThat(out.toFile().list()).hasSize(1);
       }
+    }
+  }
+
+  /** A policy is expected from the end of its search, and for a while after a refused order. */
+  @Test
+  void anImportCopiesNothingOfHersThatAnExpectedPolicyWouldDrop() throws Exception {
+    try (var cluster = Clusters.start()) {
+      Shredlog shredlog = cluster.shredlog();
+      var source = new Shelf(cluster, "source");
+      Path refused =
+          source.file("orders.yaml", POLICY.replace("{version", "{known_ids: true, version"));
+      shredlog.run("erase", 17, "--ref", "T-1", "--yes");
+      shredlog.run("person", "readmit", 17, "--ref", "B-1", "--yes");
+      shredlog.run("stream", "create", "source", "--partitions", 1, "--no-personal-data");
+      shredlog.run("stream", "import", "copy", "--topic", "source", "--from", cluster.bootstrap());
+      long began = System.nanoTime();
+      assertThat(shredlog.attempt("migrate", "readers", "copy", "--policy", refused, "--yes").err())
+          .contains("known_ids");
+
+      source.append(List.of(order("second")));
+
+      assertThat(Shelf.events(new Shelf(cluster, "copy").read("till", 1))).hasSize(1);
+      assertThat(Duration.ofNanos(System.nanoTime() - began))
+          .isGreaterThan(ExpectedPolicy.LEAST_LIFE);
     }
   }
 

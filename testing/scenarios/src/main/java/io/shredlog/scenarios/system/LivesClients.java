@@ -26,6 +26,7 @@ final class LivesClients {
       """
       version: 2
       ids: ignore-case
+      late_writes: drop
       entities:
         sale:
           clear: [key, $.buyer]
