@@ -50,4 +50,4 @@ The refusal of a policy with no `version` is gone, since nothing is shared any m
 
 **Cost.** Readers need the `quarantine` grant for such a field, and erasures wait while there is one. The switch costs such a stream one search.
 
-**The limit.** A value that is under another's key already goes with that key, and an erasure can't wait before `key-destroyed` without breaking its 10 s. Only a migration before the erasure saves it.
+**Since 0.7.0** [an erasure that would take such a value is refused](../migration/caveats-2-a-reassigned-field.md).

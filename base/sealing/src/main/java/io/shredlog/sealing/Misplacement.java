@@ -1,10 +1,16 @@
 package io.shredlog.sealing;
 
+import static java.util.Collections.disjoint;
+
 import io.shredlog.records.EventBatch;
+import io.shredlog.sealing.ids.KeyId;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Judges stored events by today's reading of their policy: whether any has something personal that
@@ -18,6 +24,7 @@ public final class Misplacement {
   // Whether an earlier version kept, under everyone named, some of what the newest refuses.
   private final boolean keptMore;
   private boolean guessedKeyIsFramed;
+  private @Nullable Consumer<KeyId> holders;
 
   /**
    * @param versions those of the policy that may have sealed the events, oldest first
@@ -42,6 +49,11 @@ public final class Misplacement {
             .anyMatch(one -> !newest.quarantines() || one.version() < newest.version());
   }
 
+  /** From now on, {@link #isIn} also gives each key that may have a value of someone else's. */
+  public void tellHolders(Consumer<KeyId> holders) {
+    this.holders = holders;
+  }
+
   /** The last scan. Nothing can be told of an event whose schema it lacked. */
   public SealPlan plan() {
     return plan;
@@ -59,6 +71,10 @@ public final class Misplacement {
    */
   public boolean isIn(StreamRules rules, Opening stored, EventBatch opened) {
     plan.scan(rules, opened, Form.MASKED, new KeyBatch());
+    if (holders != null) {
+      IntStream.range(0, opened.count())
+          .forEach(event -> holdersIn(event, stored).forEach(holders));
+    }
     guessedKeyIsFramed |= plan.guessedKeyIsFramed();
     if (!plan.unknownSchemas().isEmpty()
         || (ofAnyRelease && plan.guessedKeysBothWays())
@@ -85,13 +101,43 @@ public final class Misplacement {
       // It holds erasures up as it is, and is masked for as long as its amendment is known of.
       return ofAnyRelease && !amended && plan.lacksAnOwner(event, stored);
     }
-    boolean unattributed =
-        ofAnyRelease
-            && (plan.verdicts.underQuarantineKey.get(event)
-                || (plan.verdicts.refused.get(event) && !keptMore));
     return plan.lacksAnOwner(event, stored)
-        || (unattributed && plan.hasValues(event))
+        || hasValuesOfNobodys(event)
         || (ofAnyRelease && hasDriftUnderAPurpose(event, stored));
+  }
+
+  private boolean hasValuesOfNobodys(int event) {
+    return ofAnyRelease
+        && (plan.verdicts.underQuarantineKey.get(event)
+            || (plan.verdicts.refused.get(event) && !keptMore))
+        && plan.hasValues(event);
+  }
+
+  /** Which value is in which envelope is not worked out, so all of a wrong event's keys count. */
+  private Stream<KeyId> holdersIn(int event, Opening stored) {
+    if (Opening.isQuarantined(stored.events(), event)) {
+      return Stream.empty();
+    }
+    boolean mayBeAnyones = hasValuesOfNobodys(event);
+    List<KeyId> owed = plan.lackedOwners(event, stored).stream().filter(this::lives).toList();
+    return stored.owners(event).stream()
+        .filter(
+            key ->
+                mayBeAnyones
+                    || owed.stream().anyMatch(due -> disjoint(ownersOf(key), ownersOf(due))))
+        .filter(this::lives);
+  }
+
+  /** The ids of which one is that of a key's person. */
+  private List<KeyId> ownersOf(KeyId key) {
+    return Stream.concat(
+            Stream.of(key),
+            plan.rules().policy().purposes().stream().flatMap(one -> one.ownersOf(key).stream()))
+        .toList();
+  }
+
+  private boolean lives(KeyId key) {
+    return plan.rules().erasureEntries().erasedAt(key.hi(), key.lo()) == 0;
   }
 
   /**

@@ -250,6 +250,11 @@ public final class Policy {
     return PurposeMoves.between(earlier.compiled, compiled);
   }
 
+  /** See {@link PurposeMoves#toOtherPeople}. */
+  public SortedSet<String> keysWithOthersValuesSince(Policy earlier) {
+    return PurposeMoves.toOtherPeople(earlier.compiled, compiled);
+  }
+
   /** Whether it makes one person of spellings that the earlier policy told apart. */
   public boolean joinsSpellingsOf(Policy earlier) {
     return ignoresCase() && !earlier.ignoresCase();

@@ -677,6 +677,12 @@ public final class SealPlan {
    * @param stored has collected the same events as they are stored
    */
   boolean lacksAnOwner(int event, Opening stored) {
+    return !lackedOwners(event, stored).isEmpty();
+  }
+
+  /** Those owners' keys. */
+  List<KeyId> lackedOwners(int event, Opening stored) {
+    var lacked = new ArrayList<KeyId>();
     List<KeyId> owners = stored.owners(event);
     int rows = rowsAPerson(event);
     for (int row = firstPerson(event); row < firstPerson(event + 1); row += rows) {
@@ -687,10 +693,10 @@ public final class SealPlan {
           && !owners.contains(person)
           && !owners.contains(former)
           && !(AnonymousKey.is(person) && owners.stream().anyMatch(AnonymousKey::is))) {
-        return true;
+        lacked.add(person);
       }
     }
-    return false;
+    return lacked;
   }
 
   /**

@@ -50,6 +50,7 @@ final class Trials {
           Map.entry("migrate/retire", VISITS),
           Map.entry("migrate/rollback", VISITS),
           Map.entry("migrate/run-matching", "{'match':['prices'],'policies':{'prices':POLICY}}"),
+          Map.entry("migrate/accept-loss", VISITS),
           Map.entry("migrate/resume", VISITS),
           Map.entry("migrate/resume-matching", ALL),
           Map.entry("migrate/pause", VISITS),

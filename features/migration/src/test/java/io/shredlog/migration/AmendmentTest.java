@@ -14,7 +14,6 @@ import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.NodeId;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keyshards.Keys;
@@ -117,19 +116,6 @@ entities:
               quayside.call(ErasureRoutes.ERASE, request);
             })
         .hasMessageContaining("another form");
-  }
-
-  @Test
-  @KnownBug("caveats-2")
-  void aLiveEventsFieldThatItReassignsOutlivesItsFirstOwner() {
-    var quayside = new Quayside(109, 1).declare("app", Reads.OPEN);
-    quayside.readers(BUYERS).writers();
-    quayside.append(0, List.of(delivered(1, 2)));
-    quayside.amend(COURIERS);
-
-    quayside.erase(ErasureState.KEY_DESTROYED, "1");
-
-    assertThat(served(quayside, "app")).contains(Orders.secretOf(2));
   }
 
   @Test
@@ -257,6 +243,18 @@ entities:
 
     assertThat(Quarantines.assignedFrom(metadata.image()))
         .containsExactly(Quarantines.keyOf(Quarantines.listed(metadata.image()).getFirst()));
+  }
+
+  @Test
+  void norOneThatIsFirstUsedBeforeABackfillThatBeginsAsARedo() {
+    var quayside = RemainsTest.sealed(151, WITHOUT_PHONES).readers(QUARANTINING);
+    quayside.append(0, List.of(delivered(1, 2)));
+
+    quayside
+        .writers()
+        .call(MigrationRoutes.BACKFILL, new MigrationRoutes.Backfill(STREAM, null, true));
+
+    assertThat(Quarantines.assignedFrom(quayside.anyNode().metadata().image())).hasSize(1);
   }
 
   @Test
@@ -558,6 +556,11 @@ entities:
     quayside.awaitAlarm("erasure-held-by-amendment");
     assertThat(quayside.copies()).map(PlaintextCopy::kind).containsExactly(MisplacedValues.KIND);
 
+    assertThat(
+            quayside.refusal(
+                ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of("3"), null, null)))
+        .contains("someone else");
+    quayside.call(MigrationRoutes.ACCEPT_LOSS, Quayside.ORDERS);
     quayside.erase(ErasureState.KEY_DESTROYED, "3");
     quayside.world.runFor(Duration.ofSeconds(70));
 

@@ -166,6 +166,7 @@ entities:
             .replace(
                 "{id: $.buyer, owns: [$.name]}",
                 "{id: [\"header:user\", $.buyer], owns: [$.name, $.iban]}"));
+    quayside.call(MigrationRoutes.ACCEPT_LOSS, Quayside.ORDERS);
     quayside.erase(ErasureState.KEY_DESTROYED, "1");
 
     List<String> served = values(quayside, "archive");

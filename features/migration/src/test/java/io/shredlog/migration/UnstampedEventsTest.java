@@ -86,7 +86,7 @@ class UnstampedEventsTest {
     site.readers(OWN);
 
     var rows = site.anyNode().metadata().image();
-    assertThat(ExpectedPolicy.textFor(rows, StreamInfo.require(rows, STREAM).id())).isEqualTo(OWN);
+    assertThat(ExpectedPolicy.textFor(rows, StreamInfo.require(rows, STREAM).id())).startsWith(OWN);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PurposeNames;
 import io.shredlog.cluster.marks.KeyMove;
 import io.shredlog.cluster.marks.MovingValues;
+import io.shredlog.cluster.marks.OthersValues;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.keeper.NotedDays;
@@ -15,6 +16,7 @@ import io.shredlog.keeper.ledger.LedgerQueries;
 import java.time.Duration;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -84,6 +86,15 @@ final class KeepWatcher {
   }
 
   private CompletableFuture<Void> endKeeps(long reachedMillis, Image image) {
+    for (OthersValues.Pending one : MovingValues.pendingForOthers(image)) {
+      if (!one.holders().keys().equals(Set.of(KeyMove.OWN))) {
+        raiseOverdue(
+            one.stream(),
+            "Purposes are kept past their dates, because their keys may have other people's values. %s."
+                .formatted(one.wayOn()));
+        return Futures.done();
+      }
+    }
     List<MovingValues.Pending> pending =
         MovingValues.pending(image).stream()
             .filter(
@@ -110,10 +121,12 @@ final class KeepWatcher {
     String message =
         "The purpose %s is kept past its date, because its keys still have values of %s, which is kept longer. %s."
             .formatted(pending.move().from(), pending.move().to(), pending.wayOn());
+    raiseOverdue(pending.stream(), message);
+  }
+
+  private void raiseOverdue(String stream, String message) {
     node.alarms()
-        .raise(
-            Alarm.of("keep-overdue", message).onStream(pending.stream()),
-            LOOK_EVERY.multipliedBy(6));
+        .raise(Alarm.of("keep-overdue", message).onStream(stream), LOOK_EVERY.multipliedBy(6));
   }
 
   private CompletableFuture<Void> submit(long reachedMillis, @Nullable List<KeyMove> moves) {

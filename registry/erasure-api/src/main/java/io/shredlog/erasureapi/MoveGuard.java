@@ -1,12 +1,16 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.cluster.marks.KeyFilter;
 import io.shredlog.cluster.marks.KeyMove;
+import io.shredlog.cluster.marks.MovingValues;
 import io.shredlog.cluster.marks.MovingValues.Pending;
+import io.shredlog.cluster.marks.OthersValues;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.sealing.ids.KeyIds;
+import io.shredlog.sealing.ids.PersonHasher;
 import io.shredlog.sealing.ids.Purpose;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +21,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** Refuses to destroy a key of someone while a move leads from it to a key that they would keep. */
+/**
+ * Refuses to destroy someone's key while it has values that are due to a key which would stay:
+ * another of theirs, or someone else's.
+ */
 record MoveGuard(People people, PurposeView purposes) {
   /** What a request would do to one key. */
   private enum Fate {
@@ -81,10 +88,14 @@ record MoveGuard(People people, PurposeView purposes) {
 
   private CompletableFuture<Void> check(People.Named named, String outcome, Request request) {
     List<Pending> pending = purposes.moves();
-    if (pending.isEmpty()) {
+    List<OthersValues.Pending> others = MovingValues.pendingForOthers(purposes.rows());
+    if (pending.isEmpty() && others.isEmpty()) {
       return Futures.done();
     }
-    return find(named.ids(), pending)
+    var keys = new TreeSet<>(Set.of(KeyMove.OWN));
+    pending.forEach(one -> keys.addAll(List.of(one.move().from(), one.move().to())));
+    others.forEach(one -> keys.addAll(one.holders().keys()));
+    return find(named.ids(), keys)
         .thenAccept(
             entries -> {
               for (Pending one : pending) {
@@ -95,21 +106,70 @@ record MoveGuard(People people, PurposeView purposes) {
                   }
                 }
               }
+              for (OthersValues.Pending one : others) {
+                int holder = firstHolder(named, one.holders(), entries, request);
+                if (holder >= 0) {
+                  throw refusal(one, holder, outcome);
+                }
+              }
             });
   }
 
-  private CompletableFuture<Entries> find(KeyIds ids, List<Pending> pending) {
-    var keys = new TreeSet<>(Set.of(KeyMove.OWN));
-    pending.forEach(one -> keys.addAll(List.of(one.move().from(), one.move().to())));
+  /** The first person of whom the request would destroy one of those keys, or -1. */
+  private static int firstHolder(
+      People.Named named, OthersValues.Holders holders, Entries entries, Request request) {
+    String text = holders.filter();
+    KeyFilter filter = text == null ? null : new KeyFilter(text);
+    for (String key : holders.keys()) {
+      KeyIds ids = idsOf(key, named.ids());
+      for (int person = 0; person < named.count(); person++) {
+        // A day's key has only its namesake's values, which an earlier release put there.
+        if (!named.typed().get(person).startsWith(PersonHasher.DAY_KIND + ":")
+            && named
+                .formsOf(person)
+                .anyMatch(
+                    id ->
+                        (filter == null || filter.mayHave(ids.get(id).hi()))
+                            && entries.fate(request, id, key) == Fate.GOES)) {
+          return person;
+        }
+      }
+    }
+    return -1;
+  }
+
+  private static KeyIds idsOf(String key, KeyIds people) {
+    return key.equals(KeyMove.OWN) ? people : new Purpose(key).idsOf(people);
+  }
+
+  private CompletableFuture<Entries> find(KeyIds ids, Set<String> keys) {
     var byKey = new ConcurrentHashMap<String, Found>();
     return Repeat.forEach(
             people.workers(),
             List.copyOf(keys),
-            key ->
-                people
-                    .find(key.equals(KeyMove.OWN) ? ids : new Purpose(key).idsOf(ids))
-                    .thenAccept(found -> byKey.put(key, found)))
+            key -> people.find(idsOf(key, ids)).thenAccept(found -> byKey.put(key, found)))
         .thenApplyAsync(_ -> new Entries(byKey), people.workers());
+  }
+
+  private static Refusal refusal(OthersValues.Pending pending, int person, String outcome) {
+    String override =
+        "To give those values up, run `shredlog migrate accept-loss %s`."
+            .formatted(pending.stream());
+    if (pending.holders().searching()) {
+      return Refusal.unavailable(
+          "Stream '%s' is being searched for values that are under the wrong person's key, so %s. Try again. %s"
+              .formatted(pending.stream(), outcome, override));
+    }
+    return Refusal.conflict(
+        "Stream '%s' may have values of someone else under %s, so %s. %s. %s"
+            .formatted(
+                pending.stream(),
+                pending.holders().filter() == null
+                    ? "anyone's key"
+                    : "the key of id number " + (person + 1),
+                outcome,
+                pending.wayOn(),
+                override));
   }
 
   private static Refusal refusal(Pending pending, String outcome) {

@@ -21,9 +21,7 @@ record PurposeView(List<Purposes.Setting> settings, Rows rows) {
     return settings(ledger)
         .thenCompose(
             all ->
-                (all.isEmpty()
-                        ? CompletableFuture.completedFuture(node.metadata().image())
-                        : node.metadata().witnessed())
+                (all.isEmpty() ? node.metadata().latest() : node.metadata().witnessed())
                     .thenApply(image -> new PurposeView(all, image)));
   }
 

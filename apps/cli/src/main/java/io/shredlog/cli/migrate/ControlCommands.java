@@ -84,6 +84,22 @@ final class ControlCommands {
   }
 
   @Command(
+      name = "accept-loss",
+      description =
+          "Let erasures go on, though they destroy values that are under the wrong person's key.")
+  static final class AcceptLoss extends MigrationCommand.OfOne {
+    @Mixin Confirmation confirmation = new Confirmation();
+
+    @Override
+    protected void run() {
+      confirmation.require(
+          "Erasures may then destroy values of living people in '%s', even under a legal hold."
+              .formatted(stream()));
+      show(client().callPatiently(MigrationRoutes.ACCEPT_LOSS, of()));
+    }
+  }
+
+  @Command(
       name = "rollback",
       description =
           "Undo the present step: move consumers back or, before any cutover, discard the backfill.")

@@ -23,6 +23,7 @@ public final class MigrateCommands {
             ControlCommands.Status.class,
             ControlCommands.Pause.class,
             ControlCommands.Resume.class,
+            ControlCommands.AcceptLoss.class,
             ControlCommands.Rollback.class,
             ReportCommand.class));
     tree.add(

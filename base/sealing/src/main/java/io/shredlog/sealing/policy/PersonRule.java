@@ -48,6 +48,10 @@ public record PersonRule(
     return ids.subList(0, common).equals(other.ids.subList(0, common));
   }
 
+  boolean isSamePersonAs(PersonRule other) {
+    return readsIdsOf(other) || other.readsIdsOf(this);
+  }
+
   boolean hasPurposeOf(PersonRule other) {
     return Objects.equals(purpose, other.purpose);
   }

@@ -7,22 +7,23 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds the values that two policies put under different keys of a person. */
+/** Finds the values that two policies put under different keys, of one person or of two. */
 public final class PurposeMoves {
   private static final String OWN = "";
 
   private final Entity earlier;
   private final Entity later;
-  private final SortedMap<String, SortedSet<String>> moves;
+  private final BiConsumer<Rule, Rule> atEachPlace;
 
-  private PurposeMoves(Entity earlier, Entity later, SortedMap<String, SortedSet<String>> moves) {
+  private PurposeMoves(Entity earlier, Entity later, BiConsumer<Rule, Rule> atEachPlace) {
     this.earlier = earlier;
     this.later = later;
-    this.moves = moves;
+    this.atEachPlace = atEachPlace;
   }
 
   /**
@@ -35,11 +36,33 @@ public final class PurposeMoves {
     for (Entity after : later.entities()) {
       for (Entity before : Succession.likelyForerunners(earlier, later, after)) {
         if (!after.purposes().isEmpty() || !before.purposes().isEmpty()) {
-          new PurposeMoves(before, after, moves).compareEntities();
+          new PurposeMoves(
+                  before, after, (was, is) -> note(keysOf(before, was), keysOf(after, is), moves))
+              .compareEntities();
         }
       }
     }
     return moves;
+  }
+
+  /** The keys, named so, under which the earlier may have sealed what is now someone else's. */
+  public static SortedSet<String> toOtherPeople(CompiledPolicy earlier, CompiledPolicy later) {
+    var keys = new TreeSet<String>();
+    for (Entity after : later.entities()) {
+      for (Entity before : Succession.likelyForerunners(earlier, later, after)) {
+        BiConsumer<Rule, Rule> note =
+            (was, is) -> {
+              // Among several people, an undeclared value is sealed under none of them.
+              if (is.role() >= 0 && !(was.isUndeclared() && before.hasSeveralPeople())) {
+                rolesOf(before, was)
+                    .filter(holder -> !holder.isSamePersonAs(after.roles().get(is.role())))
+                    .forEach(holder -> keys.add(keyOf(holder)));
+              }
+            };
+        new PurposeMoves(before, after, note).compareEntities();
+      }
+    }
+    return keys;
   }
 
   private void compareEntities() {
@@ -50,8 +73,8 @@ public final class PurposeMoves {
   }
 
   private void compare(Place before, Place after) {
-    note(before.value(), after.value());
-    note(before.name(), after.name());
+    atEachPlace.accept(before.value(), after.value());
+    atEachPlace.accept(before.name(), after.name());
     if (before.keepsContainer() || after.keepsContainer()) {
       steps(Stream.of(before, after).flatMap(PurposeMoves::keptChildren))
           .forEach(step -> compare(child(before, step), child(after, step)));
@@ -61,9 +84,8 @@ public final class PurposeMoves {
     }
   }
 
-  private void note(Rule before, Rule after) {
-    Set<String> had = keysOf(earlier, before);
-    Set<String> has = keysOf(later, after);
+  private static void note(
+      Set<String> had, Set<String> has, SortedMap<String, SortedSet<String>> moves) {
     if (had.equals(has)) {
       return;
     }
@@ -74,17 +96,19 @@ public final class PurposeMoves {
     }
   }
 
-  /** An undeclared value is under a purpose's key where its event has no own id of that person. */
   private static Set<String> keysOf(Entity entity, Rule rule) {
+    return rolesOf(entity, rule).map(PurposeMoves::keyOf).collect(Collectors.toSet());
+  }
+
+  /** An undeclared value is under a purpose's key where its event has no own id of that person. */
+  private static Stream<PersonRule> rolesOf(Entity entity, Rule rule) {
     if (!rule.isUndeclared()) {
-      return rule.isClear() ? Set.of() : Set.of(keyOf(entity.roles().get(rule.role())));
+      return rule.isClear() ? Stream.empty() : Stream.of(entity.roles().get(rule.role()));
     }
     List<PersonRule> own = entity.roles().stream().filter(role -> role.purpose() == null).toList();
     return entity.roles().stream()
         .filter(
-            role -> role.purpose() == null || own.stream().noneMatch(one -> one.readsIdsOf(role)))
-        .map(PurposeMoves::keyOf)
-        .collect(Collectors.toSet());
+            role -> role.purpose() == null || own.stream().noneMatch(one -> one.readsIdsOf(role)));
   }
 
   private static String keyOf(PersonRule role) {

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -21,8 +22,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param open those whose values may be in the copies that are listed
  * @param closed those whose values are left only in disk images that the cluster knows nothing of
+ * @param others the moves from one person to another, which stand as the open ones do. Null until a
+ *     release from 0.7.0 on has noted any.
  */
-public record MovingValues(String streamId, SortedSet<KeyMove> open, SortedSet<KeyMove> closed) {
+public record MovingValues(
+    String streamId,
+    SortedSet<KeyMove> open,
+    SortedSet<KeyMove> closed,
+    @Nullable OthersValues others) {
   /** By stream id. A row outlives its stream, as a backup may. */
   private static final Table<MovingValues> TABLE =
       Table.lasting("moving-values", MovingValues.class);
@@ -47,29 +54,43 @@ public record MovingValues(String streamId, SortedSet<KeyMove> open, SortedSet<K
       MovingValues before = of(tx, stream);
       SortedSet<KeyMove> open = followedBy(before.open, moves);
       open.addAll(moves);
-      new MovingValues(stream.id(), open, followedBy(before.closed, moves)).put(tx);
+      before.with(open, followedBy(before.closed, moves)).put(tx);
     }
   }
 
   /** Notes moves that no listed copy is old enough for. */
   public static void addClosed(MetadataEdit tx, StreamInfo stream, Collection<KeyMove> moves) {
     MovingValues before = of(tx, stream);
-    new MovingValues(stream.id(), before.open, both(before.closed, moves)).put(tx);
+    before.with(before.open, both(before.closed, moves)).put(tx);
   }
 
   /** Call it before listing further copies of a stream, which would bring ended moves back. */
   public static void closeIfEnded(MetadataEdit tx, StreamInfo stream) {
     MovingValues row = tx.get(TABLE, stream.id());
-    if (row != null && !row.open.isEmpty() && !hasOutdatedCopy(tx, stream)) {
-      new MovingValues(stream.id(), new TreeSet<>(), both(row.closed, row.open)).put(tx);
+    if (row != null && row.hasAny() && !hasOutdatedCopy(tx, stream)) {
+      OthersValues none = row.others == null ? null : OthersValues.NONE;
+      new MovingValues(stream.id(), new TreeSet<>(), both(row.closed, row.open), none).put(tx);
     }
+  }
+
+  /** The stream's moves between people, whether or not they still stand, if any were ever noted. */
+  public static @Nullable OthersValues othersIn(Rows rows, StreamInfo stream) {
+    return of(rows, stream).others;
+  }
+
+  /** Changes them. Call it only once the cluster has switched to 0.7.0. */
+  public static void changeOthers(
+      MetadataEdit tx, StreamInfo stream, UnaryOperator<OthersValues> change) {
+    MovingValues row = of(tx, stream);
+    OthersValues after = change.apply(Objects.requireNonNullElse(row.others, OthersValues.NONE));
+    new MovingValues(stream.id(), row.open, row.closed, after).put(tx);
   }
 
   /** For a disk that has come back with a retired generation, which may be any. */
   public static void reopen(MetadataEdit tx, StreamInfo stream) {
     MovingValues row = tx.get(TABLE, stream.id());
     if (row != null && !row.closed.isEmpty()) {
-      new MovingValues(stream.id(), both(row.open, row.closed), new TreeSet<>()).put(tx);
+      row.with(both(row.open, row.closed), new TreeSet<>()).put(tx);
     }
   }
 
@@ -95,6 +116,19 @@ public record MovingValues(String streamId, SortedSet<KeyMove> open, SortedSet<K
         String wayOn =
             "It is deleted, so `shredlog backup revoke` the backups that `shredlog copy list` shows for it";
         row.open.forEach(move -> pending.add(new Pending(name, move, wayOn)));
+      }
+    }
+    return pending;
+  }
+
+  /** The same, of the moves between people. Whoever deletes a stream gives those values up. */
+  public static List<OthersValues.Pending> pendingForOthers(Rows rows) {
+    var pending = new ArrayList<OthersValues.Pending>();
+    for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
+      List<OthersValues.Holders> holders = of(rows, stream).holders();
+      String wayOn = holders.isEmpty() ? null : wayOn(rows, stream);
+      if (wayOn != null) {
+        holders.forEach(one -> pending.add(new OthersValues.Pending(stream.name(), one, wayOn)));
       }
     }
     return pending;
@@ -145,7 +179,19 @@ public record MovingValues(String streamId, SortedSet<KeyMove> open, SortedSet<K
             sources.forEach(source -> open.add(new KeyMove(source, purpose)));
           });
     }
-    return new MovingValues(stream.id(), open, new TreeSet<>());
+    return new MovingValues(stream.id(), open, new TreeSet<>(), null);
+  }
+
+  private MovingValues with(SortedSet<KeyMove> nowOpen, SortedSet<KeyMove> nowClosed) {
+    return new MovingValues(streamId, nowOpen, nowClosed, others);
+  }
+
+  private List<OthersValues.Holders> holders() {
+    return others == null ? List.of() : others.holders();
+  }
+
+  private boolean hasAny() {
+    return !open.isEmpty() || !holders().isEmpty();
   }
 
   private void put(MetadataEdit tx) {

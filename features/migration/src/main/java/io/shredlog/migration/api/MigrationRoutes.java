@@ -92,6 +92,12 @@ public final class MigrationRoutes {
   public static final Route<Rollback, MigrationStatus> ROLLBACK =
       action("migrate/rollback", "Undo the cutover or the backfill.", Rollback.class);
 
+  public static final Route<Of, MigrationStatus> ACCEPT_LOSS =
+      action(
+          "migrate/accept-loss",
+          "Let erasures destroy values that are under the wrong person's key.",
+          Of.class);
+
   public static final Route<Amend, MigrationStatus> AMEND =
       action("policy/apply", "Amend a stream's policy.", Amend.class);
 

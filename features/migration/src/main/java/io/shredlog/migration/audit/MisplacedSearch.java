@@ -1,6 +1,7 @@
 package io.shredlog.migration.audit;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.marks.KeyFilter;
 import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
@@ -43,6 +44,7 @@ public final class MisplacedSearch {
    *
    * @param discardBefore the ranges from before this round are being sealed again
    * @param everything whether to look at what the present version of the policy has sealed too
+   * @param forHolders whether to go on past a find, for the keys that have other people's values
    */
   public record Query(
       GroupId group,
@@ -50,20 +52,22 @@ public final class MisplacedSearch {
       int discardBefore,
       boolean everything,
       long offset,
-      long endOffset) {
+      long endOffset,
+      @Nullable Boolean forHolders) {
     /** The same, for some offsets of a partition. */
     public Query at(GroupId partition, long from, long to) {
-      return new Query(partition, policyVersion, discardBefore, everything, from, to);
+      return new Query(partition, policyVersion, discardBefore, everything, from, to, forHolders);
     }
   }
 
   /**
-   * What was found. If nothing was and it is not done, ask again for the rest.
+   * What was found. If it is not done, ask again for the rest.
    *
    * @param whole whether the partition has never deleted or lost an event
    * @param deletedBefore the offset below which a {@link RemainsSearch} has yet to look, or 0
    * @param aborted whether it has yet to look at aborted events
    * @param appliedIndex a replica knows which are aborted once it has applied as much
+   * @param holders a {@link KeyFilter} of the keys that were asked for
    */
   public record Answer(
       boolean found,
@@ -73,9 +77,11 @@ public final class MisplacedSearch {
       boolean whole,
       long deletedBefore,
       boolean aborted,
-      long appliedIndex) {
+      long appliedIndex,
+      @Nullable String holders) {
     public Answer withFind() {
-      return new Answer(true, true, next, endOffset, whole, deletedBefore, aborted, appliedIndex);
+      return new Answer(
+          true, true, next, endOffset, whole, deletedBefore, aborted, appliedIndex, holders);
     }
   }
 
@@ -100,6 +106,7 @@ public final class MisplacedSearch {
   private final Opening opening = new Opening();
   private final Misplacement misplacement;
   private final boolean everything;
+  private final @Nullable KeyFilter holders;
   private final long end;
   private long next;
   private long unopenable = -1;
@@ -125,11 +132,18 @@ public final class MisplacedSearch {
     policy = newest;
     everything = query.everything();
     misplacement = judgeOf(state, policy.generation(), everything);
+    holders = Boolean.TRUE.equals(query.forHolders()) ? gatherHolders(misplacement) : null;
     end = Math.min(query.endOffset(), state.appendedEnd());
     next =
         policy.generation() > state.generation()
             ? end
             : Math.max(query.offset(), state.startOffset());
+  }
+
+  private static KeyFilter gatherHolders(Misplacement judge) {
+    var filter = new KeyFilter();
+    judge.tellHolders(key -> filter.add(key.hi()));
+    return filter;
   }
 
   static Misplacement judgeOf(PartitionState state, int generation, boolean everything) {
@@ -167,7 +181,7 @@ public final class MisplacedSearch {
     return Repeat.on(
             bulk,
             () ->
-                found || next >= end || node.env().clock().nanos() - deadline > 0
+                isDone() || node.env().clock().nanos() - deadline > 0
                     ? Repeat.STOP
                     : step().thenApply(_ -> true))
         .thenCompose(_ -> declareGuesses(node, partition, misplacement))
@@ -175,14 +189,19 @@ public final class MisplacedSearch {
             _ ->
                 new Answer(
                     found,
-                    found || next >= end,
+                    isDone(),
                     next,
                     end,
                     isWhole(),
                     deletedBefore(),
                     hasAbortedEventsInDoubt(),
-                    partition.files().appliedIndex()),
+                    partition.files().appliedIndex(),
+                    holders == null ? null : holders.text()),
             bulk);
+  }
+
+  private boolean isDone() {
+    return next >= end || (found && holders == null);
   }
 
   /** A generation that is being built has deleted nothing. */
@@ -276,7 +295,7 @@ public final class MisplacedSearch {
   private void judge() {
     boolean any = misplacement.isIn(partition.rules(policy), opening, opened);
     MissingSchemas.requireNone(misplacement.plan());
-    found = any;
+    found |= any;
     next = page.endOffset();
   }
 }

@@ -7,6 +7,7 @@ import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.marks.KeyFilter;
 import io.shredlog.cluster.placement.StreamOnDisk;
 import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.env.Loop;
@@ -16,6 +17,7 @@ import io.shredlog.migration.audit.MisplacedSearch;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
+import io.shredlog.migration.model.Reassignments;
 import io.shredlog.migration.upgrade.EarlierActions;
 import io.shredlog.migration.upgrade.SecondSearch;
 import io.shredlog.partitions.GuessedKeys;
@@ -26,6 +28,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The controller's duty: it has each stream that is amended, or is from an earlier release,
@@ -46,13 +49,19 @@ public final class MisplacedCheck {
 
   /**
    * @param deletedAny whether events that the search was for have been deleted
+   * @param holders the keys that have other people's values, if it was for those too
    */
-  private record Result(boolean found, boolean whole, boolean deletedAny) {
-    static final Result BEGUN = new Result(false, true, false);
+  private record Result(
+      boolean found, boolean whole, boolean deletedAny, @Nullable KeyFilter holders) {
 
     Result and(MisplacedSearch.Answer answer) {
       return new Result(
-          answer.found(), whole && answer.whole(), deletedAny || answer.deletedBefore() > 0);
+          found || answer.found(),
+          whole && answer.whole(),
+          deletedAny || answer.deletedBefore() > 0,
+          holders == null
+              ? null
+              : new KeyFilter(Objects.requireNonNull(answer.holders())).addAll(holders));
     }
   }
 
@@ -129,7 +138,14 @@ public final class MisplacedCheck {
     }
     for (StreamInfo stream : image.all(StreamInfo.TABLE)) {
       OrderedPolicy ordered = OrderedPolicy.inForce(image, stream);
-      if (ordered != null && (ordered.amended() || isInherited(image, stream))) {
+      if (Reassignments.areUnnoted(image, stream)) {
+        occupy(
+            stream.id(),
+            () -> node.metadata().update(tx -> Reassignments.noteUnnoted(tx, stream.id())));
+      } else if (ordered != null
+          && (ordered.amended()
+              || isInherited(image, stream)
+              || Reassignments.awaitSearch(image, stream))) {
         consider(image, stream, ordered.policy().version());
       }
     }
@@ -146,7 +162,7 @@ public final class MisplacedCheck {
     boolean standing = copy != null && copy.writtenOff() == null;
     if (known && standing) {
       String message =
-          "Erasures wait at key-destroyed, because some values are under the wrong key or in the clear. An amendment gave them to someone after they were sealed, or an earlier release misread them or sealed them under everyone in their event. Erasing the person whose key has such a value destroys it, though its owner lives. Declare any field that `shredlog policy check` refuses. If erasures still wait, finish any migration under way, and run `shredlog migrate run %s` with its present policy."
+          "Erasures wait at key-destroyed, because some values are under the wrong key or in the clear. An amendment gave them to someone after they were sealed, or an earlier release misread them or sealed them under everyone in their event. Erasing the person whose key has such a value is refused, since it would destroy that while its owner lives. Declare any field that `shredlog policy check` refuses. If erasures still wait, finish any migration under way, and run `shredlog migrate run %s` with its present policy."
               .formatted(stream.name());
       node.alarms()
           .raise(
@@ -155,7 +171,8 @@ public final class MisplacedCheck {
     }
     long began = now();
     boolean due = began - restUntilNanos.getOrDefault(stream.id(), began) >= 0;
-    if (!known || (standing && due)) {
+    boolean forHolders = Reassignments.awaitSearch(image, stream);
+    if (!known || forHolders || (standing && due)) {
       Migration migration = Migration.find(image, stream.id());
       int discardBefore = migration == null ? 0 : migration.orders().discardBefore();
       occupy(
@@ -169,9 +186,10 @@ public final class MisplacedCheck {
                           discardBefore,
                           isInherited(image, stream),
                           0,
-                          Long.MAX_VALUE),
+                          Long.MAX_VALUE,
+                          forHolders ? true : null),
                       0,
-                      Result.BEGUN)
+                      new Result(false, true, false, forHolders ? new KeyFilter() : null))
                   .thenCompose(
                       found -> node.metadata().update(tx -> record(tx, stream, version, found)))
                   .thenRunAsync(
@@ -190,13 +208,18 @@ public final class MisplacedCheck {
       StreamInfo stream, MisplacedSearch.Query query, int partition, Result soFar) {
     return node.leaders()
         .call(query.group(), MisplacedSearch.ASK, query, PER_TRY, LIMIT)
-        .thenComposeAsync(answer -> withRemains(stream, query, answer), loop)
+        .thenComposeAsync(
+            answer ->
+                soFar.found
+                    ? CompletableFuture.completedFuture(answer)
+                    : withRemains(stream, query, answer),
+            loop)
         .thenComposeAsync(
             answer -> {
               Objects.requireNonNull(busy.get(stream.id())).incrementAndGet();
               int following = answer.done() ? partition + 1 : partition;
               Result result = soFar.and(answer);
-              if (answer.found() || following == stream.partitions()) {
+              if ((result.found && result.holders == null) || following == stream.partitions()) {
                 return CompletableFuture.completedFuture(result);
               }
               return search(
@@ -257,6 +280,10 @@ public final class MisplacedCheck {
     } else if (MisplacedValues.copyOf(tx, stream.id()) == null) {
       MisplacedValues.list(tx, stream);
     }
+    if (result.holders != null) {
+      Reassignments.searched(tx, stream, version, result.holders);
+    }
+    Reassignments.noteUnnoted(tx, stream.id());
   }
 
   /** A failure is tried again at the next tick. */

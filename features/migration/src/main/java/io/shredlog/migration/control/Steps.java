@@ -23,6 +23,7 @@ import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.OrderedPolicy;
 import io.shredlog.migration.model.PolicyMoves;
+import io.shredlog.migration.model.Reassignments;
 import io.shredlog.migration.model.ScheduledRun;
 import io.shredlog.migration.model.ScrubFloor;
 import io.shredlog.migration.model.ScrubReach;
@@ -184,16 +185,16 @@ final class Steps {
     Migration migration = after(Stage.MARKED);
     Migration.Orders orders = migration.orders();
     orders = maxRate == null ? orders : orders.limitedTo(maxRate);
+    if (migration.stage() == Stage.MARKED && migration.generation() > 1) {
+      // The old generation may have quarantined its first event since the migration began.
+      Quarantines.noteReattribution(tx, stream.id());
+    }
     if (redoRound != null && redoRound > orders.redoBefore()) {
       requireUndeleted(migration);
       save(
           migration.at(Stage.BACKFILLING).under(orders.redoing(orders.round() + 1)),
           "had the mismatched ranges redone");
     } else if (migration.stage() == Stage.MARKED) {
-      if (migration.generation() > 1) {
-        // The old generation may have quarantined its first event since the migration began.
-        Quarantines.noteReattribution(tx, stream.id());
-      }
       save(migration.at(Stage.BACKFILLING).under(orders), "began the backfill");
     } else if (migration.stage() == Stage.BACKFILLING && !orders.equals(migration.orders())) {
       save(migration.under(orders), "set the backfill's rate to " + orders.maxRate());
@@ -340,6 +341,9 @@ final class Steps {
     if (migration != null) {
       String what = "amended the policy to version " + next.policy().version();
       Migration after = stream.migrating() ? voidSealed(migration, effect) : migration;
+      if (effect.reattribution() != null && !migration.stage().isBefore(Stage.MARKING)) {
+        Reassignments.noteAmendment(tx, stream, present, amended);
+      }
       save(after, after.equals(migration) ? what : what + ", and had the history sealed again");
     }
   }
@@ -374,6 +378,10 @@ final class Steps {
 
   private static List<Policy> parsed(List<AttachedPolicy> policies) {
     return policies.stream().map(policy -> Policy.parse(policy.text())).toList();
+  }
+
+  void acceptLoss() {
+    Reassignments.acceptLoss(tx, stream);
   }
 
   /** Ends the stage that the migration was seen at, if nothing has changed since. */

@@ -24,8 +24,9 @@ public final class PolicyMoves {
       MovingValues.closeIfEnded(tx, stream);
       // What is clear now may be under a key in an older copy.
       boolean older = MovingValues.hasOutdatedCopy(tx, stream);
-      MovingValues.add(
-          tx, stream, since(older ? present.lineage() : List.of(present.policy()), next));
+      List<AttachedPolicy> earlier = older ? present.lineage() : List.of(present.policy());
+      MovingValues.add(tx, stream, since(earlier, next));
+      Reassignments.noteMigration(tx, stream, earlier, next);
     }
   }
 
@@ -38,6 +39,9 @@ public final class PolicyMoves {
         && stream.migrating()
         && (migration.generation() > 1 || !migration.stage().isBefore(Stage.MARKING))) {
       MovingValues.add(tx, stream, since(Objects.requireNonNull(stream.policy()), next));
+      if (migration.generation() > 1) {
+        Reassignments.noteOldGeneration(tx, stream, next);
+      }
     }
   }
 

@@ -1,9 +1,11 @@
 package io.shredlog.scenarios.system;
 
 import io.shredlog.env.Futures;
+import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.ledger.Root;
+import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.scenarios.Coverage;
 import java.util.Collections;
 import java.util.HashMap;
@@ -117,7 +119,23 @@ final class Eraser {
       return Futures.done();
     }
     return site.admin(ErasureRoutes.ERASE, ErasureRoutes.Erase.exactly(ids(people), null, null))
-        .thenAccept(accepted -> people.forEach(person -> reported(person, accepted.state())));
+        .thenAccept(accepted -> people.forEach(person -> reported(person, accepted.state())))
+        .exceptionallyCompose(this::acceptLossIfTold);
+  }
+
+  private CompletableFuture<Void> acceptLossIfTold(Throwable error) {
+    if (!(Futures.cause(error) instanceof Refusal refusal)
+        || !String.valueOf(refusal.getMessage()).contains("accept-loss")) {
+      return CompletableFuture.failedFuture(error);
+    }
+    site.violations()
+        .require(truth.revisions().amendment.hasBegun(), () -> "an erasure got " + refusal);
+    if (refusal.retriable() && site.world().random().nextInt(4) > 0) {
+      return Futures.done();
+    }
+    truth.revisions().acceptedLoss.begin();
+    return site.admin(MigrationRoutes.ACCEPT_LOSS, new MigrationRoutes.Of(Orders.STREAM))
+        .thenAccept(_ -> {});
   }
 
   private CompletableFuture<?> poll() {

@@ -54,6 +54,7 @@ final class Revisions {
   final Change secondWriters = new Change();
   final Change secondRetirement = new Change();
   final Change misplacedWriteOff = new Change();
+  final Change acceptedLoss = new Change();
   final Change quarantineDestruction = new Change();
 
   private final Plan plan;
@@ -189,11 +190,16 @@ final class Revisions {
     return secret.field() == Field.CITY && plan.tightens();
   }
 
-  /** History is sealed again for an amendment. Live events are only by the next migration. */
+  /**
+   * History is sealed again for an amendment. Live events are only by the next migration, and their
+   * buyers are not erased until then, unless the operator has accepted the loss.
+   */
   private boolean mayHaveGoneWithBuyer(int event) {
     int buyer = Orders.buyerOf(event);
     boolean live = plan.amendsLate() && !truth.isHistory(event) && event < amendment.eventsAtEnd;
-    return isAskedFor(buyer) && !(live ? secondRetirement : amendment).precedesErasureOf(buyer);
+    return isAskedFor(buyer)
+        && !(live && acceptedLoss.hasBegun() ? secondRetirement : amendment)
+            .precedesErasureOf(buyer);
   }
 
   /** A second migration leaves nothing under the quarantine key. */
