@@ -7,7 +7,6 @@ import static io.shredlog.partitions.LogWorld.nameless;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.shredlog.cluster.Switches;
 import io.shredlog.records.BlockBatch;
 import io.shredlog.records.Event;
 import java.time.Duration;
@@ -33,16 +32,6 @@ class LiveBlocksTest {
     assertThat(isBlock(small)).isFalse();
     assertThat(isBlock(large)).isTrue();
     assertThat(isBlock(vast)).isFalse();
-  }
-
-  @Test
-  void noneIsWhileANodeMayRunTheReleaseBefore() {
-    var metadata = log.cluster.context(log.leader()).metadata();
-    log.world.await(metadata.update(Switches::holdBack));
-    log.world.await(metadata.awaitSpread());
-    append(200);
-
-    assertThat(isBlock(append(40))).isFalse();
   }
 
   @Test

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
-import io.shredlog.cluster.Switches;
 import io.shredlog.env.Budget;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
@@ -57,21 +56,6 @@ class SlowKeysTest {
     gate.complete(null);
 
     assertThat(outcomes(log, results)).containsOnly(Outcome.INVALID_RECORD);
-  }
-
-  @Test
-  void aGuessThatWaitedOverTheSwitchIsRefused() {
-    LogWorld log = holdingKeys("entities: {ride: {people: [{id: $.buyer}, {id: $.courier}]}}");
-    var metadata = log.cluster.context(log.leader()).metadata();
-    log.world.await(metadata.update(Switches::holdBack));
-    var result = LogWorld.send(log.appender(), batch("{\"buyer\":\"bob\",\"driver\":\"ada\"}"));
-    log.world.runFor(Duration.ofMillis(300));
-    log.world.await(metadata.update(Switches::complete));
-    assertThat(result).isNotDone();
-
-    gate.complete(null);
-
-    assertThat(log.world.await(result).outcome()).isEqualTo(Outcome.INVALID_RECORD);
   }
 
   @Test

@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Undeclared values among several people, in a cluster that switches to 0.6.0 as it works. */
+/** Undeclared values among several people, in a cluster that is upgraded from 0.5.0 in mid-work. */
 class GuessesAtTheSwitchTest {
   private static final String RIDES =
       "{version: 2, entities: {e: {people: [{id: $.buyer, owns: [$.name]}, {id: $.courier_id}]}}}";
@@ -144,12 +144,14 @@ class GuessesAtTheSwitchTest {
   private static Quayside beforeTheSwitch(Quayside quayside) {
     quayside.world.runFor(Duration.ofSeconds(3));
     quayside.world.await(quayside.anyNode().metadata().update(Switches::holdBack));
-    quayside.forget(MisplacedValues.TABLE.name(), "fourth-search-ordered");
+    quayside.sealsAsV05 = _ -> true;
     quayside.world.runFor(Duration.ofSeconds(1));
     return quayside;
   }
 
   private static void switchNow(Quayside quayside) {
+    quayside.sealsAsV05 = quayside.staleImages::containsKey;
+    quayside.forget(MisplacedValues.TABLE.name(), "fourth-search-ordered");
     quayside.world.await(quayside.anyNode().metadata().update(Switches::complete));
     quayside.world.runFor(Duration.ofSeconds(1));
   }

@@ -2,7 +2,6 @@ package io.shredlog.partitions.replica;
 
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.time.AgreedTime;
 import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
@@ -68,7 +67,7 @@ public final class PolicyCache {
             erasureEntries,
             schemas.of(streamId),
             StreamRules.Assigned.NONE,
-            Releases.inUse(metadata.image()),
+            metadata.releaseInUse(),
             found.anonymous().isEmpty() ? 0 : today(found))
         .requirePurposesStarted();
   }
