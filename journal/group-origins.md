@@ -28,3 +28,18 @@ kafkajs commits -1 to go to the end, which a fetch by partition can't tell from 
 ## Cost
 
 A new `latest` group costs a save by the keepers and two writes to its shard. A commit costs a look-up for each stream. Each shard is decoded once a minute. `EarlierGroups` serves a cluster that still has nodes of 0.5.0, converts their rows, and can go once no upgrade starts from there. A `latest` group that began under 0.5.0 has no recorded offsets, so it waits after a takeover, where it was placed before.
+
+## First commits wait for the keepers
+
+Release 0.6.0 chose F6, that commits need no keepers, and left trails-8 and owned-15 open: a group whose record had not been written, or that lost only some partitions' commits, was reset and skipped events. In 0.7.0 a consumer's events come first. The row has a bit for each partition that has had a position, and `FirstCommits` answers a commit only once the keepers have its bits.
+
+| question | chosen | not taken |
+|---|---|---|
+| The order | Store, record, answer | Recording first, after which a refused commit would leave the group waiting. |
+| A transaction's offsets | Recorded once its commit is decided, before the shard's marker | After the marker: a repeated end no longer finds the offsets. At `TxnOffsetCommit`: an abort would pass for a loss. |
+| A repeat of a commit that timed out | It waits again, since `OriginWriter` remembers which rows the keepers may lack | Trusting the node's image, which has the row as soon as the controller does. |
+| The same after the coordinator has moved | The image is trusted | Asking the keepers after each move, which would stop every group's commits without them. So a row that only the controller has can pass, if the coordinator moves while the keepers are away. It is then lost only with every log node. |
+| No room for a row | The commit is refused, unless it only replaces offsets | Storing it unrecorded, as before. |
+| A row with no bits, from 0.6.0 | Lost only if the group has nothing at all, until a search of the shard fills it in | |
+
+A commit waits at most 2 s, since a member's heartbeats are behind it, and then gets an error that clients retry. Later commits cost a look-up for each stream. Up to 200 groups share one edit.

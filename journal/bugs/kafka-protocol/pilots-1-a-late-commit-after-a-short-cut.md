@@ -1,7 +1,5 @@
 # pilots-1: a late commit replaced later ones after a short cut
 
-**What users can meet.** A timed-out commit can replace later ones if it was sent to a node that didn't coordinate its group, and arrives just after that node has begun to. The next commit mends that.
-
 **Found by** the tester of clients and connectors (a model), once in three cuts. Two raw connections then showed it every time.
 
 **How it showed.** A Java consumer with a time limit of 3 s was cut off for 4 s while it committed offset 20. It reconnected and committed 100. At 7 s the group's offset fell to 20.
@@ -22,6 +20,8 @@ The lead on a slow disk had the same cause. One connection's commits never overl
 
 **Cost.** Two live processes with one group, client id and partition close each other's connections, and an asynchronous commit then fails retriably. At most 100,000 entries are kept.
 
-**What stays.** A late commit to a node that first gains the shard while it is on its way, unless it ends a silence of 7 s. Closing every connection that is older than the leadership would cut off the appends and fetches that share one.
+**Fix in 0.7.0.** The fence is set as a node begins to lead a shard, and no longer as it leaves one. Only a connection that is older and then commits is closed, once, so Java's and librdkafka's appends and fetches, which have other connections, are left alone. Replies leave in order, so on a shared connection the earlier appends are answered first.
 
-**Tests.** `OvertakenCommitTest` and `LateCommitsTest`. `testing/bugs/kafka-protocol/pilots-1.py` shows what stays.
+A tester's lead in the same class was real too: `w1` on `t21` and `w2` on `t11` had one hash, and closed each other's connections. Names are now hashed with murmur2.
+
+**Tests.** `OvertakenCommitTest` and `LateCommitsTest`.

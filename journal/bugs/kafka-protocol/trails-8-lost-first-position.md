@@ -1,7 +1,5 @@
 # trails-8: a `--start latest` group skipped events after a recovery had lost its only position
 
-**What users can meet.** A group with no `--start` goes by `auto.offset.reset` if a recovery loses its commits [before the keepers have heard of it](../../../docs/recovery.md#when-a-majority-is-lost), since commits don't wait for them. Declare its `--start`.
-
 **Found by** the fixer who tried the testers' leads (a model).
 
 **How it showed.** On real processes, a group began at offset 0 while one node was down, and an event was appended. The two other replicas of its shard were lost. After `partition recover-all` the group was given offset 1. The manual said only that events are read again.
@@ -16,4 +14,6 @@
 
 **Cost.** After a recovery, a group also waits for a partition that it had never asked about, or whose offset was deleted on purpose. So does one that was deleted while the controller was away. Deleting a group waits up to 0.5 s for the controller.
 
-**Since 0.6.0** this is replaced by [one row for each stream and group](../../group-origins.md). A group is told its first position only once the keepers have it, and goes on from there after a loss. That closes the two gaps that were left: a group that began while the controller was away, and a recovery before the switch. A group with no `--start` whose record never reaches the keepers is still taken for new, as `testing/bugs/kafka-protocol/trails-8.py` shows.
+**Since 0.6.0** this is replaced by [one row for each stream and group](../../group-origins.md). A group is told its first position only once the keepers have it, and goes on from there after a loss. That closes the two gaps that were left: a group that began while the controller was away, and a recovery before the switch.
+
+**Since 0.7.0 (trails-8, owned-15).** A commit is stored, then recorded, then answered. The row names each partition that has had one, so a group also waits where it has lost only some. See [the design](../../group-origins.md#first-commits-wait-for-the-keepers). The tests are `LostPositionsTest`, which no longer sleeps before its disaster, and `GroupPlacesTest`. The former used to demand that a new group's commit succeeds with the keepers frozen, which was the bug. It now demands that of a recorded group, and that a new one's waits.

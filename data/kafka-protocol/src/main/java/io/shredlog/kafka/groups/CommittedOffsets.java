@@ -289,6 +289,8 @@ public final class CommittedOffsets {
                   committing.containsKey(group)
                       ? CompletableFuture.completedFuture(offsets)
                       : write(offsets, COPIED, as)
+                          .whenComplete(
+                              (_, _) -> offsets.forEach(one -> origins.check(group, one.stream())))
                           .handle((error, _) -> error == Errors.NONE ? List.of() : offsets));
             });
     return flattened(missed);
@@ -398,6 +400,11 @@ public final class CommittedOffsets {
                                     .thenAccept(error -> requireWritten(group, error)))));
     return Futures.all(writes)
         .thenRun(() -> offsets.forEach(one -> origins.check(one.group(), one.stream())))
+        .thenCompose(
+            _ ->
+                coordinator
+                    .firstCommits()
+                    .record(offsets.stream().filter(one -> originOf(one) == OWN).toList()))
         .thenApply(_ -> NOTHING);
   }
 

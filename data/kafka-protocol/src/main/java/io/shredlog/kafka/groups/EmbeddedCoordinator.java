@@ -83,6 +83,7 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
   private final Supplier<CompletableFuture<Void>> awake;
   private final CommitOrder commits;
   private final LateCommits lateCommits = new LateCommits();
+  private final FirstCommits firstCommits;
   private final GroupRoom room;
   private final Timer watch;
   private final Timer weighing;
@@ -100,6 +101,7 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
       Supplier<CompletableFuture<Void>> awake,
       CoordinatorThreads threads) {
     this.awake = awake;
+    firstCommits = new FirstCommits(node);
     var config = GroupCoordinatorConfig.fromProps(SETTINGS);
     var metrics = new Metrics();
     var builder =
@@ -154,6 +156,10 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
 
   CommitOrder commits() {
     return commits;
+  }
+
+  FirstCommits firstCommits() {
+    return firstCommits;
   }
 
   LateCommits lateCommits() {
@@ -362,10 +368,11 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
       synchronized (EmbeddedCoordinator.this) {
         if (!closed) {
           onTaking.accept(shard);
+          lateCommits.took(shard);
           led.put(shard, state);
           participants.put(
               GroupKind.GROUP_SHARD.group(shard),
-              new ShardParticipant(kafka, shard, state, tenure));
+              new ShardParticipant(kafka, shard, state, tenure, firstCommits));
           logs.elect(shard, tenure);
           kafka.onElection(shard, ++elections);
         }
@@ -375,9 +382,7 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
     @Override
     public void leave() {
       synchronized (EmbeddedCoordinator.this) {
-        if (led.remove(shard) != null) {
-          lateCommits.left(shard);
-        }
+        led.remove(shard);
         participants.remove(GroupKind.GROUP_SHARD.group(shard));
         logs.resign(shard);
         if (!closed) {

@@ -4,14 +4,16 @@ import static org.apache.kafka.common.utils.internals.BufferSupplier.NO_CACHING;
 
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Futures;
 import io.shredlog.kafka.wire.Request;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Stream;
 import org.apache.kafka.common.message.DeleteGroupsResponseData.DeletableGroupResultCollection;
 import org.apache.kafka.common.message.OffsetDeleteRequestData;
 import org.apache.kafka.common.message.OffsetDeleteRequestData.OffsetDeleteRequestPartition;
 import org.apache.kafka.common.message.OffsetDeleteResponseData;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponsePartition;
+import org.apache.kafka.common.message.OffsetDeleteResponseData.OffsetDeleteResponseTopic;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.requests.OffsetDeleteResponse;
 import org.apache.kafka.coordinator.group.GroupCoordinator;
@@ -31,7 +33,7 @@ record GroupDeletions(GroupCoordinator kafka, Metadata metadata, OriginNotes ori
                 return CompletableFuture.completedFuture(results);
               }
               return origins
-                  .forget(group, metadata.image().all(StreamInfo.TABLE))
+                  .forget(group)
                   .thenApply(
                       wasNoted -> {
                         if (wasNoted) {
@@ -52,9 +54,9 @@ record GroupDeletions(GroupCoordinator kafka, Metadata metadata, OriginNotes ori
                 return CompletableFuture.completedFuture(reply);
               }
               var done = reply.errorCode() == Errors.NONE.code() ? reply : allDone(wanted);
-              return origins
-                  .forget(wanted.groupId(), streamsIn(done))
-                  .thenApply(wasNoted -> wasNoted ? done : reply);
+              return Futures.all(
+                      done.topics().stream().map(topic -> forget(wanted.groupId(), topic)).toList())
+                  .thenApply(wasNoted -> wasNoted.contains(true) ? done : reply);
             });
   }
 
@@ -74,12 +76,15 @@ record GroupDeletions(GroupCoordinator kafka, Metadata metadata, OriginNotes ori
     return done.build().data();
   }
 
-  private List<StreamInfo> streamsIn(OffsetDeleteResponseData reply) {
-    return reply.topics().stream()
-        .filter(
-            topic ->
-                topic.partitions().stream().anyMatch(one -> one.errorCode() == Errors.NONE.code()))
-        .flatMap(topic -> Stream.ofNullable(metadata.image().get(StreamInfo.TABLE, topic.name())))
-        .toList();
+  private CompletableFuture<Boolean> forget(String group, OffsetDeleteResponseTopic topic) {
+    StreamInfo stream = metadata.image().get(StreamInfo.TABLE, topic.name());
+    List<Integer> deleted =
+        topic.partitions().stream()
+            .filter(one -> one.errorCode() == Errors.NONE.code())
+            .map(OffsetDeleteResponsePartition::partitionIndex)
+            .toList();
+    return stream == null || deleted.isEmpty()
+        ? CompletableFuture.completedFuture(false)
+        : origins.forget(group, stream, deleted);
   }
 }

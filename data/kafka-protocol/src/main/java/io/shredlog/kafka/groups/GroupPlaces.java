@@ -16,9 +16,13 @@ import org.jspecify.annotations.Nullable;
  * @param origin read before the positions, since it is written after them
  * @param stored what its shard has, by partition
  * @param reset the partitions where it has committed "no offset", as kafkajs does to go to the end
+ * @param onlyCopied whether all that it may have had are copies, which an import's source still has
  */
 record GroupPlaces(
-    @Nullable GroupOrigin origin, List<OffsetFetchResponsePartitions> stored, Set<Integer> reset) {
+    @Nullable GroupOrigin origin,
+    List<OffsetFetchResponsePartitions> stored,
+    Set<Integer> reset,
+    boolean onlyCopied) {
 
   enum Lack {
     /** It has a position after all. */
@@ -49,7 +53,7 @@ record GroupPlaces(
     if (reset.contains(partition)) {
       return Lack.RESET;
     }
-    if (partition < firsts().size() && firsts().get(partition) != GroupOrigin.LOST) {
+    if (firstIn(partition) >= 0) {
       return Lack.BEGUN;
     }
     if (at.committedLeaderEpoch() == CommittedOffsets.FIRST) {
@@ -58,7 +62,9 @@ record GroupPlaces(
     if (origin == null) {
       return Lack.NEW;
     }
-    if (firsts().isEmpty() ? hasNothing() : partition < origin.partitions()) {
+    if (origin.wasPlacedIn(partition)
+        || firstIn(partition) == GroupOrigin.LOST
+        || (firsts().isEmpty() && !onlyCopied && hasNothing())) {
       return Lack.LOST;
     }
     return partition < origin.partitions() ? Lack.NEW : Lack.ADDED;
@@ -72,7 +78,7 @@ record GroupPlaces(
   OptionalLong placeIn(int partition) {
     return switch (lackIn(partition)) {
       case NONE -> OptionalLong.of(stored.get(partition).committedOffset());
-      case BEGUN -> OptionalLong.of(firsts().get(partition));
+      case BEGUN -> OptionalLong.of(firstIn(partition));
       case NOTED -> OptionalLong.of(Long.parseLong(stored.get(partition).metadata()));
       default -> OptionalLong.empty();
     };
@@ -80,7 +86,9 @@ record GroupPlaces(
 
   /** A position is stored only after the keepers have saved the first ones. */
   boolean hasSavedFirsts() {
-    return !firsts().isEmpty() && stored.stream().anyMatch(one -> one.committedOffset() >= 0);
+    return !firsts().isEmpty()
+        && stored.stream().anyMatch(one -> one.committedOffset() >= 0)
+        && !firsts().contains(GroupOrigin.UNBEGUN);
   }
 
   /** Its row, if it begins now. */
@@ -90,6 +98,10 @@ record GroupPlaces(
             .mapToObj(p -> placeIn(p).orElse(lackIn(p) == Lack.LOST ? GroupOrigin.LOST : 0))
             .toList();
     return new GroupOrigin(group, firsts.size(), firsts, false);
+  }
+
+  private long firstIn(int partition) {
+    return origin == null ? GroupOrigin.UNBEGUN : origin.firstIn(partition);
   }
 
   private List<Long> firsts() {

@@ -12,6 +12,7 @@ import io.shredlog.cluster.readers.GroupOrigin;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.kafka.Topics;
+import io.shredlog.kafka.events.FetchApi.Sources;
 import io.shredlog.kafka.groups.GroupPlaces.Lack;
 import io.shredlog.kafka.wire.Request;
 import io.shredlog.partitions.LogBounds;
@@ -61,8 +62,11 @@ final class GroupStarts {
   private final NodeContext node;
   private final EmbeddedCoordinator coordinator;
   private final CommittedOffsets book;
+  private final Sources sources;
 
-  GroupStarts(NodeContext node, EmbeddedCoordinator coordinator, CommittedOffsets book) {
+  GroupStarts(
+      NodeContext node, EmbeddedCoordinator coordinator, CommittedOffsets book, Sources sources) {
+    this.sources = sources;
     this.node = node;
     this.coordinator = coordinator;
     this.book = book;
@@ -98,14 +102,19 @@ final class GroupStarts {
   }
 
   private CompletableFuture<GroupPlaces> placesOf(Asking asking) {
-    GroupOrigin origin = GroupOrigin.of(node.metadata().image(), asking.stream, asking.group);
+    Image image = node.metadata().image();
+    GroupOrigin origin = GroupOrigin.of(image, asking.stream, asking.group);
+    boolean onlyCopied =
+        origin != null
+            && !origin.committed()
+            && node.streams().isMirror(image, asking.stream.name());
     return coordinator
         .positions(asking.group, asking.stream, false)
         .thenCombine(
             origin == null
                 ? CompletableFuture.completedFuture(Set.<Integer>of())
                 : coordinator.resetPartitions(asking.group, asking.stream),
-            (stored, reset) -> new GroupPlaces(origin, stored, reset));
+            (stored, reset) -> new GroupPlaces(origin, stored, reset, onlyCopied));
   }
 
   /** Refuses unless the group may go on, and has the keepers save where a new one begins. */
@@ -150,7 +159,7 @@ final class GroupStarts {
             places.partitionsThatAre(Lack.NEW).stream()
                 .map(
                     partition ->
-                        LogBounds.end(node, asking.stream.group(partition))
+                        endOf(asking, partition)
                             .thenApply(end -> asking.at(partition, Committed.NONE, end.toString())))
                 .toList())
         .thenCompose(notes -> storeIfAbsent(asking.group, asking.stream, notes));
@@ -197,16 +206,33 @@ final class GroupStarts {
     }
     return switch (places.lackIn(partition)) {
       case REWOUND, ADDED -> LogBounds.start(node, log);
-      case RESET -> LogBounds.end(node, log);
+      case RESET -> endOf(asking, partition);
       case NEW, LOST -> throw Refusal.unavailable("Its positions have just changed.");
-      // A client would reset from an offset that retention or a recovery has left outside the log.
       case NONE, BEGUN, NOTED ->
-          LogBounds.start(node, log)
-              .thenCombine(
-                  LogBounds.end(node, log),
-                  (start, end) ->
-                      Math.max(start, Math.min(end, places.placeIn(partition).orElseThrow())));
+          withinLog(asking, partition, places.placeIn(partition).orElseThrow());
     };
+  }
+
+  /**
+   * A client would reset from an offset that retention or a recovery has left outside the log. An
+   * import's log has yet to reach its source's end.
+   */
+  private CompletableFuture<Long> withinLog(Asking asking, int partition, long offset) {
+    GroupId log = asking.stream.group(partition);
+    CompletableFuture<Long> most =
+        sources.feed(asking.stream.name())
+            ? CompletableFuture.completedFuture(offset)
+            : LogBounds.end(node, log);
+    return LogBounds.start(node, log)
+        .thenCombine(most, (start, end) -> Math.max(start, Math.min(end, offset)));
+  }
+
+  /** The end that a client would be told, which until an import's promotion is its source's. */
+  private CompletableFuture<Long> endOf(Asking asking, int partition) {
+    var id = new PartitionId(asking.stream.name(), partition);
+    return sources
+        .endOf(asking.name, id, false, false)
+        .thenCombine(LogBounds.end(node, asking.stream.group(partition)), Math::max);
   }
 
   private CompletableFuture<?> storeIfAbsent(

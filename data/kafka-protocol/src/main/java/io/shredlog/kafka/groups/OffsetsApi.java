@@ -8,6 +8,7 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.kafka.Guard;
 import io.shredlog.kafka.Topics;
+import io.shredlog.kafka.events.FetchApi.Sources;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.kafka.wire.Request;
@@ -26,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.message.OffsetCommitRequestData;
+import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestPartition;
 import org.apache.kafka.common.message.OffsetCommitRequestData.OffsetCommitRequestTopic;
 import org.apache.kafka.common.message.OffsetCommitResponseData;
 import org.apache.kafka.common.message.OffsetFetchRequestData.OffsetFetchRequestGroup;
@@ -71,13 +73,18 @@ public final class OffsetsApi {
   }
 
   /** Each connection needs its own. */
-  public OffsetsApi(NodeContext node, GroupGate gate, CommittedOffsets book, GroupReaders readers) {
+  public OffsetsApi(
+      NodeContext node,
+      GroupGate gate,
+      CommittedOffsets book,
+      GroupReaders readers,
+      Sources sources) {
     this.readers = readers;
     this.node = node;
     this.guard = gate.guard();
     this.book = book;
     this.audit = new GroupAudit(node);
-    this.starts = new GroupStarts(node, gate.coordinator(), book);
+    this.starts = new GroupStarts(node, gate.coordinator(), book, sources);
     this.notices = new NoticeCommits(node, gate.coordinator());
     this.gate = gate;
     this.kafka = gate.coordinator().kafka();
@@ -114,11 +121,20 @@ public final class OffsetsApi {
             coordinator.shardOf(allowed.groupId()),
             new LateCommits.Source(request.clientId(), connection),
             () -> coordinator.commits().commit(request, allowed))
+        .map(written -> written.thenCompose(reply -> onceRecorded(allowed, reply)))
         .orElseGet(
             () -> {
               overtaken = true;
               return CompletableFuture.failedFuture(Errors.NOT_COORDINATOR.exception());
             });
+  }
+
+  /** Clients repeat a commit that gets this error, and keep their connection. */
+  private CompletableFuture<OffsetCommitResponseData> onceRecorded(
+      OffsetCommitRequestData commit, OffsetCommitResponseData reply) {
+    return after(
+        List.of(gate.coordinator().firstCommits().record(FirstCommits.storedOf(commit, reply))),
+        reply);
   }
 
   private CompletableFuture<ApiMessage> commitInTransaction(
@@ -153,7 +169,8 @@ public final class OffsetsApi {
         data.duplicate()
             .setTopics(sift(request, data, response))
             .setRetentionTimeMs(OffsetCommitRequest.DEFAULT_RETENTION_TIME);
-    return allowed.topics().isEmpty() || !gate.coordinator().isFull()
+    return allowed.topics().isEmpty()
+            || (!gate.coordinator().isFull() && gate.coordinator().firstCommits().haveRoom(allowed))
         ? store(request, allowed, response, writer)
         : addsNothing(request, allowed)
             .thenCompose(
@@ -186,7 +203,7 @@ public final class OffsetsApi {
         .thenApply(
             committed -> {
               readers.committed(request, allowed, committed);
-              allowed.topics().forEach(one -> book.origins.check(allowed.groupId(), one.name()));
+
               return response.merge(committed).build().data();
             });
   }
@@ -246,11 +263,11 @@ public final class OffsetsApi {
       Request<?> request, OffsetCommitRequestData data, OffsetCommitResponse.Builder response) {
     Image image = node.metadata().image();
     List<OffsetCommitRequestTopic> allowed = new ArrayList<>();
-    for (OffsetCommitRequestTopic topic : data.topics()) {
-      String name = topic.name();
+    for (var topic : lastOfEach(data).entrySet()) {
+      String name = topic.getKey();
       boolean mayCommit = mayMoveOffsets(request, name);
       var kept = new OffsetCommitRequestTopic().setName(name);
-      for (var partition : topic.partitions()) {
+      for (var partition : topic.getValue().values()) {
         int index = partition.partitionIndex();
         if (!mayCommit) {
           response.addPartition(
@@ -271,6 +288,17 @@ public final class OffsetsApi {
       }
     }
     return allowed;
+  }
+
+  /** The coordinator would store a partition's last entry, so every check must see only that. */
+  private static Map<String, Map<Integer, OffsetCommitRequestPartition>> lastOfEach(
+      OffsetCommitRequestData data) {
+    Map<String, Map<Integer, OffsetCommitRequestPartition>> last = new LinkedHashMap<>();
+    for (var topic : data.topics()) {
+      var partitions = last.computeIfAbsent(topic.name(), _ -> new LinkedHashMap<>());
+      topic.partitions().forEach(one -> partitions.put(one.partitionIndex(), one));
+    }
+    return last;
   }
 
   private boolean mayMoveOffsets(Request<?> request, String stream) {
@@ -310,8 +338,8 @@ public final class OffsetsApi {
                             ? all(request, group)
                             : some(request, group)
                                 .thenCompose(this::fromFirstNotice)
-                                .thenCompose(found -> awaitImport(request, found))
-                                .thenCompose(found -> fromDeclaredStarts(request, found)))
+                                .thenCompose(found -> fromDeclaredStarts(request, found))
+                                .thenCompose(found -> awaitImport(request, found)))
                 .thenApply(found -> forClient(request, group.topics() == null, found)),
         error -> OffsetFetchResponse.groupError(group, error, version));
   }
@@ -341,7 +369,8 @@ public final class OffsetsApi {
 
   /**
    * A commit on the erasure topic confirms every notice before it. So a group with none is put at
-   * the start, where most clients would by default begin at the end.
+   * the start, where most clients would by default begin at the end. That holds while the topic has
+   * yet to be made too, since a client asks only once.
    */
   private CompletableFuture<OffsetFetchResponseGroup> fromFirstNotice(
       OffsetFetchResponseGroup found) {
@@ -349,12 +378,15 @@ public final class OffsetsApi {
     for (var topic : found.topics()) {
       StreamInfo stream = node.metadata().image().get(StreamInfo.TABLE, topic.name());
       for (var one : topic.partitions()) {
-        if (stream != null
-            && stream.isOwn()
+        if (topic.name().startsWith(StreamInfo.OWN_PREFIX)
             && one.partitionIndex() == 0
             && one.errorCode() == Errors.NONE.code()
             && one.committedOffset() == OffsetFetchResponse.INVALID_OFFSET) {
-          placed.add(LogBounds.start(node, stream.group(0)).thenAccept(one::setCommittedOffset));
+          CompletableFuture<Long> start =
+              stream == null
+                  ? CompletableFuture.completedFuture(0L)
+                  : LogBounds.start(node, stream.group(0));
+          placed.add(start.thenAccept(one::setCommittedOffset));
         }
       }
     }
@@ -412,8 +444,7 @@ public final class OffsetsApi {
   }
 
   /** Gives the answer after some steps. If one fails, the client is told to ask again. */
-  private static CompletableFuture<OffsetFetchResponseGroup> after(
-      List<CompletableFuture<?>> steps, OffsetFetchResponseGroup found) {
+  private static <T> CompletableFuture<T> after(List<CompletableFuture<?>> steps, T found) {
     return CompletableFuture.allOf(steps.toArray(CompletableFuture[]::new))
         .handle(
             (_, error) -> {

@@ -3,12 +3,16 @@ package io.shredlog.kafka.groups;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.readers.EarlierGroups;
 import io.shredlog.cluster.readers.GroupOrigin;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
+import io.shredlog.kafka.groups.OriginWriter.Note;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -19,13 +23,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.IntFunction;
 import org.apache.kafka.common.message.OffsetFetchResponseData.OffsetFetchResponsePartitions;
-import org.apache.kafka.common.protocol.Errors;
 
 /**
- * Writes the {@link GroupOrigin}s of the groups that this node answers for. No commit waits for
- * one. Thread-safe.
+ * Keeps the {@link GroupOrigin}s of the groups that this node answers for in step with what {@link
+ * FirstCommits} doesn't see: declared starts, an import's copies, deletions, and positions from
+ * before an upgrade or a takeover. Thread-safe.
  */
 final class OriginNotes {
   private static final Duration PERIOD = Duration.ofMillis(250);
@@ -36,21 +41,11 @@ final class OriginNotes {
   private static final int MOST_PENDING = 50_000;
   private static final int AT_ONCE = 200;
 
-  /** Clients can draw new names without end, and every node holds every row. */
-  private static final long MOST_BYTES = 12 << 20;
-
-  /** The rest is for groups that start at the end, which can't begin without a row. */
-  private static final long MOST_ORDINARY_BYTES = 8 << 20;
-
-  private record Note(StreamInfo stream, GroupOrigin origin) {}
-
-  private record Size(long version, long bytes) {}
-
   private final NodeContext node;
   private final Metadata metadata;
   private final EmbeddedCoordinator coordinator;
   private final IntFunction<CompletableFuture<List<Assignment>>> placedIn;
-  private volatile Size size = new Size(-1, 0);
+  private final OriginWriter writer;
 
   // Confined to the shared loop.
   private final Map<Integer, Long> searchedAtNanos = new HashMap<>();
@@ -73,18 +68,19 @@ final class OriginNotes {
     this.coordinator = coordinator;
     this.placedIn = placedIn;
     metadata = node.metadata();
+    writer = coordinator.firstCommits().writer;
     node.env().threads().sharedLoop().every(PERIOD, this::tick);
   }
 
   /** Soon notes the group, if it has a position on the stream. Cheap if it is noted. */
   void check(String group, String name) {
     Image image = metadata.image();
-    StreamInfo stream = image.get(StreamInfo.TABLE, name);
-    if (stream == null || stream.isOwn()) {
+    StreamInfo stream = OriginWriter.recordedStream(image, name);
+    if (stream == null) {
       return;
     }
     GroupOrigin known = GroupOrigin.of(image, stream, group);
-    if (known == null || !known.committed()) {
+    if (known == null || !known.committed() || known.placed() == null) {
       synchronized (this) {
         if (pending.size() < MOST_PENDING) {
           pending.add(new Assignment(group, name));
@@ -95,26 +91,43 @@ final class OriginNotes {
 
   /** Completes once most of the keepers have a group's first positions, or earlier ones. */
   CompletableFuture<Void> begin(StreamInfo stream, GroupOrigin origin) {
-    // A drill's rows end with it.
-    if (!metadata.isHeldByKeepers()) {
-      return Futures.done();
-    }
-    if (GroupOrigin.of(metadata.image(), stream, origin.group()) == null
-        && bytesUsed() + origin.bytes() > MOST_BYTES) {
+    var note = new Note(stream, origin);
+    if (!writer.fits(note)) {
       String message =
           "New groups with `--start latest` wait, since the cluster has too many groups. Delete the consumer groups that are no longer used.";
       node.alarms().raise(Alarm.of("group-waiting", message).onStream(stream.name()));
       throw Refusal.unavailable(message);
     }
-    return metadata.update(tx -> origin.addTo(tx, stream));
+    return writer.add(note);
   }
 
   /**
-   * Lets a group begin afresh on some streams, once its offsets there are deleted.
+   * Lets a group begin afresh, once it has been deleted.
    *
-   * @return whether it was noted on any
+   * @return whether it was noted on any stream
    */
-  CompletableFuture<Boolean> forget(String group, Collection<StreamInfo> streams) {
+  CompletableFuture<Boolean> forget(String group) {
+    return change(
+        group,
+        metadata.image().all(StreamInfo.TABLE),
+        (tx, stream) -> GroupOrigin.forget(tx, stream, group));
+  }
+
+  /** The same in some partitions of a stream, once its offsets there are deleted. */
+  CompletableFuture<Boolean> forget(String group, StreamInfo stream, List<Integer> deleted) {
+    return coordinator
+        .positions(group, stream, false)
+        .thenApply(stored -> stored.stream().anyMatch(one -> one.committedOffset() >= 0))
+        .thenCompose(
+            othersLeft ->
+                change(
+                    group,
+                    List.of(stream),
+                    (tx, _) -> GroupOrigin.forgetIn(tx, stream, group, deleted, othersLeft)));
+  }
+
+  private CompletableFuture<Boolean> change(
+      String group, Collection<StreamInfo> streams, BiConsumer<MetadataEdit, StreamInfo> edit) {
     CompletableFuture<?> noting;
     synchronized (this) {
       noting = batch.stream().anyMatch(one -> one.group().equals(group)) ? writing : Futures.done();
@@ -125,14 +138,15 @@ final class OriginNotes {
             image -> {
               List<StreamInfo> noted =
                   streams.stream()
-                      .filter(one -> GroupOrigin.of(image, one, group) != null)
+                      .filter(
+                          one ->
+                              writer.isUnsaved(one, group)
+                                  || GroupOrigin.of(image, one, group) != null)
                       .toList();
               return noted.isEmpty()
                   ? CompletableFuture.completedFuture(false)
-                  : metadata
-                      .update(tx -> noted.forEach(one -> GroupOrigin.forget(tx, one, group)))
-                      // It may have positions left in other partitions.
-                      .thenRun(() -> noted.forEach(one -> check(group, one.name())))
+                  : writer
+                      .edit(tx -> noted.forEach(one -> edit.accept(tx, one)))
                       .thenApply(_ -> true);
             });
   }
@@ -158,9 +172,7 @@ final class OriginNotes {
         Futures.done()
             .thenCompose(_ -> Futures.all(these.stream().map(this::look).toList()))
             .thenCompose(notes -> write(notes, converts));
-    Futures.forward(
-        node.alarms().watch("record consumer groups", attempt).exceptionally(_ -> lookAgain(these)),
-        written);
+    Futures.forward(attempt.exceptionally(_ -> lookAgain(these)), written);
   }
 
   private void searchIfDue() {
@@ -191,12 +203,8 @@ final class OriginNotes {
       return CompletableFuture.completedFuture(Optional.empty());
     }
     return coordinator
-        .positions(group, stream, true)
-        .thenCompose(
-            coming ->
-                coordinator
-                    .positions(group, stream, false)
-                    .thenApply(stored -> noteOf(group, stream, coming, stored)))
+        .positions(group, stream, false)
+        .thenApply(stored -> noteOf(group, stream, stored))
         .exceptionally(
             _ -> {
               lookAgain(List.of(reading));
@@ -204,66 +212,38 @@ final class OriginNotes {
             });
   }
 
+  /**
+   * A source may drop a group's offsets again, so until the promotion a copy only dates the group.
+   */
   private Optional<Note> noteOf(
-      String group,
-      StreamInfo stream,
-      List<OffsetFetchResponsePartitions> coming,
-      List<OffsetFetchResponsePartitions> stored) {
+      String group, StreamInfo stream, List<OffsetFetchResponsePartitions> stored) {
     Image image = metadata.image();
     boolean follows = node.streams().isMirror(image, stream.name());
-    List<Integer> kinds =
-        stored.stream()
-            .filter(one -> one.committedOffset() >= 0)
-            .map(OffsetFetchResponsePartitions::committedLeaderEpoch)
-            .filter(kind -> kind != CommittedOffsets.COPIED || !follows)
+    var positions = stored.stream().filter(one -> one.committedOffset() >= 0).toList();
+    var own =
+        positions.stream()
+            .filter(one -> one.committedLeaderEpoch() != CommittedOffsets.COPIED || !follows)
             .toList();
-    boolean committed = kinds.stream().anyMatch(kind -> kind != CommittedOffsets.FIRST);
-    if (!committed
-        && coming.stream()
-            .anyMatch(one -> one.errorCode() == Errors.UNSTABLE_OFFSET_COMMIT.code())) {
-      lookAgain(List.of(new Assignment(group, stream.name())));
+    // Release 0.6.0 takes any row for proof of a position.
+    if ((Releases.allows(image, Release.V0_7) ? positions : own).isEmpty()) {
+      return Optional.empty();
     }
-    return kinds.isEmpty() || (!committed && GroupOrigin.of(image, stream, group) != null)
-        ? Optional.empty()
-        : Optional.of(new Note(stream, GroupOrigin.ordinary(stream, group, committed)));
+    boolean committed =
+        own.stream().anyMatch(one -> one.committedLeaderEpoch() != CommittedOffsets.FIRST);
+    return Optional.of(
+        new Note(
+            stream,
+            GroupOrigin.ordinary(stream, group, committed)
+                .alsoPlacedIn(
+                    own.stream().map(OffsetFetchResponsePartitions::partitionIndex).toList())));
   }
 
   private CompletableFuture<Boolean> write(List<Optional<Note>> found, boolean converts) {
-    var notes = new ArrayList<Note>();
-    long room = MOST_ORDINARY_BYTES - bytesUsed();
-    for (Note note : found.stream().flatMap(Optional::stream).toList()) {
-      if (GroupOrigin.of(metadata.image(), note.stream, note.origin.group()) != null) {
-        notes.add(note);
-      } else if (note.origin.bytes() <= room) {
-        room -= note.origin.bytes();
-        notes.add(note);
-      } else {
-        String message =
-            "The cluster has too many consumer groups to record new ones. If a recovery loses such a group's commits, it goes by auto.offset.reset, and may skip events. Delete the groups that are no longer used.";
-        node.alarms().raise(Alarm.of("groups-unrecorded", message), SEARCH_EVERY.multipliedBy(2));
-      }
+    var writes = new ArrayList<CompletableFuture<Void>>();
+    if (converts) {
+      writes.add(writer.edit(EarlierGroups::convertSome));
     }
-    if (notes.isEmpty() && !converts) {
-      return CompletableFuture.completedFuture(true);
-    }
-    return metadata.transact(
-        tx -> {
-          if (converts) {
-            EarlierGroups.convertSome(tx);
-          }
-          notes.forEach(note -> note.origin.addTo(tx, note.stream));
-          return true;
-        });
-  }
-
-  private long bytesUsed() {
-    Image image = metadata.image();
-    Size known = size;
-    if (known.version != image.versionOf(GroupOrigin.TABLE)) {
-      long bytes = image.all(GroupOrigin.TABLE).stream().mapToLong(GroupOrigin::bytes).sum();
-      known = new Size(image.versionOf(GroupOrigin.TABLE), bytes);
-      size = known;
-    }
-    return known.bytes;
+    found.stream().flatMap(Optional::stream).forEach(note -> writes.add(writer.addIfItFits(note)));
+    return Futures.all(writes).thenApply(_ -> true);
   }
 }

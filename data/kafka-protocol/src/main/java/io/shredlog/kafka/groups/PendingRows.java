@@ -55,6 +55,15 @@ final class PendingRows {
         .toList();
   }
 
+  /** What a producer's open transaction has written. */
+  List<Row> rowsOf(long producerId) {
+    return keysByProducer.getOrDefault(producerId, Set.of()).stream()
+        .flatMap(key -> byKey.getOrDefault(key, List.of()).stream())
+        .filter(write -> write.producer().id() == producerId)
+        .map(Pending::row)
+        .toList();
+  }
+
   /** The steps that lead to this state. */
   Steps saved() {
     return new Steps(

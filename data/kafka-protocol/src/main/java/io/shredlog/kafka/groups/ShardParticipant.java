@@ -1,5 +1,6 @@
 package io.shredlog.kafka.groups;
 
+import io.shredlog.cluster.admin.OffsetRoutes.Committed;
 import io.shredlog.env.Refusal;
 import io.shredlog.transactions.Caller;
 import io.shredlog.transactions.Challenge;
@@ -36,6 +37,7 @@ final class ShardParticipant implements Participant {
   private final int number;
   private final GroupShard shard;
   private final ShardTerm tenure;
+  private final FirstCommits firstCommits;
   private final Turns<Long> turns;
 
   // These belong to the shard's loop.
@@ -44,7 +46,13 @@ final class ShardParticipant implements Participant {
   /** An end that the coordinator has given up waiting for may still be written. */
   private final Map<Long, Ending> ending = new HashMap<>();
 
-  ShardParticipant(GroupCoordinator kafka, int number, GroupShard shard, ShardTerm tenure) {
+  ShardParticipant(
+      GroupCoordinator kafka,
+      int number,
+      GroupShard shard,
+      ShardTerm tenure,
+      FirstCommits firstCommits) {
+    this.firstCommits = firstCommits;
     this.kafka = kafka;
     this.number = number;
     this.shard = shard;
@@ -121,23 +129,35 @@ final class ShardParticipant implements Participant {
                 return tenure.confirm();
               }
               ending.put(producer.id(), decided);
-              // The marker has no room for the transaction's number, so its coordinator epoch
-              // stands for it.
-              return kafka
-                  .completeTransaction(
-                      new TopicPartition(Topic.GROUP_METADATA_TOPIC_NAME, number),
-                      producer.id(),
-                      producer.epoch(),
-                      tenure.expect(decided),
-                      decided.committed() ? TransactionResult.COMMIT : TransactionResult.ABORT,
-                      (short) 0)
-                  .exceptionally(
-                      _ -> {
-                        throw Refusal.unavailable(
-                            "The consumer groups' coordinator is changing. Try again.");
-                      });
+              // Recorded any sooner, the offsets of a transaction that aborts would pass for lost.
+              List<Committed> offsets =
+                  decided.committed()
+                      ? FirstCommits.among(shard.pending().rowsOf(producer.id()))
+                      : List.of();
+              return firstCommits
+                  .record(offsets)
+                  .thenComposeAsync(_ -> mark(decided), shard.loop());
             })
         .thenRunAsync(() -> ending.remove(producer.id(), decided), shard.loop());
+  }
+
+  private CompletableFuture<Void> mark(Ending decided) {
+    if (tenure.hasEnded()) {
+      throw Refusal.notLeader(null);
+    }
+    // The marker has no room for the transaction's number, so its coordinator epoch stands for it.
+    return kafka
+        .completeTransaction(
+            new TopicPartition(Topic.GROUP_METADATA_TOPIC_NAME, number),
+            decided.producer().id(),
+            decided.producer().epoch(),
+            tenure.expect(decided),
+            decided.committed() ? TransactionResult.COMMIT : TransactionResult.ABORT,
+            (short) 0)
+        .exceptionally(
+            _ -> {
+              throw Refusal.unavailable("The consumer groups' coordinator is changing. Try again.");
+            });
   }
 
   private <T> CompletableFuture<T> inTurn(long producerId, Supplier<CompletableFuture<T>> step) {

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.readers.GroupOrigin;
 import io.shredlog.kafka.groups.GroupPlaces.Lack;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -23,7 +24,7 @@ class GroupPlacesTest {
   private static final GroupOrigin ORDINARY = new GroupOrigin("g", 2, List.of(), true);
 
   @Test
-  void anOrdinaryGroupIsLostOnlyIfItHasNothingAtAll() {
+  void aRowThatNamesNoPartitionsIsLostOnlyIfItHasNothingAtAll() {
     assertThat(lacks(null, Set.of(), -1, -1, -1)).containsOnly(NEW);
     assertThat(lacks(ORDINARY, Set.of(), -1, -1, -1)).containsOnly(LOST);
     assertThat(lacks(ORDINARY, Set.of(), 7, -1, -1)).containsExactly(NONE, NEW, ADDED);
@@ -49,6 +50,27 @@ class GroupPlacesTest {
     assertThat(lacks(converted, Set.of(), 9, -1, -1, -1)).containsExactly(NONE, LOST, LOST, ADDED);
   }
 
+  @Test
+  void aPartitionThatHadACommitIsLostThoughOthersAreLeft() {
+    GroupOrigin twice = ORDINARY.alsoPlacedIn(List.of(0, 2));
+
+    assertThat(lacks(twice, Set.of(), 7, -1, -1, -1)).containsExactly(NONE, NEW, LOST, ADDED);
+    assertThat(lacks(twice, Set.of(2), 7, -1, -1)).containsExactly(NONE, NEW, RESET);
+  }
+
+  @Test
+  void aGroupThatHasOnlyHadCopiesIsDatedButHasLostNothing() {
+    var copied = new GroupOrigin("g", 1, List.of(), false);
+    var nothing =
+        Collections.nCopies(2, new OffsetFetchResponsePartitions().setCommittedOffset(-1));
+
+    assertThat(new GroupPlaces(copied, nothing, Set.of(), true).partitionsThatAre(NEW))
+        .containsExactly(0);
+    assertThat(new GroupPlaces(copied, nothing, Set.of(), true).partitionsThatAre(ADDED))
+        .containsExactly(1);
+    assertThat(lacks(copied, Set.of(), -1, -1)).as("once promoted").containsOnly(LOST);
+  }
+
   private static List<Lack> lacks(
       @Nullable GroupOrigin origin, Set<Integer> reset, long... offsets) {
     var stored =
@@ -56,7 +78,7 @@ class GroupPlacesTest {
             .mapToObj(offset -> new OffsetFetchResponsePartitions().setCommittedOffset(offset))
             .toList();
     return IntStream.range(0, offsets.length)
-        .mapToObj(new GroupPlaces(origin, stored, reset)::lackIn)
+        .mapToObj(new GroupPlaces(origin, stored, reset, false)::lackIn)
         .toList();
   }
 }

@@ -36,25 +36,36 @@ class LateCommitsTest {
   }
 
   @Test
-  void soIsEveryConnectionFromBeforeTheShardMovedAway() {
-    commits.left(SHARD + 1);
+  void soIsEveryConnectionFromBeforeTheShardCameHere() {
+    commits.took(SHARD + 1);
     assertThat(isTaken("ada", 0, older)).isTrue();
 
-    commits.left(SHARD);
+    commits.took(SHARD);
 
     assertThat(isTaken("ada", 0, older)).isFalse();
     assertThat(isTaken("ada", 0, Caller.nextConnection())).isTrue();
   }
 
+  @Test
+  void consumersWithLikeNamesDoNotCloseEachOthersConnections() {
+    assertThat(isTaken("w1", "t21", "", 0, newer)).isTrue();
+    assertThat(isTaken("w2", "t11", "", 0, older)).isTrue();
+  }
+
   private boolean isTaken(String member, int partition, long connection) {
-    var topic = new OffsetCommitRequestTopic().setName("read");
+    return isTaken("app", "read", member, partition, connection);
+  }
+
+  private boolean isTaken(
+      String client, String stream, String member, int partition, long connection) {
+    var topic = new OffsetCommitRequestTopic().setName(stream);
     topic.partitions().add(new OffsetCommitRequestPartition().setPartitionIndex(partition));
     var commit = new OffsetCommitRequestData().setGroupId("readers").setMemberId(member);
     return commits
         .unlessOvertaken(
             commit.setTopics(List.of(topic)),
             SHARD,
-            new LateCommits.Source("app", connection),
+            new LateCommits.Source(client, connection),
             () -> true)
         .isPresent();
   }

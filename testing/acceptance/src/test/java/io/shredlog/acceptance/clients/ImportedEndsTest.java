@@ -8,6 +8,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -65,6 +66,42 @@ class ImportedEndsTest extends ImportingByPattern {
           () -> reader.poll(Duration.ofMillis(100)).isEmpty() && reader.position(log) >= end,
           () -> "the end");
     }
+  }
+
+  @Test
+  void aGroupThatStartsAtTheLatestIsGivenTheSourcesEnd() throws Exception {
+    fill("d.log");
+    importing("d.*").orThrow();
+    awaitChecked("d.log", 50);
+    startAtTheLatest("d.log");
+    ApacheKafka.deny(source, ResourceType.TOPIC, "d.log", AclOperation.READ);
+    write(kafka.account("w"), "d.log", 0, 5);
+
+    long given = committedHere("mailer", new TopicPartition("d.log", 0));
+
+    source.deleteAcls(List.of(AclBindingFilter.ANY)).all().get();
+    assertThat(given).isEqualTo(55);
+  }
+
+  @Test
+  void andOneThatCameWithCopiedPositionsReadsAnAddedPartitionFromItsStart() throws Exception {
+    fill("e.log");
+    var first = new TopicPartition("e.log", 0);
+    commitAtSource("mailer", first, 20);
+    importing("e.*").orThrow();
+    awaitChecked("e.log", 50);
+    startAtTheLatest("e.log");
+    assertThat(committedHere("mailer", first)).isEqualTo(20);
+    source.createPartitions(Map.of("e.log", NewPartitions.increaseTo(2))).all().get();
+    write(kafka.account("w"), "e.log", 1, 10);
+    awaitChecked("e.log", 60);
+
+    assertThat(committedHere("mailer", new TopicPartition("e.log", 1))).isZero();
+  }
+
+  private static void startAtTheLatest(String stream) {
+    shredlog.run(
+        "consumer", "set", "mailer", "--stream", stream, "--reads", "open", "--start", "latest");
   }
 
   @Test

@@ -56,8 +56,8 @@ class LostPositionsTest {
         admin.createPartitions(Map.of("orders", NewPartitions.increaseTo(2))).all().get();
       }
       append(cluster, ADDED);
-      // Nothing shows when a commit has been noted, which takes a quarter of a second.
-      Time.sleep(Duration.ofSeconds(2));
+      transact(cluster, "job", true);
+      transact(cluster, "aborted", false);
 
       loseAndRecoverConsumerGroups(cluster);
 
@@ -66,7 +66,8 @@ class LostPositionsTest {
       assertThat(position(cluster, "latest", "deleted", ORDERS)).isEqualTo(2);
       assertThat(position(cluster, "latest", "new", ORDERS)).isEqualTo(2);
       assertThat(position(cluster, "plain", "gone", ORDERS)).isEqualTo(-1);
-      for (String group : List.of("set", "dropped", "cleared")) {
+      assertThat(position(cluster, "plain", "aborted", ORDERS)).isEqualTo(-1);
+      for (String group : List.of("set", "dropped", "cleared", "job")) {
         assertThat(Time.within(PATIENCE, () -> waits(cluster, group))).isTrue();
       }
       try (var admin = Account.on(cluster, "adminclient-1").admin()) {
@@ -105,12 +106,45 @@ class LostPositionsTest {
       cluster.keepers().forEach(Server::freeze);
       assertThatThrownBy(() -> position(cluster, "latest", "new", ORDERS, Duration.ofSeconds(3)))
           .isInstanceOf(TimeoutException.class);
+      commit(cluster, "plain", 0, PATIENCE);
+      assertThat(position(cluster, "plain", "plain", ORDERS)).isZero();
+      // Long enough for a repeat, which finds the row that only the controller has.
+      assertThatThrownBy(() -> commit(cluster, "another", 1, Duration.ofSeconds(5)))
+          .isInstanceOf(TimeoutException.class);
+      cluster.keepers().forEach(Server::thaw);
       commit(cluster, "another");
       assertThat(position(cluster, "plain", "another", ORDERS)).isOne();
-      cluster.keepers().forEach(Server::thaw);
       append(cluster, ORDERS);
 
       assertThat(position(cluster, "latest", "new", ORDERS)).isOne();
+    }
+  }
+
+  @Test
+  void deletingOnePartitionsOffsetLeavesWhatIsKnownOfTheOthers() throws Exception {
+    try (LocalCluster cluster = Clusters.start();
+        var admin = Account.on(cluster, "adminclient-1").admin()) {
+      Shredlog shredlog = cluster.shredlog();
+      shredlog.run("stream", "create", "orders", "--partitions", 2, "--no-personal-data");
+      shredlog.run(
+          (Object[]) "consumer set latest --stream orders --reads open --start latest".split(" "));
+      var second = new TopicPartition("orders", 1);
+      var third = new TopicPartition("orders", 2);
+      assertThat(position(cluster, "latest", "g", ORDERS)).isZero();
+      assertThat(position(cluster, "latest", "g", second)).isZero();
+      admin.createPartitions(Map.of("orders", NewPartitions.increaseTo(3))).all().get();
+      for (TopicPartition partition : List.of(ORDERS, second, third)) {
+        append(cluster, partition);
+      }
+
+      admin.deleteConsumerGroupOffsets("g", Set.of(ORDERS)).all().get();
+
+      assertThat(position(cluster, "latest", "g", third)).as("added").isZero();
+      assertThat(position(cluster, "latest", "g", second)).as("begun").isZero();
+      assertThat(position(cluster, "latest", "g", ORDERS)).as("deleted").isOne();
+      append(cluster, ORDERS);
+      loseAndRecoverConsumerGroups(cluster);
+      assertThat(position(cluster, "latest", "g", ORDERS)).as("begun again").isOne();
     }
   }
 
@@ -121,8 +155,29 @@ class LostPositionsTest {
   }
 
   private static void commit(LocalCluster cluster, String group) {
+    commit(cluster, group, 1, PATIENCE);
+  }
+
+  private static void commit(LocalCluster cluster, String group, long offset, Duration limit) {
     try (var consumer = Account.on(cluster, "plain").consumer("group.id=" + group)) {
-      consumer.commitSync(Map.of(ORDERS, new OffsetAndMetadata(1)));
+      consumer.commitSync(Map.of(ORDERS, new OffsetAndMetadata(offset)), limit);
+    }
+  }
+
+  private static void transact(LocalCluster cluster, String group, boolean commits) {
+    try (var consumer = Account.on(cluster, "plain").consumer("group.id=" + group);
+        var producer = Account.on(cluster, "plain").producer("transactional.id=" + group)) {
+      producer.initTransactions();
+      producer.beginTransaction();
+      producer.sendOffsetsToTransaction(
+          Map.of(ORDERS, new OffsetAndMetadata(1)), consumer.groupMetadata());
+      if (commits) {
+        producer.commitTransaction();
+      } else {
+        producer.abortTransaction();
+      }
+      // This waits for the transaction's end.
+      consumer.committed(Set.of(ORDERS), PATIENCE);
     }
   }
 
