@@ -11,6 +11,8 @@ public enum Budget {
   FIRST_APPENDS(Kind.WORK, 64, 16, 1),
   /** Small appends that overlap earlier ones. */
   FOLLOWING_APPENDS(Kind.WORK, 64, 32, 1),
+  /** Appends with {@code acks=0} that were refused for now, and that no client will repeat. */
+  WAITING_APPENDS(Kind.WORK, 32, 0, 1),
   /** The objects that follow each batch of an append to its answer. */
   BATCHES(Kind.WORK, 16, 32, 1),
   /** The objects for each partition that a fetch names. */

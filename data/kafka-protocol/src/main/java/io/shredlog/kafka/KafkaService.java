@@ -8,6 +8,7 @@ import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.events.EpochsApi;
 import io.shredlog.kafka.events.FetchApi;
 import io.shredlog.kafka.events.ProduceApi;
+import io.shredlog.kafka.events.WaitingAppends;
 import io.shredlog.kafka.groups.CommittedOffsets;
 import io.shredlog.kafka.groups.CoordinatorThreads;
 import io.shredlog.kafka.groups.EmbeddedCoordinator;
@@ -149,6 +150,7 @@ public final class KafkaService implements AutoCloseable {
     shared.add(new AclsApi(node, guard).api());
     shared.addAll(new QuotaApi(node, guard).apis());
     var throttling = new Throttling(node);
+    var held = new WaitingAppends(node, partitions::appender);
     var readers = new GroupReaders(node, coordinator);
     shared.addAll(new GroupAdminApi(node, gate, offsets, readers).apis());
     shared.addAll(new MembershipApi(gate, readers).apis());
@@ -168,8 +170,8 @@ public final class KafkaService implements AutoCloseable {
                       imports.sources(),
                       node.env().threads().sharedLoop())
                   .apis());
-          apis.addAll(new ProduceApi(partitions.appender(), node, guard).apis());
-          apis.addAll(new OffsetsApi(node, gate, offsets, readers).apis());
+          apis.addAll(new ProduceApi(partitions.appender(), node, guard, held).apis());
+          apis.addAll(new OffsetsApi(node, gate, offsets, readers, imports.sources()).apis());
           apis.addAll(new TransactionApi(node, guard, partitions, coordinator::shardOf).apis());
           apis.replaceAll(late::guard);
           apis.replaceAll(throttling::limit);

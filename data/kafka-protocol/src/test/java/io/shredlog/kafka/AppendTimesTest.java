@@ -12,6 +12,7 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.events.ProduceApi;
+import io.shredlog.kafka.events.WaitingAppends;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Peer;
 import io.shredlog.kafka.wire.Reply;
@@ -124,7 +125,14 @@ class AppendTimesTest {
             new ProduceRequestData.TopicProduceData()
                 .setName("s")
                 .setPartitionData(List.of(partition)));
-    Api<?> api = new ProduceApi(log, cluster.context(1), cluster.services(1)).apis().getFirst();
+    Api<?> api =
+        new ProduceApi(
+                log,
+                cluster.context(1),
+                cluster.services(1),
+                new WaitingAppends(cluster.context(1), () -> log))
+            .apis()
+            .getFirst();
     var _ = send(api, new ProduceRequest(data, (short) 9));
     return handed.getFirst();
   }

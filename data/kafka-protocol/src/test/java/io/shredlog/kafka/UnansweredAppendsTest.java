@@ -1,19 +1,24 @@
 package io.shredlog.kafka;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.SimCluster;
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
-import io.shredlog.envsim.KnownBug;
+import io.shredlog.env.Budget;
+import io.shredlog.env.Room;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.kafka.events.ProduceApi;
+import io.shredlog.kafka.events.WaitingAppends;
 import io.shredlog.kafka.wire.Reply;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
+import io.shredlog.records.EventBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,11 +27,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ProduceRequest;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,19 +45,41 @@ class UnansweredAppendsTest {
   private static final class Log implements Appender {
     final Map<String, Result> refusals = new HashMap<>();
     final List<String> written = new ArrayList<>();
+    final List<String> values = new ArrayList<>();
 
     @Override
     public CompletableFuture<List<Result>> append(List<Batch> request, boolean renumbers) {
       Result result =
           request.stream()
-              .map(batch -> refusals.getOrDefault(batch.partition().stream(), batch.refusal()))
+              .map(batch -> refusals.getOrDefault(batch.partition().stream(), refusalOf(batch)))
               .filter(Objects::nonNull)
               .findFirst()
               .orElse(new Result(Outcome.OK, 0, 0, null, List.of()));
       if (result.outcome() == Outcome.OK) {
         request.forEach(batch -> written.add(batch.partition().stream()));
+        request.forEach(batch -> values.addAll(valuesOf(batch)));
       }
       return CompletableFuture.completedFuture(request.stream().map(_ -> result).toList());
+    }
+
+    /** It names only the first bad event. */
+    private static @Nullable Result refusalOf(Batch batch) {
+      int bad = valuesOf(batch).indexOf("bad");
+      return bad < 0
+          ? batch.refusal()
+          : new Result(
+              Outcome.INVALID_RECORD,
+              -1,
+              -1,
+              "",
+              List.of(new Appender.RecordError(bad, "It is bad.")));
+    }
+
+    private static List<String> valuesOf(Batch batch) {
+      return new EventBatch()
+          .read(batch.bytes().duplicate()).events().stream()
+              .map(event -> new String(event.value(), UTF_8))
+              .toList();
     }
 
     @Override
@@ -63,19 +92,21 @@ class UnansweredAppendsTest {
   private final SimCluster<Guard> cluster =
       new SimCluster<>(world, SimCluster.withoutConsumerGroups(1), AppendTimesTest::start);
   private final Log log = new Log();
+  private final WaitingAppends held = new WaitingAppends(cluster.context(1), () -> log);
 
   @BeforeEach
   void createStreams() {
-    for (String name : List.of("orders", "visits")) {
-      var stream =
-          new Streams.NewStream(name, 1, Contents.NO_PERSONAL_DATA, null, 0, 0, false, null);
-      world.await(cluster.context(1).streams().create(stream));
-    }
+    List.of("orders", "visits").forEach(this::create);
     world.runFor(ofSeconds(6));
   }
 
+  private void create(String name) {
+    var stream = new Streams.NewStream(name, 1, Contents.NO_PERSONAL_DATA, null, 0, 0, false, null);
+    world.await(cluster.context(1).streams().create(stream));
+  }
+
   @ParameterizedTest
-  @EnumSource(names = {"INVALID_RECORD", "TOO_LARGE", "INVALID_TIMESTAMP", "TRY_AGAIN"})
+  @EnumSource(names = {"INVALID_RECORD", "TOO_LARGE", "INVALID_TIMESTAMP"})
   void aRefusalCostsNeitherTheConnectionNorAnotherBatchAndRaisesAnAlarm(Outcome outcome) {
     log.refusals.put("orders", Result.failed(outcome, "It names nobody."));
 
@@ -87,28 +118,63 @@ class UnansweredAppendsTest {
   }
 
   @Test
-  void soDoesOneOfAnImportThatIsNotPromoted() {
-    cluster
-        .context(1)
-        .streams()
-        .findMirrorsBy((_, name) -> Optional.of(name).filter("orders"::equals));
+  void theGoodEventsOfARefusedBatchAreStored() {
+    send("orders", "a", "bad", "b", "bad", "c");
+    send("orders", "bad");
+    send("orders", "d");
 
-    assertThat(produce("orders")).isInstanceOf(Reply.Silence.class);
-
-    assertThat(alarms()).singleElement().asString().contains("has not been promoted");
+    assertThat(log.values).containsExactly("a", "b", "c", "d");
+    assertThat(alarms()).singleElement().asString().contains("It is bad.");
   }
 
   @Test
-  @KnownBug("specs-2")
   void whatIsSentToAnImportIsStoredOnceItIsPromoted() {
     Streams streams = cluster.context(1).streams();
-    streams.findMirrorsBy((_, name) -> Optional.of(name));
-    produce("orders");
+    streams.findMirrorsBy((_, name) -> Optional.of(name).filter("orders"::equals));
+    assertThat(send("orders", "a")).isInstanceOf(Reply.Silence.class);
+    send("orders", "b");
+    send("visits", "other");
+    assertThat(alarms("appends-waiting"))
+        .singleElement()
+        .asString()
+        .contains("has not been promoted");
 
     streams.findMirrorsBy((_, _) -> Optional.empty());
-    produce("orders");
+    send("orders", "c");
 
-    assertThat(log.written).containsExactly("orders", "orders");
+    assertThat(alarms()).isEmpty();
+    assertThat(log.values).containsExactly("other", "a", "b", "c");
+  }
+
+  @Test
+  void soIsWhatWasRefusedForAWhileUpToABoundOnMemory() {
+    log.refusals.put("orders", Result.failed(Outcome.TRY_AGAIN, "The keepers are away."));
+    Room room = cluster.context(1).memory().room(Budget.WAITING_APPENDS);
+    send("orders", "a");
+    assertThat(alarms()).isEmpty();
+    room.add(room.ceilingBytes());
+    send("orders", "b");
+    assertThat(alarms()).singleElement().asString().contains("no room");
+    room.giveBack(room.ceilingBytes());
+
+    log.refusals.clear();
+    world.runFor(ofSeconds(1));
+
+    assertThat(log.values).containsExactly("a");
+    assertThat(room.usedBytes()).isZero();
+  }
+
+  @Test
+  void whatWaitedForADeletedStreamIsNotGivenToItsNamesake() {
+    log.refusals.put("orders", Result.failed(Outcome.TRY_AGAIN, "The keepers are away."));
+    send("orders", "a");
+    world.await(cluster.context(1).metadata().update(tx -> tx.delete(StreamInfo.TABLE, "orders")));
+    create("orders");
+
+    log.refusals.clear();
+
+    assertThat(alarms()).hasSize(1);
+    assertThat(log.values).isEmpty();
   }
 
   @Test
@@ -130,16 +196,33 @@ class UnansweredAppendsTest {
   }
 
   private List<Alarm> alarms() {
+    return alarms("appends-dropped");
+  }
+
+  private List<Alarm> alarms(String kind) {
     world.runFor(ofSeconds(3));
     return world.await(cluster.context(1).alarms().list()).stream()
-        .filter(alarm -> alarm.kind().equals("appends-dropped"))
+        .filter(alarm -> alarm.kind().equals(kind))
         .toList();
   }
 
+  private Reply send(String topic, String... values) {
+    return produce(List.of(topic), values);
+  }
+
   private Reply produce(String... topics) {
+    return produce(List.of(topics), "a");
+  }
+
+  private Reply produce(List<String> topics, String... values) {
     var data = new ProduceRequestData().setAcks((short) 0);
     for (String topic : topics) {
-      var records = MemoryRecords.withRecords(Compression.NONE, new SimpleRecord(0, new byte[1]));
+      var records =
+          MemoryRecords.withRecords(
+              Compression.NONE,
+              Stream.of(values)
+                  .map(value -> new SimpleRecord(0, value.getBytes(UTF_8)))
+                  .toArray(SimpleRecord[]::new));
       var partition = new ProduceRequestData.PartitionProduceData().setRecords(records);
       data.topicData()
           .add(
@@ -147,7 +230,7 @@ class UnansweredAppendsTest {
                   .setName(topic)
                   .setPartitionData(List.of(partition)));
     }
-    var api = new ProduceApi(log, cluster.context(1), cluster.services(1)).apis().getFirst();
+    var api = new ProduceApi(log, cluster.context(1), cluster.services(1), held).apis().getFirst();
     return world.await(AppendTimesTest.send(api, new ProduceRequest(data, (short) 9)));
   }
 }

@@ -4,13 +4,7 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.cluster.StreamInfo;
-import io.shredlog.cluster.Streams;
-import io.shredlog.cluster.time.AgreedTime;
-import io.shredlog.env.Futures;
 import io.shredlog.kafka.Guard;
-import io.shredlog.kafka.Topics;
-import io.shredlog.kafka.topics.TopicConfigs;
 import io.shredlog.kafka.wire.Api;
 import io.shredlog.kafka.wire.Peer;
 import io.shredlog.kafka.wire.Reply;
@@ -19,9 +13,7 @@ import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
-import io.shredlog.records.AppendTime;
 import io.shredlog.records.BatchHeader;
-import java.net.InetAddress;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -29,10 +21,8 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.apache.kafka.common.errors.InvalidMetadataException;
 import org.apache.kafka.common.errors.RetriableException;
 import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.ProduceResponseData;
@@ -43,19 +33,9 @@ import org.apache.kafka.common.protocol.ApiKeys;
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.requests.ProduceRequest;
-import org.jspecify.annotations.Nullable;
 
 /** One connection's appends, which enter each partition's log in the order in which they came. */
 public final class ProduceApi {
-
-  /** Retriable, so that producers can be moved here first, and wait for the promotion. */
-  private static final Result MIRROR =
-      Result.failed(Outcome.TRY_AGAIN, "The stream is an import that has not been promoted.");
-
-  private static final Result UNKNOWN =
-      Result.failed(Outcome.UNKNOWN_PARTITION, "There is no such partition.");
-  private static final Result TOO_LARGE =
-      Result.failed(Outcome.TOO_LARGE, "The batch is larger than the topic's max.message.bytes.");
   private static final Result HELD_BACK =
       Result.failed(Outcome.TRY_AGAIN, "Another batch of the request was refused.");
 
@@ -63,10 +43,6 @@ public final class ProduceApi {
   private record Line(String topic, PartitionProduceResponse response) {
     boolean failed() {
       return response.errorCode() != Errors.NONE.code();
-    }
-
-    boolean needsMetadata() {
-      return Errors.forCode(response.errorCode()).exception() instanceof InvalidMetadataException;
     }
 
     boolean failedForGood() {
@@ -77,22 +53,18 @@ public final class ProduceApi {
 
   private final Appender appender;
   private final Metadata metadata;
-  private final Streams streams;
   private final Guard guard;
-
-  private final AgreedTime time;
+  private final BatchChecks checks;
   private final LeaderHints hints;
-  private final DroppedAppends drops;
+  private final UnansweredAppends unanswered;
 
-  public ProduceApi(Appender appender, NodeContext node, Guard guard) {
+  public ProduceApi(Appender appender, NodeContext node, Guard guard, WaitingAppends held) {
     this.appender = appender;
     this.metadata = node.metadata();
-    this.streams = node.streams();
     this.guard = guard;
-
-    this.time = node.time();
+    this.checks = new BatchChecks(node);
     this.hints = new LeaderHints(node);
-    this.drops = new DroppedAppends(node);
+    this.unanswered = new UnansweredAppends(node, appender, held);
   }
 
   public List<Api<?>> apis() {
@@ -121,10 +93,7 @@ public final class ProduceApi {
               partition.records() instanceof MemoryRecords records
                   ? records.buffer()
                   : ByteBuffer.allocate(0);
-          Result refusal = refusalOf(image, id, bytes);
-          if (refusal == null && hasAppendTime(image, id)) {
-            refusal = stamp(bytes);
-          }
+          Result refusal = data.acks() == 0 ? null : checks.admit(image, id, bytes);
           boolean within =
               data.transactionalId() != null && BatchHeader.takeTransactionalFlag(bytes);
           checked.add(
@@ -133,7 +102,21 @@ public final class ProduceApi {
       }
     }
     if (data.acks() == 0) {
-      return appendUnanswered(request, checked, lines);
+      DroppedAppends drops = unanswered.dropsOf(request);
+      lines.forEach(
+          line ->
+              drops.report(line.topic(), Errors.forCode(line.response().errorCode()).message()));
+      return unanswered
+          .append(checked, drops)
+          .thenApply(
+              misdirected ->
+                  misdirected
+                          || lines.stream()
+                              .anyMatch(
+                                  line ->
+                                      UnansweredAppends.needsMetadata(line.response().errorCode()))
+                      ? new Reply.HangUp()
+                      : new Reply.Silence());
     }
     if (checked.isEmpty()) {
       return CompletableFuture.completedFuture(reply(lines));
@@ -141,7 +124,8 @@ public final class ProduceApi {
     // After a final error kafkajs reuses the sequences of every partition in the request, for other
     // events. Had we written any, those events would be acknowledged as duplicates, and lost.
     boolean refused =
-        !lines.isEmpty() || checked.stream().anyMatch(batch -> TOO_LARGE.equals(batch.refusal()));
+        !lines.isEmpty()
+            || checked.stream().anyMatch(batch -> BatchChecks.TOO_LARGE.equals(batch.refusal()));
     List<Appender.Batch> batches =
         refused ? checked.stream().map(ProduceApi::heldBack).toList() : checked;
     boolean takesHints = request.requestVersion() >= LeaderHints.FIRST_VERSION;
@@ -152,7 +136,7 @@ public final class ProduceApi {
               for (int i = 0; i < results.size(); i++) {
                 PartitionId id = batches.get(i).partition();
                 Line line = line(id, results.get(i), request.peer());
-                if (!line.failed() && hasAppendTime(image, id)) {
+                if (!line.failed() && BatchChecks.hasAppendTime(image, id)) {
                   line.response().setLogAppendTimeMs(results.get(i).appendMillis());
                 }
                 lines.add(line);
@@ -164,63 +148,6 @@ public final class ProduceApi {
                   ? hints.addTo(response, image).thenApply(_ -> reply)
                   : CompletableFuture.completedFuture(reply);
             });
-  }
-
-  /** Nothing is sent again, so each batch goes alone, and no refusal takes another with it. */
-  private CompletableFuture<Reply> appendUnanswered(
-      Request<ProduceRequest> request, List<Appender.Batch> batches, List<Line> denied) {
-    List<CompletableFuture<Line>> lines = new ArrayList<>();
-    denied.forEach(line -> lines.add(CompletableFuture.completedFuture(line)));
-    for (Appender.Batch batch : batches) {
-      PartitionId id = batch.partition();
-      lines.add(
-          appender
-              .append(List.of(batch))
-              .thenApply(results -> line(id, results.getFirst(), request.peer())));
-    }
-    String client = request.consumer();
-    InetAddress address = request.clientAddress();
-    return Futures.all(lines)
-        .thenApply(
-            all -> {
-              List<Line> dropped = all.stream().filter(Line::failed).toList();
-              dropped.forEach(line -> drops.report(client, address, line.topic(), line.response()));
-              // The client's next append may be lost in a closed connection. That is worth it only
-              // to send the client to another node.
-              return dropped.stream().anyMatch(Line::needsMetadata)
-                  ? new Reply.HangUp()
-                  : new Reply.Silence();
-            });
-  }
-
-  /** Retention and compaction go by the stamp, so no wrong clock may set it. Gives any refusal. */
-  private @Nullable Result stamp(ByteBuffer bytes) {
-    OptionalLong agreed = time.stamp();
-    if (agreed.isEmpty()) {
-      return Result.failed(Outcome.TRY_AGAIN, AgreedTime.UNKNOWN);
-    }
-    AppendTime.stamp(bytes, agreed.getAsLong());
-    return null;
-  }
-
-  private static boolean hasAppendTime(Image image, PartitionId id) {
-    StreamInfo stream = image.get(StreamInfo.TABLE, id.stream());
-    return stream != null && stream.appendTime();
-  }
-
-  private @Nullable Result refusalOf(Image image, PartitionId id, ByteBuffer bytes) {
-    if (streams.isMirror(image, id.stream())) {
-      return MIRROR;
-    }
-    if (!Topics.hasPartition(image, id.stream(), id.index())) {
-      return UNKNOWN;
-    }
-    StreamInfo stream = StreamInfo.require(image, id.stream());
-    if (!TopicConfigs.isTooLarge(stream, bytes.remaining())) {
-      return null;
-    }
-    // The refusal is final, and a node that is out of touch may lack a higher limit.
-    return metadata.isInformed() ? TOO_LARGE : Result.NOT_LEADER;
   }
 
   private static Appender.Batch heldBack(Appender.Batch batch) {

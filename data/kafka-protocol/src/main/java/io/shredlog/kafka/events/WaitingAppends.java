@@ -1,0 +1,237 @@
+package io.shredlog.kafka.events;
+
+import io.shredlog.cluster.Image;
+import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.StreamInfo;
+import io.shredlog.env.Budget;
+import io.shredlog.env.Futures;
+import io.shredlog.env.Loop;
+import io.shredlog.env.RequestScope;
+import io.shredlog.env.Room;
+import io.shredlog.kafka.Topics;
+import io.shredlog.partitions.Appender;
+import io.shredlog.partitions.Appender.Result;
+import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.PartitionId;
+import io.shredlog.records.BadBatchException;
+import io.shredlog.records.BatchHeader;
+import io.shredlog.records.BatchWriter;
+import io.shredlog.records.Compression;
+import io.shredlog.records.EventBatch;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Repeats for producers with {@code acks=0} what others repeat themselves: a batch that was refused
+ * for now, and the good events of one that was refused for its bad ones. A partition's batches keep
+ * their order. They are only in memory, and outlast their connections. Thread-safe.
+ */
+public final class WaitingAppends {
+  private static final Duration TRY_EVERY = Duration.ofMillis(250);
+  private static final Duration ALARM_LASTS = Duration.ofSeconds(10);
+  private static final int AT_ONCE = 64;
+  private static final int BYTES_BESIDE_BATCH = 256;
+
+  /** A refusal names only some of the bad events, and each costs the whole batch's reading. */
+  private static final int MOST_SIFTINGS = 32;
+
+  /**
+   * @param tried completes once it has left, or has been found to wait. Its argument says whether
+   *     the client needs new metadata.
+   */
+  private record Waiting(
+      String streamId,
+      ByteBuffer bytes,
+      int roomBytes,
+      int siftings,
+      DroppedAppends drops,
+      CompletableFuture<Boolean> tried) {}
+
+  private final NodeContext node;
+  private final Loop loop;
+  private final BatchChecks checks;
+  private final Room room;
+  private final Supplier<Appender> appenders;
+
+  /** Each is guarded by this, and has one series of tries until it is empty. */
+  private final Map<PartitionId, Deque<Waiting>> queues = new ConcurrentHashMap<>();
+
+  public WaitingAppends(NodeContext node, Supplier<Appender> appenders) {
+    this.node = node;
+    this.appenders = appenders;
+    loop = node.env().threads().sharedLoop();
+    checks = new BatchChecks(node);
+    room = node.memory().room(Budget.WAITING_APPENDS);
+  }
+
+  /** A numbered batch must go whole and in its turn, so it isn't held. Stock clients send none. */
+  static boolean isUnnumbered(ByteBuffer batch) {
+    return batch.remaining() >= BatchHeader.SIZE && BatchHeader.producerId(batch) < 0;
+  }
+
+  /** Whether some of a batch that was refused so can be stored later. */
+  static boolean isCurable(Result refusal) {
+    return refusal.outcome() == Outcome.TRY_AGAIN || !refusal.recordErrors().isEmpty();
+  }
+
+  /** Whether any batches wait for that partition, so that a later one must go behind them. */
+  boolean waitFor(PartitionId id) {
+    return queues.containsKey(id);
+  }
+
+  boolean isTable(PartitionId id) {
+    StreamInfo stream = node.metadata().image().get(StreamInfo.TABLE, id.stream());
+    return stream != null && stream.compacted();
+  }
+
+  /** Completes as {@link Waiting#tried} does. */
+  CompletableFuture<Boolean> add(Appender.Batch batch, DroppedAppends drops) {
+    PartitionId id = batch.partition();
+    Image image = node.metadata().image();
+    int bytes = batch.bytes().remaining() + BYTES_BESIDE_BATCH;
+    if (!Topics.hasPartition(image, id.stream(), id.index())) {
+      drops.report(id.stream(), BatchChecks.UNKNOWN);
+      return CompletableFuture.completedFuture(true);
+    }
+    if (!room.takeIfFree(bytes)) {
+      drops.report(id.stream(), "They had to wait, and the node had no room for more that do.");
+      return CompletableFuture.completedFuture(false);
+    }
+    // A slice would keep its whole request in memory.
+    ByteBuffer copy = BatchChecks.copyOf(batch.bytes());
+    var waiting =
+        new Waiting(
+            StreamInfo.require(image, id.stream()).id(),
+            copy,
+            bytes,
+            0,
+            drops,
+            new CompletableFuture<>());
+    synchronized (this) {
+      if (!queues.containsKey(id)) {
+        RequestScope.apart(() -> loop.execute(() -> tryFirst(id, appenders.get(), 1)));
+      }
+      queues.computeIfAbsent(id, _ -> new ArrayDeque<>()).add(waiting);
+    }
+    return waiting.tried;
+  }
+
+  private void tryFirst(PartitionId id, Appender appender, int most) {
+    List<Waiting> some = takeFirst(id, most);
+    if (some.isEmpty()) {
+      return;
+    }
+    List<CompletableFuture<Result>> results =
+        some.stream().map(one -> append(id, one, appender)).toList();
+    loop.when(
+        Futures.all(results)
+            .thenApplyAsync(all -> leftOf(id, some, all), node.env().threads().bulk()),
+        left -> goOn(id, appender, left, results.getFirst().resultNow()),
+        failure -> {
+          throw new IllegalStateException(failure);
+        });
+  }
+
+  private synchronized List<Waiting> takeFirst(PartitionId id, int most) {
+    Deque<Waiting> queue = Objects.requireNonNull(queues.get(id));
+    var some = new ArrayList<Waiting>();
+    while (some.size() < most && !queue.isEmpty()) {
+      some.add(queue.removeFirst());
+    }
+    if (some.isEmpty()) {
+      queues.remove(id);
+    }
+    return some;
+  }
+
+  private CompletableFuture<Result> append(PartitionId id, Waiting one, Appender appender) {
+    Appender.Batch batch = checks.oneTryOf(id, one.bytes);
+    Result refusal =
+        StreamInfo.withId(node.metadata().image(), one.streamId) == null
+            ? BatchChecks.UNKNOWN
+            : batch.refusal();
+    return refusal != null
+        ? CompletableFuture.completedFuture(refusal)
+        : appender.append(List.of(batch)).thenApply(List::getFirst);
+  }
+
+  /** What is to be tried again. The rest is stored or dropped, and gives its room back. */
+  private List<Waiting> leftOf(PartitionId id, List<Waiting> some, List<Result> results) {
+    var left = new ArrayList<Waiting>();
+    for (int n = 0; n < some.size(); n++) {
+      Waiting one = some.get(n);
+      Result result = results.get(n);
+      Waiting again = result.outcome() == Outcome.TRY_AGAIN ? one : sifted(one, result);
+      if (result.outcome() != Outcome.OK && result.outcome() != Outcome.TRY_AGAIN) {
+        one.drops.report(id.stream(), result);
+      }
+      if (again != null) {
+        left.add(again);
+      } else {
+        room.giveBack(one.roomBytes);
+        one.tried.complete(UnansweredAppends.needsMetadata(result.outcome().kafkaCode()));
+      }
+    }
+    return left;
+  }
+
+  /** The batch without the events that its refusal names, or null if nothing of it can pass. */
+  private static @Nullable Waiting sifted(Waiting one, Result refusal) {
+    if (refusal.recordErrors().isEmpty() || one.siftings == MOST_SIFTINGS) {
+      return null;
+    }
+    var bad = new BitSet();
+    refusal.recordErrors().forEach(error -> bad.set(error.index()));
+    EventBatch all;
+    try {
+      all = new EventBatch().read(one.bytes.duplicate(), Appender.MAX_BATCH_BYTES);
+    } catch (BadBatchException tooLarge) {
+      return null;
+    }
+    var good = new EventBatch();
+    for (int event = bad.nextClearBit(0);
+        event < all.count();
+        event = bad.nextClearBit(event + 1)) {
+      good.beginEvent().put(all.bytes(), all.bodyStart(event), all.bodyLength(event));
+      good.endEvent(good.count(), all.timestamp(event));
+    }
+    if (good.count() == 0) {
+      return null;
+    }
+    byte[] rest = new BatchWriter(Compression.ZSTD_TEXT).addAll(good).toArray();
+    return new Waiting(
+        one.streamId, ByteBuffer.wrap(rest), one.roomBytes, one.siftings + 1, one.drops, one.tried);
+  }
+
+  private void goOn(PartitionId id, Appender appender, List<Waiting> left, Result first) {
+    boolean waits = first.outcome() == Outcome.TRY_AGAIN;
+    List<Waiting> released = new ArrayList<>();
+    synchronized (this) {
+      Deque<Waiting> queue = Objects.requireNonNull(queues.get(id));
+      left.reversed().forEach(queue::addFirst);
+      if (waits) {
+        queue.reversed().stream().takeWhile(one -> !one.tried.isDone()).forEach(released::add);
+      }
+    }
+    if (waits) {
+      node.alarms().raise(left.getFirst().drops.held(id.stream(), first), ALARM_LASTS);
+      // Their connections go on meanwhile, since they may serve other streams.
+      released.forEach(one -> one.tried.complete(false));
+      loop.after(TRY_EVERY, () -> tryFirst(id, appender, 1));
+    } else {
+      // Batches that go together can overtake one that is refused.
+      tryFirst(id, appender, left.isEmpty() && !isTable(id) ? AT_ONCE : 1);
+    }
+  }
+}
