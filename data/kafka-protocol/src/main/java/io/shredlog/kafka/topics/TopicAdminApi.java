@@ -1,5 +1,6 @@
 package io.shredlog.kafka.topics;
 
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamRule;
@@ -80,9 +81,7 @@ public final class TopicAdminApi {
     if (wanted > replicas || (wanted < 1 && wanted != -1)) {
       throw new InvalidReplicationFactorException("Streams have " + replicas + " replicas here.");
     }
-    boolean unruled =
-        changes.isByAdministrator()
-            && StreamRule.covering(node.metadata().image(), topic.name()).isEmpty();
+    boolean unruled = changes.isByAdministrator() && passesAsPlaintext(topic.name());
     NewStream stream = TopicConfigs.parse(topic, unruled ? StreamInfo.Contents.PLAINTEXT : null);
     if (stream.partitions() < 1) {
       throw new InvalidPartitionsException("A stream needs at least one partition.");
@@ -98,6 +97,17 @@ public final class TopicAdminApi {
                 _ ->
                     result.setTopicId(
                         Topics.idOf(StreamInfo.require(node.metadata().image(), stream.name()))));
+  }
+
+  /**
+   * Once any stream is sealed, a job may copy opened values into a topic that it makes. Then only a
+   * rule can say what that holds.
+   */
+  private boolean passesAsPlaintext(String name) {
+    Image image = node.metadata().image();
+    return StreamRule.covering(image, name).isEmpty()
+        && image.all(StreamInfo.TABLE).stream()
+            .noneMatch(stream -> stream.policy() != null && !stream.isOwn());
   }
 
   /** What is wrong only with the settings has an error of its own. */

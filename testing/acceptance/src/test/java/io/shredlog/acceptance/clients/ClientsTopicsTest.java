@@ -21,6 +21,7 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.InvalidConfigurationException;
 import org.apache.kafka.common.errors.TopicAuthorizationException;
+import org.apache.kafka.common.errors.TopicExistsException;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -82,6 +83,23 @@ class ClientsTopicsTest {
       }
     }
     return values;
+  }
+
+  @Test
+  void besideASealedStreamNotEvenAnAdministratorMakesATopicThatNoRuleCovers() {
+    String password = cluster.shredlog().json("user", "add", "root").get("password").asString();
+    run("grant root admin");
+    try (Admin root =
+        Account.on(cluster, "root")
+            .withPassword(password, cluster.folder().resolve("config/authority.pem"))
+            .admin()) {
+      assertThatThrownBy(
+              root.createTopics(List.of(new NewTopic("copies", 1, (short) 3))).all()::get)
+          .hasMessageContaining("stream rule add");
+      assertThatThrownBy(
+              root.createTopics(List.of(new NewTopic("orders", 1, (short) 3))).all()::get)
+          .hasCauseInstanceOf(TopicExistsException.class);
+    }
   }
 
   @Test

@@ -39,6 +39,7 @@ class JavaClientTest extends SharedCluster {
 
   @BeforeAll
   static void start() {
+    cluster.shredlog().run("stream", "rule", "add", "*", "--no-personal-data");
 
     account = Account.on(cluster, "java");
     admin = account.admin();
