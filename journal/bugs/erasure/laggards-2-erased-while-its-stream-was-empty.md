@@ -15,3 +15,9 @@
 **Test.** `ErasureTest.aDiskThatDiesWithAStreamsFirstEventsIsNoLongerTakenForEmpty`, which fails without the fix.
 
 **Cost.** One more metadata write for each disk that stays empty.
+
+**Fix in 0.7.0.** The claims are gone: a stream with no policy holds erasures up even while it is empty. A metadata commit before the first append would have closed only the 35 ms, and left every later event. `EarlierClaims` takes back what older nodes stored. The simulator's check excuses nobody again.
+
+**Tests.** `ErasureTest.anEmptyPlaintextStreamHoldsErasuresUpSinceNothingStopsItsNextEvent` replaces the test that demanded the opposite. The test of the dead disk now writes the claims as 0.6.0 left them.
+
+**Cost.** An unused plaintext stream has to be classified, migrated or deleted. This also ends lanterns-9, where the console said so already.

@@ -31,3 +31,15 @@
 **Test.** `JoinedMessagesTest.aMapThatLeadsToIdsIsDamagedIfItHasAKeyTwice`.
 
 **Cost.** A set of keys for each such map, which never had a program. The search after the switch finds such an event that 0.5.0 sealed, though that was right.
+
+## A reused id, in 0.7.0
+
+**Fix.** A followed registry is listed as a copy, `followed-registry`. While an erasure waits for it, the controller reads how far keys are destroyed, compares every version and every held id, and raises the copy that far in the edit that lists what it found. `schema unfollow` compares first, and is refused if it can't.
+
+**A trap.** Asking only by id would list a conflict again after every write-off, since a registry still gives a deleted version by its id. So an id that has been listed is compared only through versions.
+
+**What stays.** Values are still stored in the clear until the next comparison, since an event doesn't show its schema. Nobody becomes `erased` beside them.
+
+**Test.** `FollowedRegistryTest` reuses an id that no version has.
+
+**Cost.** One pass through the registry for each batch of erasures, with a rest as long between two. Erasures wait while the registry is away.

@@ -58,6 +58,9 @@ public record PlaintextCopy(
   /** A stream's events with values under the wrong key or in the clear. */
   public static final String AMENDED = "amended";
 
+  /** Events that may be misread, until the followed schema registry has been compared. */
+  public static final String FOLLOWED_REGISTRY = "followed-registry";
+
   /** What an earlier release left, until the cluster has looked through it. */
   public static final String UNSEARCHED = "unsearched";
 

@@ -31,6 +31,11 @@ public final class ReusedSchemas {
     PlaintextCopy.of(ID_PREFIX + name, KIND, description, null).listIn(tx);
   }
 
+  /** Whether an id or a GUID has been listed, though it may have been written off since. */
+  public static boolean wasListed(Rows rows, String name) {
+    return rows.get(PlaintextCopy.TABLE, ID_PREFIX + name) != null;
+  }
+
   /** Why these events may not be appended, if any of them names such a schema. */
   public static @Nullable String objection(Rows rows, StreamRules rules, EventBatch events) {
     List<PlaintextCopy> listed = rows.withPrefix(PlaintextCopy.TABLE, ID_PREFIX);

@@ -74,9 +74,11 @@ class ErasureTest {
   }
 
   @Test
-  void anEmptyPlaintextStreamHoldsNoErasureUpUntilItHasAnEvent() {
+  void anEmptyPlaintextStreamHoldsErasuresUpSinceNothingStopsItsNextEvent() {
     var quayside = new Quayside(29, 2);
-    quayside.erase(ERASED, "7");
+    quayside.erase(KEY_DESTROYED, "7");
+    quayside.world.runFor(A_WHILE);
+    assertEquals(KEY_DESTROYED, quayside.erasure("7").state());
 
     quayside.append(1, Orders.history(0, 20, 10));
     quayside.erase(KEY_DESTROYED, "8");
@@ -97,10 +99,15 @@ class ErasureTest {
     var metadata = quayside.anyNode().metadata();
     quayside.world.await(metadata.update(tx -> tx.put(PlaintextCopy.TABLE, "export", elsewhere)));
     quayside.erase(KEY_DESTROYED, "7");
-    quayside.eventually(
-        "three disks are empty",
-        A_WHILE,
-        () -> quayside.copies().stream().filter(copy -> copy.cleanThrough() > 0).count() == 3);
+    // As release 0.6.0 left them.
+    long position = quayside.erasure("7").position();
+    quayside.world.await(
+        metadata.update(
+            tx ->
+                tx.all(PlaintextCopy.TABLE).stream()
+                    .filter(copy -> copy.disk() != null)
+                    .forEach(copy -> copy.cleanedThrough(position).saveIn(tx))));
+    assertEquals(3, quayside.copies().stream().filter(copy -> copy.cleanThrough() > 0).count());
 
     int dead = quayside.leader(0) % 3 + 1;
     quayside

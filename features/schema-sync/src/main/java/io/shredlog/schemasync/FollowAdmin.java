@@ -1,9 +1,12 @@
 package io.shredlog.schemasync;
 
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.metadata.ControllerCalls;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.imports.Credentials;
 import io.shredlog.schemas.FollowedRegistry;
@@ -13,6 +16,7 @@ import io.shredlog.schemasync.FollowRoutes.Followed;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletionException;
 import org.jspecify.annotations.Nullable;
 
 /** Serves {@link FollowRoutes}. Each call blocks, on a thread of its own. */
@@ -58,8 +62,25 @@ public final class FollowAdmin {
   }
 
   private Followed unfollow() {
+    Image image = metadata.latest().join();
+    if (FollowedRegistry.of(image) != null
+        && PlaintextCopy.isOutstanding(image, PlaintextCopy.FOLLOWED_REGISTRY)) {
+      compareOnceMore();
+    }
     FollowedRegistry before = replace(null);
     return new Followed(before == null ? null : before.url());
+  }
+
+  private void compareOnceMore() {
+    try {
+      node.leaders()
+          .call(ControllerCalls.GROUP, Follower.COMPARE, Nothing.NOTHING, CHECK_WAIT, CHECK_WAIT)
+          .join();
+    } catch (CompletionException failure) {
+      throw Refusal.conflict(
+          "The registry can't be compared with the cluster's schemas, and may have reused an id. %s If it is gone for good, first run `shredlog copy write-off %s`."
+              .formatted(Refusal.of(failure).getMessage(), PlaintextCopy.FOLLOWED_REGISTRY));
+    }
   }
 
   /** The old login goes first, so that no failure leaves one behind that nothing names. */
@@ -74,8 +95,10 @@ public final class FollowAdmin {
                 throw Refusal.conflict("Someone has just changed the registry. Try again.");
               } else if (after == null) {
                 FollowedRegistry.remove(tx);
+                RegistryCopy.remove(tx);
               } else {
                 after.saveIn(tx);
+                RegistryCopy.listIfDue(tx);
               }
             })
         .thenCompose(_ -> metadata.awaitSpread())

@@ -1,21 +1,28 @@
 package io.shredlog.schemasync;
 
 import io.shredlog.cluster.Alarm;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.audit.AuditTrail;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Method;
+import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Timer;
 import io.shredlog.env.Words;
 import io.shredlog.env.Workers;
 import io.shredlog.imports.Credentials;
+import io.shredlog.keeper.Ledger;
+import io.shredlog.schemas.Definition;
 import io.shredlog.schemas.FollowedRegistry;
 import io.shredlog.schemas.ReusedSchemas;
 import io.shredlog.schemas.SchemaAdmin;
 import io.shredlog.schemas.SchemaRoutes.Batch;
 import io.shredlog.schemas.SchemaRoutes.Loaded;
 import io.shredlog.schemas.SchemaRoutes.Refused;
+import io.shredlog.schemas.StoredSchema;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -23,11 +30,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the cluster's schemas up with the followed registry, while this node leads the controller.
- * It fetches a schema as soon as a node misses it, and looks through the registry now and then.
+ * It fetches a schema as soon as a node misses it, and looks through the registry now and then, and
+ * whenever an erasure waits for its {@link RegistryCopy}.
  */
 public final class Follower {
   /** For the calls that block on the registry. */
@@ -36,6 +45,10 @@ public final class Follower {
   /** Refuses unless that registry answers this node. */
   static final Method<FollowedRegistry, Boolean> CHECK =
       Method.of("schemas.check", Method.Lane.LIVE, FollowedRegistry.class, Boolean.class);
+
+  /** Compares the followed registry with the cluster's schemas now, or refuses. */
+  static final Method<Nothing, Boolean> COMPARE =
+      Method.of("schemas.compare", Method.Lane.LIVE, Nothing.class, Boolean.class);
 
   private static final String USER = "schema-sync";
   private static final Duration TICK = Duration.ofSeconds(1);
@@ -52,6 +65,7 @@ public final class Follower {
   private final Loop loop;
   private final Credentials credentials;
   private final SchemaAdmin schemas;
+  private final Ledger ledger;
   private boolean leading;
   private @Nullable Session session;
 
@@ -60,6 +74,7 @@ public final class Follower {
     this.loop = node.env().threads().sharedLoop();
     this.credentials = new Credentials(node);
     this.schemas = new SchemaAdmin(node);
+    this.ledger = Ledger.connect(node);
   }
 
   /** Starts on a node that has the controller's role. */
@@ -68,7 +83,11 @@ public final class Follower {
     var rpc = node.env().rpc();
     rpc.serve(CHECK, (_, registry) -> OWN.submit(() -> follower.check(registry)));
     rpc.serve(
-        FollowedRegistry.FETCH, (_, name) -> follower.loop.compose(() -> follower.fetch(name)));
+        FollowedRegistry.FETCH,
+        (_, name) -> follower.loop.compose(() -> follower.leader().fetch(name)));
+    rpc.serve(
+        COMPARE,
+        (_, _) -> follower.loop.compose(() -> follower.leader().compare(0)).thenApply(_ -> true));
     node.metadata().whileLeading(follower.loop, follower::lead);
   }
 
@@ -89,12 +108,12 @@ public final class Follower {
     }
   }
 
-  private CompletableFuture<Boolean> fetch(String name) {
+  private Session leader() {
     Session now = current();
     if (now == null) {
       throw Refusal.notLeader(null);
     }
-    return now.fetch(name);
+    return now;
   }
 
   private @Nullable Session current() {
@@ -146,6 +165,14 @@ public final class Follower {
     private long passAtNanos = node.env().clock().nanos();
     private int passes;
     private boolean passing;
+    private CompletableFuture<Long> asking = CompletableFuture.completedFuture(0L);
+
+    /** How far keys were last known to be destroyed. */
+    private long keyDestroyed;
+
+    /** A pass for an erasure rests for as long as the last one took, or after a failure. */
+    private long restsUntilNanos = passAtNanos;
+
     private boolean failedBefore;
     private @Nullable Alarm failure;
     private @Nullable Alarm conflict;
@@ -176,29 +203,69 @@ public final class Follower {
           node.alarms().raise(alarm, ALARM_LASTS);
         }
       }
-      if (!passing && node.env().clock().nanos() - passAtNanos >= 0) {
+      long now = node.env().clock().nanos();
+      boolean awaited = isAwaited() && now - restsUntilNanos >= 0;
+      if (!passing && (awaited || now - passAtNanos >= 0)) {
         passing = true;
-        boolean compare = ++passes % PASSES_BETWEEN_COMPARISONS == 0;
+        boolean whole = ++passes % PASSES_BETWEEN_COMPARISONS == 0 || awaited;
         loop.when(
-            sync().thenApplyAsync(open -> pass(open, compare), OWN), this::passed, this::failed);
+            whole
+                ? compare(keyDestroyed)
+                : sync()
+                    .thenApplyAsync(open -> open.copyAll(_ -> {}), OWN)
+                    .thenCompose(loaded -> record(loaded, 0)),
+            loaded -> passed(loaded, now),
+            this::failed);
       }
     }
 
-    private Loaded pass(SchemaSync open, boolean compare) {
-      if (compare) {
-        open.forget();
+    /** Whether an erasure is known to wait for a comparison. It also asks again. */
+    private boolean isAwaited() {
+      Image image = node.metadata().image();
+      if (asking.isDone()) {
+        keyDestroyed = asking.isCompletedExceptionally() ? keyDestroyed : asking.resultNow();
+        asking =
+            (RegistryCopy.isDue(image)
+                    ? node.metadata().update(RegistryCopy::listIfDue)
+                    : Futures.done())
+                .thenCompose(_ -> ledger.keyDestroyedThrough());
       }
-      Loaded loaded = open.copyAll(_ -> {});
+      PlaintextCopy copy = RegistryCopy.of(image);
+      return copy != null && copy.cleanThrough() < keyDestroyed;
+    }
+
+    /**
+     * A registry still gives a deleted version by its id, so an id that was listed isn't asked for.
+     */
+    CompletableFuture<Loaded> compare(long through) {
+      return sync()
+          .thenApplyAsync(
+              open -> {
+                Image image = node.metadata().image();
+                return open.compareAll(
+                    image.all(StoredSchema.TABLE).stream()
+                        .map(StoredSchema::name)
+                        .filter(name -> !ReusedSchemas.wasListed(image, name))
+                        .flatMap(name -> Stream.ofNullable(Definition.idOf(name)))
+                        .toList());
+              },
+              OWN)
+          .thenCompose(loaded -> record(loaded, through));
+    }
+
+    private CompletableFuture<Loaded> record(Loaded loaded, long through) {
       List<String> reused =
           loaded.refused().stream().filter(Refused::conflict).map(Refused::schema).toList();
-      if (!reused.isEmpty()) {
-        node.metadata().update(tx -> reused.forEach(name -> ReusedSchemas.list(tx, name))).join();
-      }
-      return loaded;
+      return (reused.isEmpty() && through == 0
+              ? Futures.done()
+              : node.metadata().update(tx -> RegistryCopy.compared(tx, through, reused)))
+          .thenApply(_ -> loaded);
     }
 
     /** A schema that can't be used matters only once an event names it, which has its own alarm. */
-    private void passed(Loaded loaded) {
+    private void passed(Loaded loaded, long begunNanos) {
+      long now = node.env().clock().nanos();
+      restsUntilNanos = now + (now - begunNanos);
       failure = null;
       failedBefore = false;
       conflict =
@@ -211,10 +278,12 @@ public final class Follower {
     }
 
     private void failed(Throwable error) {
-      String message = "New schemas can't be fetched. " + Refusal.of(error).getMessage();
+      String message =
+          "New schemas can't be fetched, and erasures wait. " + Refusal.of(error).getMessage();
       failure = failedBefore ? Alarm.of("schema-sync-failed", message) : null;
       failedBefore = true;
       again(AFTER_FAILURE);
+      restsUntilNanos = passAtNanos;
     }
 
     private void again(Duration wait) {

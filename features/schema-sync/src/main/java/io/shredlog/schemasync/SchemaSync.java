@@ -66,6 +66,30 @@ public final class SchemaSync implements AutoCloseable {
 
   /** Copies every version of every subject, but for those that an earlier call copied. */
   public Loaded copyAll(Consumer<String> progress) {
+    return readVersions(progress).finish();
+  }
+
+  /** Compares every version with the cluster's again, and these ids even if no version has them. */
+  Loaded compareAll(List<Integer> ids) {
+    copied.clear();
+    Pass pass = readVersions(_ -> {});
+    ids.stream().filter(id -> !pass.queued.containsKey(id.toString())).toList().stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                CALLS_AT_ONCE, id -> Map.entry(id, Optional.ofNullable(registry.withId(id)))))
+        .forEach(
+            read ->
+                read.getValue()
+                    .ifPresent(
+                        found -> pass.add(named(read.getKey(), found.guid(), found), null, 0)));
+    return pass.finish();
+  }
+
+  private static Entry named(@Nullable Integer id, @Nullable String guid, Entry found) {
+    return new Entry(id, guid, found.type(), found.text(), found.references());
+  }
+
+  private Pass readVersions(Consumer<String> progress) {
     List<Place> places =
         registry.subjects().stream()
             .filter(this::isInContext)
@@ -83,12 +107,7 @@ public final class SchemaSync implements AutoCloseable {
                   place -> Map.entry(place, Optional.ofNullable(registry.at(place)))))
           .forEach(read -> read.getValue().ifPresent(entry -> pass.add(entry, read.getKey(), 0)));
     }
-    return pass.finish();
-  }
-
-  /** Makes the next {@link #copyAll} compare every version with the cluster's again. */
-  void forget() {
-    copied.clear();
+    return pass;
   }
 
   /** Copies the schema with that id or GUID, or refuses. */
@@ -100,7 +119,7 @@ public final class SchemaSync implements AutoCloseable {
     }
     var pass = new Pass();
     String guid = id == null ? name : found.guid();
-    pass.add(new Entry(id, guid, found.type(), found.text(), found.references()), null, 0);
+    pass.add(named(id, guid, found), null, 0);
     List<Refused> refused = pass.finish().refused();
     if (!refused.isEmpty()) {
       throw Refusal.invalid(refused.getFirst().reason());

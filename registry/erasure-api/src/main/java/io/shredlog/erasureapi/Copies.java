@@ -44,9 +44,12 @@ final class Copies {
         .reduce(progress.keyDestroyed(), Math::min);
   }
 
-  /** Whether any listed copy has not been written off. */
+  /** Whether any copy that has not been written off may have events that are yet to be sealed. */
   static boolean anyOutstanding(Rows rows) {
-    return rows.all(PlaintextCopy.TABLE).stream().anyMatch(copy -> copy.writtenOff() == null);
+    return rows.all(PlaintextCopy.TABLE).stream()
+        .anyMatch(
+            copy ->
+                copy.writtenOff() == null && !copy.kind().equals(PlaintextCopy.FOLLOWED_REGISTRY));
   }
 
   /** The written-off copies that may hold anyone through a position. */

@@ -376,7 +376,8 @@ public final class ImportCommands {
     protected void run() {
       var match =
           new ImportJobRoutes.Matching(choice.name().map(List::of).orElseGet(choice::patterns));
-      ImportJobRoutes.Finished done = client().call(ImportJobRoutes.FINISH, match);
+      ImportJobRoutes.Finished done =
+          client().callPatiently(ImportJobRoutes.FINISH, match, this::progress);
       print(done, () -> ImportText.of(done));
     }
   }

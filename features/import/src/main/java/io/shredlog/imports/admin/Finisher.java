@@ -6,12 +6,15 @@ import io.shredlog.cluster.Objections;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.imports.Credentials;
 import io.shredlog.imports.Import;
 import io.shredlog.imports.ImportJobRoutes;
 import io.shredlog.imports.Leftovers;
 import io.shredlog.imports.Sighting;
 import io.shredlog.imports.source.SourceDisks;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -27,17 +30,44 @@ import org.apache.kafka.clients.admin.TopicDescription;
  * receipt, so only the word of the source that had them will do. Its calls block.
  */
 final class Finisher {
+  private static final Duration LONGEST_SLEEP = Duration.ofSeconds(5);
+
   private final NodeContext node;
+  private final DeletionDelays delays;
   private final Objections objections = new Objections();
 
   /** The ids of the copies that are gone. */
   private final Set<String> gone = new TreeSet<>();
 
-  Finisher(NodeContext node) {
+  /** Until the brokers will have removed their files. */
+  private Duration longestLeft = Duration.ZERO;
+
+  private Finisher(NodeContext node, DeletionDelays delays) {
     this.node = node;
+    this.delays = delays;
   }
 
-  ImportJobRoutes.Finished finish(List<Import> rows) {
+  /** The sources are asked again after the wait, since a broker may have stopped during it. */
+  static ImportJobRoutes.Finished finish(
+      NodeContext node, DeletionDelays delays, List<Import> rows) {
+    var finisher = new Finisher(node, delays);
+    if (finisher.askAll(rows).isPositive()) {
+      Duration sleep = Collections.min(List.of(finisher.longestLeft, LONGEST_SLEEP));
+      node.env().threads().sharedLoop().sleep(sleep).join();
+      finisher = new Finisher(node, delays);
+      if (finisher.askAll(rows).isPositive()) {
+        throw Refusal.because(
+            Refusal.Kind.UNAVAILABLE,
+            "The source's brokers keep a deleted topic's files for %d s more."
+                .formatted(finisher.longestLeft.toSeconds() + 1),
+            RefusalReason.UNFINISHED);
+      }
+    }
+    return finisher.unlist(rows);
+  }
+
+  /** Refuses unless every topic is gone, and says how long their files may yet last. */
+  private Duration askAll(List<Import> rows) {
     rows.stream()
         .filter(row -> row.finalOffsets() == null)
         .forEach(
@@ -47,6 +77,10 @@ final class Finisher {
     Import.byLink(rows.stream().filter(row -> row.finalOffsets() != null).toList())
         .forEach(this::ask);
     objections.requireNone("No import is finished.");
+    return longestLeft;
+  }
+
+  private ImportJobRoutes.Finished unlist(List<Import> rows) {
     node.metadata()
         .update(
             tx -> {
@@ -58,6 +92,7 @@ final class Finisher {
             })
         .thenCompose(_ -> node.metadata().awaitSpread())
         .join();
+    gone.forEach(delays::forget);
     List<String> streams = rows.stream().map(Import::stream).toList();
     return new ImportJobRoutes.Finished(
         streams,
@@ -80,13 +115,23 @@ final class Finisher {
               Stream.concat(rows.stream().map(Import::topic), earlier.stream().map(Sighting::topic))
                   .collect(Collectors.toSet()));
       SourceDisks disks = source.catalog().disks();
+      Duration delay = source.catalog().deletionDelay(disks.answered());
       Map<Import, String> needed = new Leftovers(source, topics).reasonsToKeep(node, rows);
       BiConsumer<Sighting, String> clear =
           (seen, advice) -> {
-            if (exists(topics, seen.topic()) || disks.topics().contains(seen.topic())) {
-              throw Refusal.conflict("The source still has its topic. " + advice);
+            try {
+              if (exists(topics, seen.topic()) || disks.topics().contains(seen.topic())) {
+                throw Refusal.conflict("The source still has its topic. " + advice);
+              }
+              disks.requireAnswersFor(seen);
+            } catch (Refusal notYet) {
+              delays.forget(seen.copyId());
+              throw notYet;
             }
-            disks.requireAnswersFor(seen);
+            if (PlaintextCopy.isOutstanding(image, seen.copyId())) {
+              Duration left = delays.leftFor(seen.copyId(), delay);
+              longestLeft = Collections.max(List.of(longestLeft, left));
+            }
             gone.add(seen.copyId());
           };
       for (Import row : rows) {

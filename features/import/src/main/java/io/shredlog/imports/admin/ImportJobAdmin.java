@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** Serves {@link ImportJobRoutes}. Each call blocks on the sources, on a thread of its own. */
 record ImportJobAdmin(NodeContext node, Positions positions) {
   void serve(Workers own) {
+    var delays = new DeletionDelays(node.env().clock()::nanos);
     node.admin().serve(ImportJobRoutes.START, (_, q) -> own.submit(() -> start(q)));
     node.admin().serve(ImportJobRoutes.STATUS, (_, q) -> own.submit(() -> status(q.match())));
     node.admin()
@@ -30,7 +31,7 @@ record ImportJobAdmin(NodeContext node, Positions positions) {
     node.admin()
         .serve(
             ImportJobRoutes.FINISH,
-            (_, q) -> own.submit(() -> new Finisher(node).finish(find(q.match()).rows)));
+            (_, q) -> own.submit(() -> Finisher.finish(node, delays, find(q.match()).rows)));
   }
 
   /** The imports that match, and the matching topics whose streams are yet to be made. */

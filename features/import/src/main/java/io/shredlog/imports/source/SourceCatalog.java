@@ -2,6 +2,7 @@ package io.shredlog.imports.source;
 
 import io.shredlog.cluster.access.NamePatterns;
 import io.shredlog.env.Refusal;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.DescribeClusterOptions;
 import org.apache.kafka.clients.admin.LogDirDescription;
 import org.apache.kafka.clients.admin.TopicDescription;
@@ -22,12 +24,18 @@ import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.acl.AclBinding;
 import org.apache.kafka.common.acl.AclBindingFilter;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.errors.ApiException;
 import org.apache.kafka.common.errors.SecurityDisabledException;
 import org.apache.kafka.common.errors.UnsupportedVersionException;
 
 /** What a source has: its topics, their sizes and their producers. Calls block. */
 public record SourceCatalog(Source source, Admin admin) {
+  /** A broker's default for {@code file.delete.delay.ms}, which a deleted topic's files go by. */
+  private static final String DELETION_DELAY = "log.segment.delete.delay.ms";
+
+  private static final long KAFKAS_DELAY_MILLIS = 60_000;
+
   public String clusterId() {
     return String.valueOf(source.await(admin.describeCluster().clusterId()));
   }
@@ -103,6 +111,31 @@ public record SourceCatalog(Source source, Admin admin) {
         source.failsWith(all, UnsupportedVersionException.class)
             ? null
             : source.await(all).stream().map(Node::id).toList());
+  }
+
+  /**
+   * The longest that any of these brokers keeps a deleted topic's files, without reporting them.
+   */
+  public Duration deletionDelay(Set<Integer> brokers) {
+    var resources =
+        brokers.stream()
+            .map(id -> new ConfigResource(ConfigResource.Type.BROKER, id.toString()))
+            .toList();
+    long most = 0;
+    for (var answer : admin.describeConfigs(resources).values().values()) {
+      if (source.failsWith(answer, ApiException.class)) {
+        throw Refusal.conflict(
+            "A broker of the source doesn't say how long it keeps a deleted topic's files. Check that the import's user has DescribeConfigs on the cluster. Or see `shredlog copy write-off`.");
+      }
+      ConfigEntry delay = source.await(answer).get(DELETION_DELAY);
+      most =
+          Math.max(
+              most,
+              delay == null || delay.value() == null
+                  ? KAFKAS_DELAY_MILLIS
+                  : Long.parseLong(delay.value()));
+    }
+    return Duration.ofMillis(most);
   }
 
   private Map<Integer, KafkaFuture<Map<String, LogDirDescription>>> folders() {

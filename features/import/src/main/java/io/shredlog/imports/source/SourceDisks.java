@@ -19,12 +19,12 @@ public record SourceDisks(
     Set<String> topics, Set<Integer> answered, @Nullable List<Integer> registered) {
   /** Refuses unless every broker that may have had the topic is among those that answered. */
   public void requireAnswersFor(Sighting seen) {
-    if (registered == null && seen.brokers() == null) {
+    if (registered == null) {
       throw Refusal.conflict(
-          "Nothing shows which brokers had its topic. Check that all of the source's are up, and see `shredlog copy write-off`.");
+          "Before Kafka 4.0, a source doesn't say which of its brokers are down, and such a one may still have the topic's files. Check that all of the source's are up, and see `shredlog copy write-off`.");
     }
     List<Integer> silent =
-        Stream.concat(Stream.ofNullable(registered), Stream.ofNullable(seen.brokers()))
+        Stream.concat(Stream.of(registered), Stream.ofNullable(seen.brokers()))
             .flatMap(List::stream)
             .filter(broker -> !answered.contains(broker))
             .distinct()

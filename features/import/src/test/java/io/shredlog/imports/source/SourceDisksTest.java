@@ -18,9 +18,9 @@ class SourceDisksTest {
 
   @Test
   void everyBrokerThatHadTheTopicMustAnswerThoughTheSourceNoLongerListsIt() {
-    assertThatThrownBy(() -> check(null, List.of(1, 3))).hasMessageContaining("[3]");
+
     assertThatThrownBy(() -> check(List.of(1, 2), List.of(1, 3))).hasMessageContaining("[3]");
-    assertThatNoException().isThrownBy(() -> check(null, List.of(1, 2)));
+    assertThatNoException().isThrownBy(() -> check(List.of(1, 2), List.of(1, 2)));
   }
 
   @Test
@@ -29,7 +29,9 @@ class SourceDisksTest {
   }
 
   @Test
-  void aTopicWhoseBrokersWereNeverSeenNeedsTheSourcesWholeList() {
+  void onlyTheSourcesWholeListShowsThatNoOtherIsDown() {
+    assertThatThrownBy(() -> check(null, List.of(1, 3))).hasMessageContaining("write-off");
+    assertThatThrownBy(() -> check(null, List.of(1, 2))).hasMessageContaining("write-off");
     assertThatThrownBy(() -> check(null, null)).hasMessageContaining("write-off");
     assertThatNoException().isThrownBy(() -> check(List.of(1, 2), null));
   }

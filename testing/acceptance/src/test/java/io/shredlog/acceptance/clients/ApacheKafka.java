@@ -108,6 +108,7 @@ final class ApacheKafka implements AutoCloseable {
             group.initial.rebalance.delay.ms=0
             log.cleaner.enable=false
             log.retention.ms=-1
+            log.segment.delete.delay.ms=1000
             num.replica.fetchers=4
             offsets.topic.num.partitions=1
             offsets.topic.replication.factor=1

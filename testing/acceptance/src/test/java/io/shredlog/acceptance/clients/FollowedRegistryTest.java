@@ -93,8 +93,25 @@ class FollowedRegistryTest {
         broken = false;
         awaitEndOfAlarm(shredlog, "schema-sync-failed");
 
+        shredlog.run("erase", "7", "--yes", "--timeout", 120);
+
+        // No version has this id, so only a question about it shows that it was reused.
+        titles.put(2, "shop.Other");
+        shredlog.run("erase", "8", "--yes", "--until", "key-destroyed");
+        awaitAlarm(shredlog, "schema-conflict", "another schema as 2");
+        assertThat(shredlog.run("erasure", "show", "8").text())
+            .contains("key-destroyed", "reused-schema-2");
+        titles.put(2, "shop.Order");
+        shredlog.run("copy", "write-off", "reused-schema-2", "--reason", "unused", "--yes");
+        shredlog.run("erase", "8", "--yes", "--timeout", 120);
+
+        broken = true;
+        assertThat(shredlog.attempt("schema", "unfollow").err()).contains("HTTP 500", "write-off");
+        broken = false;
+
         titles.put(1, "shop.Other");
         assertThat(sync(cluster, url, store, PASSWORD).err()).contains("another schema as 1");
+        shredlog.run("erase", "9", "--yes", "--until", "key-destroyed");
         awaitAlarm(shredlog, "schema-conflict", "another schema as 1");
         assertThat(shredlog.json("copy", "list").findValuesAsString("id"))
             .contains("reused-schema-1");

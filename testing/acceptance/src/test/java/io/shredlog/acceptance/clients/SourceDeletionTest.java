@@ -2,12 +2,19 @@ package io.shredlog.acceptance.clients;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.AlterConfigOp;
+import org.apache.kafka.clients.admin.ConfigEntry;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.acl.AclBindingFilter;
 import org.apache.kafka.common.acl.AclOperation;
+import org.apache.kafka.common.config.ConfigResource;
 import org.apache.kafka.common.resource.ResourceType;
 import org.junit.jupiter.api.Test;
 
@@ -66,6 +73,35 @@ class SourceDeletionTest extends ImportingByPattern {
 
     assertThat(refusal).contains("doesn't say what is on its disks");
     awaitFinish("c-*");
+  }
+
+  @Test
+  void theSourceStaysListedUntilItsBrokerHasRemovedTheFiles() throws Exception {
+    fill("e-gone");
+    importing("e-*").orThrow();
+    awaitChecked("e-gone", 50);
+    promoting("e-*").orThrow();
+    var everyBroker = new ConfigResource(ConfigResource.Type.BROKER, "");
+    var delay = new ConfigEntry("log.segment.delete.delay.ms", "15000");
+    source
+        .incrementalAlterConfigs(
+            Map.of(everyBroker, List.of(new AlterConfigOp(delay, AlterConfigOp.OpType.SET))))
+        .all()
+        .get();
+    deleteAt(source, "e-gone");
+
+    awaitFinish("e-*");
+
+    try (Stream<Path> files = Files.walk(cluster.scratch())) {
+      assertThat(files.map(file -> file.getFileName().toString()))
+          .noneMatch(name -> name.startsWith("e-gone-0"));
+    } finally {
+      source
+          .incrementalAlterConfigs(
+              Map.of(everyBroker, List.of(new AlterConfigOp(delay, AlterConfigOp.OpType.DELETE))))
+          .all()
+          .get();
+    }
   }
 
   @Test

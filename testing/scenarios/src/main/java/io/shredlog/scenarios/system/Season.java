@@ -35,7 +35,7 @@ final class Season {
   private final Sightings sightings = new Sightings();
   private final Set<Integer> doomed;
   private final Set<Integer> erased = new TreeSet<>();
-  private final Set<Integer> askedWhileEmpty = new TreeSet<>();
+
   private final Deque<Step> steps = new ArrayDeque<>();
   private Consumer<Duration> lastWork = _ -> {};
   private Step lastStep = Step.WRITERS;
@@ -104,10 +104,7 @@ final class Season {
   /** Erases one person after another. */
   private CompletableFuture<?> erase() {
     if (erased.equals(doomed) && !stopped && erased.size() < Orders.FIRST_PEOPLE / 3) {
-      int person = 1 + world.random().nextInt(Orders.FIRST_PEOPLE);
-      if (doomed.add(person) && secretsOnDisks().isEmpty()) {
-        askedWhileEmpty.add(person);
-      }
+      doomed.add(1 + world.random().nextInt(Orders.FIRST_PEOPLE));
     }
     return doomed.stream()
         .filter(person -> !erased.contains(person))
@@ -135,17 +132,13 @@ final class Season {
     if (steps.contains(Step.CUTOVER)) {
       site.coverage().reached(SCRUBBED);
     }
-    // An empty stream holds no erasure up. What it is sent afterwards is a late write, and stays
-    // until it has a policy.
-    if (migrating || !askedWhileEmpty.contains(person)) {
-      secretsOnDisks()
-          .forEach(
-              (secret, path) ->
-                  site.violations()
-                      .require(
-                          secret.person() != person,
-                          () -> "P3: " + secret + " is erased, and still in " + path));
-    }
+    secretsOnDisks()
+        .forEach(
+            (secret, path) ->
+                site.violations()
+                    .require(
+                        secret.person() != person,
+                        () -> "P3: " + secret + " is erased, and still in " + path));
   }
 
   /** Each with one of its files. */
