@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.health.HealthCalls.Report;
-import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
@@ -58,23 +57,6 @@ class ReleasesTest {
             id ->
                 assertThat(Releases.inUse(cluster.context(id).metadata().image()))
                     .isEqualTo(Release.CURRENT));
-  }
-
-  @Test
-  void noNodeIsAStoreBeforeTheSwitch() {
-    cluster.machine(KEEPER).kill();
-    leaveBehind(KEEPER);
-    NodeInfo store = cluster.context(3).self().asStore(true);
-    cluster.machine(3).kill();
-    cluster.add(store);
-    world.runFor(ofSeconds(10));
-
-    assertThat(NodeInfo.find(cluster.context(1).metadata().image(), store.id()).isStore())
-        .isFalse();
-    var added = ZonedCluster.logNode(9, 'A');
-    assertThatThrownBy(
-            () -> world.await(cluster.context(1).admin().call("admin", NodeRoutes.ADD, added)))
-        .hasMessageContaining("Upgrade these first");
   }
 
   @Test

@@ -39,7 +39,6 @@ final class Season {
   private final Deque<Step> steps = new ArrayDeque<>();
   private Consumer<Duration> lastWork = _ -> {};
   private Step lastStep = Step.WRITERS;
-  private boolean migrating;
   private boolean stopped;
 
   /** It adds to the doomed each person whose erasure it is about to ask for. */
@@ -61,7 +60,6 @@ final class Season {
     for (int storm = 0; storm < STORMS; storm++) {
       world.runFor(Duration.ofMillis(world.random().nextInt(2000, 8000)));
       if (storm == 1 && migrates) {
-        migrating = true;
         steps.addAll(EnumSet.range(Step.READERS, Step.RETIRE));
       }
       lastStep = storm == STORMS - 1 ? Step.RETIRE : Step.WRITERS;
