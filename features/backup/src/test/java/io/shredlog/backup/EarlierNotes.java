@@ -51,6 +51,18 @@ final class EarlierNotes {
     site.world.await(Ledger.connect(site.node()).note(name, FORMAT.encode(had)));
   }
 
+  /** As release 0.6.0 left a stream that was classified as plaintext, and then as impersonal. */
+  static void ofReclassification(Site site, StreamInfo stream) {
+    ObjectNode classified =
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("@type", "Classified")
+            .put("streamId", stream.id())
+            .put("personal", false);
+    String name = "backup-3/classified/" + stream.id();
+    site.world.await(Ledger.connect(site.node()).note(name, FORMAT.encode(classified)));
+  }
+
   static void ofDrills(Site site) {
     Ledger ledger = Ledger.connect(site.node());
     for (String name : site.world.await(ledger.notes("revoked/drill-")).keySet()) {

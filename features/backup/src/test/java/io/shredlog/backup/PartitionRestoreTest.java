@@ -72,12 +72,14 @@ class PartitionRestoreTest {
     return Site.withBareLogNodes(1, 3).withStream(policy);
   }
 
+  /** No time passes, so images that were made just before are of the disks as they are lost. */
   private static List<NodeId> hosts(Site site) {
-    return Placement.find(site.rows(), StreamInfo.require(site.rows(), STREAM).group(0)).hosts();
+    var rows = site.node().metadata().image();
+    return Placement.find(rows, StreamInfo.require(rows, STREAM).group(0)).hosts();
   }
 
   /** Starts the first partition's nodes on empty folders, and recovers what has a survivor. */
-  private static void loseEveryReplica(Site site) {
+  static void loseEveryReplica(Site site) {
     hosts(site).forEach(node -> site.world.machine(node).replaceDisk(new SimDisk()));
     site.cluster.startAll();
     site.cluster.awaitJoined();

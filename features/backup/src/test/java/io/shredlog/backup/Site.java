@@ -33,6 +33,7 @@ import io.shredlog.cluster.marks.CarriedRows;
 import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Codec;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
@@ -220,6 +221,11 @@ final class Site implements AdminCalls, JobHost {
   Site withStream(String policy) {
     var contents = policy == null ? StreamInfo.Contents.PLAINTEXT : StreamInfo.Contents.SEALED;
     world.await(node().streams().create(new Streams.NewStream(STREAM, 2, contents, policy, 0, 0)));
+    return this;
+  }
+
+  Site classify(StreamInfo.Contents contents) {
+    call(StreamRoutes.CLASSIFY, new StreamRoutes.Classification(STREAM, contents));
     return this;
   }
 

@@ -486,19 +486,21 @@ public final class StreamCatalog implements Streams {
     CompletableFuture<Boolean> searched = deletionGuard.check(stream, overrideHolds);
     return stream.mayHoldPersonalData()
         ? searched
-            .thenCompose(
-                _ ->
-                    restoreGuard
-                        .notePolicies()
-                        .thenAccept(_ -> {})
-                        .exceptionally(StreamCatalog::notNoted))
+            .thenCompose(_ -> requireNoted("deleted", "its policy"))
             .thenCompose(_ -> searched)
         : searched;
   }
 
-  private static Void notNoted(Throwable unnoted) {
-    throw Refusal.unavailable(
-        "The stream is not deleted: the keepers have yet to note its policy. Try again.");
+  private CompletableFuture<Void> requireNoted(String change, String fact) {
+    return restoreGuard
+        .notePolicies()
+        .thenAccept(_ -> {})
+        .exceptionally(
+            _ -> {
+              throw Refusal.unavailable(
+                  "The stream is not %s: the keepers have yet to note %s. Try again."
+                      .formatted(change, fact));
+            });
   }
 
   @Override
@@ -520,7 +522,11 @@ public final class StreamCatalog implements Streams {
               StreamInfo seen = StreamInfo.require(rows, name);
               boolean loosens =
                   seen.contents() == Contents.PLAINTEXT && contents == Contents.NO_PERSONAL_DATA;
-              return (loosens ? purges.apply(seen) : CompletableFuture.completedFuture(Purge.NONE))
+              // Afterwards nothing would show that its earlier backups have personal data.
+              return (loosens
+                      ? requireNoted("classified", "that it is plaintext")
+                          .thenCompose(_ -> purges.apply(seen))
+                      : CompletableFuture.completedFuture(Purge.NONE))
                   .thenCompose(
                       purge -> metadata.transact(tx -> takeWord(tx, seen, contents, purge)));
             })

@@ -9,6 +9,7 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.health.LogDuty;
+import io.shredlog.cluster.streams.StreamCatalog;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Timer;
@@ -153,7 +154,8 @@ final class BackupCopies {
   private CompletableFuture<Catalogue> noteStreams(Catalogue catalogue) {
     return node.metadata()
         .latest()
-        .thenApplyAsync(rows -> new StreamNotes(catalogue, rows).due(), node.env().threads().bulk())
+        .thenCompose(rows -> reclassify(new StreamNotes(catalogue, rows)))
+        .thenApplyAsync(StreamNotes::due, node.env().threads().bulk())
         .thenCompose(
             due ->
                 due.isEmpty()
@@ -161,6 +163,20 @@ final class BackupCopies {
                     : Catalogue.write(ledger, due)
                         .thenCompose(_ -> settle())
                         .thenCompose(this::noteStreams));
+  }
+
+  private CompletableFuture<StreamNotes> reclassify(StreamNotes notes) {
+    return notes.misclassified().isEmpty()
+        ? CompletableFuture.completedFuture(notes)
+        : node.metadata()
+            .update(
+                tx ->
+                    new StreamNotes(notes.catalogue(), tx)
+                        .misclassified()
+                        .forEach(
+                            stream ->
+                                StreamCatalog.classify(tx, stream, StreamInfo.Contents.PLAINTEXT)))
+            .thenApply(_ -> notes);
   }
 
   /** What the ids of a drill's rows start with. */

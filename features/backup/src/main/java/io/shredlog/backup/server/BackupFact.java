@@ -14,6 +14,8 @@ import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.upgrade.SecondSearch;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -29,8 +31,11 @@ sealed interface BackupFact {
   /** Starts the names of facts that earlier releases don't know, and so must not come across. */
   String SINCE_0_3 = "backup-3/";
 
-  /** Starts the name of every fact. */
-  String ALL = "backup";
+  /** Starts the name of every fact that earlier releases know. They read all that it names. */
+  String BEFORE_0_7 = "backup";
+
+  /** Starts the names of the others. */
+  String SINCE_0_7 = "lineage/";
 
   /** The note's name. */
   String name();
@@ -38,7 +43,8 @@ sealed interface BackupFact {
   /**
    * A generation of a stream, as a backup holds it, numbered by its {@link RestoredGenerations}.
    *
-   * @param revision as {@link PolicyAttached} counted it when the backup began
+   * @param revision as {@link PolicyAttached} counted it when the backup began or, for an
+   *     impersonal stream, the number of its last {@link PlaintextSpell}
    * @param sound whether it was then known to have nothing that a release before 0.3.0 sealed
    *     wrongly. Those releases did not say.
    * @param soundIfFramed the same, but for record keys that its policy only guessed to be framed
@@ -89,12 +95,30 @@ sealed interface BackupFact {
     }
   }
 
-  /** Written before the first byte leaves the cluster. */
-  record Begun(String backup, long createdAtMillis, String destination, int epoch, List<Held> held)
+  /**
+   * Written before the first byte leaves the cluster.
+   *
+   * @param recoveries as {@link Recoveries} counts them. Releases before 0.7.0 did not say.
+   */
+  record Begun(
+      String backup,
+      long createdAtMillis,
+      String destination,
+      int epoch,
+      List<Held> held,
+      @Nullable Map<String, Long> recoveries)
       implements BackupFact {
+    static String nameOf(String backup) {
+      return BACKUPS + backup + "/begun";
+    }
+
+    Optional<Held> copyOf(String streamId) {
+      return held.stream().filter(one -> one.streamId.equals(streamId)).findAny();
+    }
+
     @Override
     public String name() {
-      return BACKUPS + backup + "/begun";
+      return nameOf(backup);
     }
   }
 
@@ -240,7 +264,33 @@ sealed interface BackupFact {
   }
 
   /**
-   * Whether a stream with no policy, which some backup has as impersonal, is now said not to be.
+   * A stream that some backup has as impersonal has been plaintext since. It is never taken back: a
+   * later word of no personal data covers only the events that were left by then.
+   *
+   * @param number above the revision of every such copy, and of no later one
+   */
+  record PlaintextSpell(String streamId, int number) implements BackupFact {
+    @Override
+    public String name() {
+      return SINCE_0_7 + "plaintext/" + streamId + "/" + number;
+    }
+  }
+
+  /**
+   * The backup whose events the takeover that began an epoch went on from.
+   *
+   * @param emptied the ids of its streams that were left out
+   */
+  record RestoredFrom(int epoch, String backup, List<String> emptied) implements BackupFact {
+    @Override
+    public String name() {
+      return SINCE_0_7 + "restored/" + epoch;
+    }
+  }
+
+  /**
+   * What releases before 0.7.0 noted in place of a {@link PlaintextSpell}. They made it false when
+   * the spell ended, so either value stands for the first.
    */
   record Classified(String streamId, boolean personal) implements BackupFact {
     @Override

@@ -120,7 +120,9 @@ final class Backups {
     var done =
         new BackupFact.Done(
             finish.backup(), finish.manifestSha256(), finish.bytes(), finish.keyRows());
-    return Catalogue.read(ledger)
+    return node.metadata()
+        .latest()
+        .thenCompose(_ -> Catalogue.read(ledger))
         .thenAcceptBoth(
             keys.tables().identity(),
             (catalogue, identity) -> {
@@ -130,12 +132,25 @@ final class Backups {
                 if (begun.epoch() != identity.epoch()) {
                   throw BackupRoutes.overtaken("Key shards were recovered during the backup.");
                 }
+                requireNoRecovery(begun, node.metadata().image());
               }
             })
         .thenCompose(_ -> Catalogue.write(ledger, done))
         .thenCompose(_ -> trySweep())
         .thenCompose(_ -> Catalogue.read(ledger))
         .thenApply(catalogue -> info(catalogue, finish.backup()));
+  }
+
+  /** Its chunks may be of two logs, and it may lack events that earlier backups have. */
+  private static void requireNoRecovery(Begun backup, Rows rows) {
+    for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
+      if (backup.recoveries() != null
+          && Recoveries.cameSince(backup.recoveries(), rows, stream)
+          && backup.copyOf(stream.id()).isPresent()) {
+        throw BackupRoutes.overtaken(
+            "A partition of '%s' was recovered during the backup.".formatted(stream.name()));
+      }
+    }
   }
 
   /** The backup is complete whatever comes of this, and the controller does what is left. */
@@ -238,7 +253,9 @@ final class Backups {
             ? earlier
             : null;
     // No secret, and so no chunk, exists until erasures know to wait for this backup.
-    var begun = new Begun(id, now, request.destination(), identity.epoch(), held);
+    var begun =
+        new Begun(
+            id, now, request.destination(), identity.epoch(), held, Recoveries.of(image, streams));
     notes.catalogue().requireUnchanged(begun);
     return Catalogue.write(ledger, due)
         .thenCompose(

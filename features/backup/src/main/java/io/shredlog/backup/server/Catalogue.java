@@ -20,13 +20,16 @@ import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.upgrade.SecondSearch;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -38,12 +41,18 @@ final class Catalogue {
   private final SortedMap<String, BackupFact> facts = new TreeMap<>();
   private final Map<String, List<BackupFact.PolicyAttached>> policies;
 
+  private final Map<String, Integer> spells = new HashMap<>();
   private final Set<String> livingSecrets;
 
-  private Catalogue(Map<String, byte[]> notes, List<String> livingSecrets) {
+  private Catalogue(List<Map<String, byte[]>> notes, List<String> livingSecrets) {
     this.livingSecrets = Set.copyOf(livingSecrets);
-    notes.forEach(
-        (name, bytes) -> facts.put(name, BackupFact.FORMAT.decode("Note " + name, bytes)));
+    for (Map<String, byte[]> some : notes) {
+      some.forEach(
+          (name, bytes) -> facts.put(name, BackupFact.FORMAT.decode("Note " + name, bytes)));
+    }
+    all(BackupFact.Classified.class).forEach(earlier -> spells.put(earlier.streamId(), 1));
+    all(BackupFact.PlaintextSpell.class)
+        .forEach(spell -> spells.merge(spell.streamId(), spell.number(), Math::max));
     policies =
         all(BackupFact.PolicyAttached.class).stream()
             .collect(Collectors.groupingBy(BackupFact.PolicyAttached::streamId));
@@ -52,12 +61,14 @@ final class Catalogue {
   /** The secrets are read last, so every backup that is noted as done had made its own. */
   static CompletableFuture<Catalogue> read(Ledger ledger) {
     return ledger
-        .notes(BackupFact.ALL)
+        .notes(BackupFact.BEFORE_0_7)
         .thenCompose(
             notes ->
                 ledger
                     .livingSecrets(BackupFact.BACKUPS)
-                    .thenApply(living -> new Catalogue(notes, living)));
+                    .thenCombine(
+                        ledger.notes(BackupFact.SINCE_0_7),
+                        (living, more) -> new Catalogue(List.of(notes, more), living)));
   }
 
   static CompletableFuture<Void> write(Ledger ledger, BackupFact fact) {
@@ -96,7 +107,9 @@ final class Catalogue {
 
   /** Refuses a repeat that would replace what is on record, and may be listed, of its backup. */
   void requireUnchanged(Begun repeat) {
-    if (facts.get(repeat.name()) instanceof Begun first && !first.held().equals(repeat.held())) {
+    if (facts.get(repeat.name()) instanceof Begun first
+        && !(first.held().equals(repeat.held())
+            && Objects.equals(first.recoveries(), repeat.recoveries()))) {
       throw BackupRoutes.overtaken("The streams changed as the backup began.");
     }
   }
@@ -121,14 +134,14 @@ final class Catalogue {
   }
 
   /** Whether a complete backup can restore the stream, in a form that passes the test. */
-  boolean covers(String streamId, Predicate<Held> test) {
+  boolean covers(String streamId, BiPredicate<Begun, Held> test) {
     return all(Begun.class).stream()
         .filter(backup -> state(backup) == State.COMPLETE)
         .anyMatch(
             backup ->
                 backup.held().stream()
                     .filter(held -> held.streamId().equals(streamId) && !unreadable(backup, held))
-                    .anyMatch(test));
+                    .anyMatch(held -> test.test(backup, held)));
   }
 
   /**
@@ -136,7 +149,7 @@ final class Catalogue {
    * that is wanted awaits a search.
    */
   boolean holdsAlike(String backup, Held wanted, Rows rows) {
-    return facts.get(new Begun(backup, 0, "", 0, List.of()).name()) instanceof Begun begun
+    return facts.get(Begun.nameOf(backup)) instanceof Begun begun
         && begun.held().stream()
             .anyMatch(
                 held ->
@@ -208,7 +221,12 @@ final class Catalogue {
   /** Whether the ledger says so of a copy, because of what has come since it was taken. */
   boolean hasBecomePlaintext(Held held) {
     return laterPolicy(held).isPresent()
-        || (held.generation() == 0 && has(new BackupFact.Classified(held.streamId(), true)));
+        || (held.generation() == 0 && lastSpell(held.streamId()) > held.revision());
+  }
+
+  /** The number of the stream's last {@link BackupFact.PlaintextSpell}, or 0. */
+  int lastSpell(String streamId) {
+    return spells.getOrDefault(streamId, 0);
   }
 
   /** Refuses a manifest that is not that of a complete backup under these keepers. */

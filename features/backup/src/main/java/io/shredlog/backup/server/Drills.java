@@ -29,7 +29,10 @@ import io.shredlog.partitions.GuessedKeys;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The steps by which a new cluster becomes a drill: a read-only copy of a backup. */
 final class Drills {
@@ -145,6 +148,13 @@ final class Drills {
         .filter(held -> !sealed.contains(held) || catalogue.hasBecomePlaintext(held))
         .map(Held::stream)
         .toList();
+  }
+
+  /** The streams here that have, or are to have, a backup's events. */
+  static Stream<StreamInfo> restored(Rows rows, BackupFact.Begun backup) {
+    Set<String> saved = backup.held().stream().map(Held::streamId).collect(Collectors.toSet());
+    return rows.all(StreamInfo.TABLE).stream()
+        .filter(stream -> saved.contains(stream.id()) && !LastStreams.isEmptied(rows, stream.id()));
   }
 
   private static List<String> streamsIn(Rows rows) {

@@ -1,5 +1,6 @@
 package io.shredlog.backup.server;
 
+import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.server.BackupFact.Begun;
 import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.cluster.NodeContext;
@@ -58,7 +59,9 @@ final class Revoker {
                 backup.held().stream()
                     .filter(held -> !catalogue.revoked(backup, held))
                     .filter(
-                        held -> catalogue.unreadable(backup, held) || isNeedless(catalogue, held))
+                        held ->
+                            catalogue.unreadable(backup, held)
+                                || isNeedless(catalogue, backup, held))
                     .forEach(held -> steps.add(revoke(backup, held)));
               }
               return steps.isEmpty()
@@ -83,20 +86,25 @@ final class Revoker {
     }
   }
 
-  private boolean isNeedless(Catalogue catalogue, Held held) {
+  /** Whether the stream has left that copy's form behind, and a later backup takes its place. */
+  private boolean isNeedless(Catalogue catalogue, Begun backup, Held held) {
     Rows rows = node.metadata().image();
     StreamInfo stream = StreamInfo.withId(rows, held.streamId());
-    // No later backup of a stream that a takeover left empty has this one's events.
-    if (stream == null || stream.policy() == null || LastStreams.isEmptied(rows, stream.id())) {
+    if (stream == null || stream.policy() == null) {
       return false;
     }
     int oldest = RestoredGenerations.shift(rows, stream) + stream.oldestGeneration();
-    if (oldest > held.generation()) {
-      return catalogue.covers(stream.id(), other -> other.generation() >= oldest);
+    boolean retired = oldest > held.generation();
+    if (!retired && (stream.migrating() || catalogue.laterPolicy(held).isEmpty())) {
+      return false;
     }
-    return !stream.migrating()
-        && catalogue.laterPolicy(held).isPresent()
-        && catalogue.covers(stream.id(), other -> catalogue.laterPolicy(other).isEmpty());
+    boolean restorable = catalogue.state(backup) == BackupInfo.State.COMPLETE;
+    var descent = new Descent(catalogue, stream.id());
+    return catalogue.covers(
+        stream.id(),
+        (later, copy) ->
+            (retired ? copy.generation() >= oldest : catalogue.laterPolicy(copy).isEmpty())
+                && (!restorable || descent.leads(backup, later)));
   }
 
   private CompletableFuture<Void> revoke(Begun backup, Held held) {

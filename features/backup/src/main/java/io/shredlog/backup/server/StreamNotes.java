@@ -2,8 +2,8 @@ package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.server.BackupFact.Begun;
-import io.shredlog.backup.server.BackupFact.Classified;
 import io.shredlog.backup.server.BackupFact.Held;
+import io.shredlog.backup.server.BackupFact.PlaintextSpell;
 import io.shredlog.backup.server.BackupFact.PolicyAttached;
 import io.shredlog.backup.server.BackupFact.Sound;
 import io.shredlog.cluster.Rows;
@@ -100,7 +100,7 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
   /** What it lacks for a stream that has those copies. */
   List<BackupFact> due(StreamInfo stream, List<Held> copies) {
     Optional<? extends BackupFact> fact =
-        stream.policy() == null ? classification(stream, copies) : policy(stream, copies);
+        stream.policy() == null ? spell(stream, copies) : policy(stream, copies);
     return fact.stream().filter(one -> !catalogue.has(one)).<BackupFact>map(one -> one).toList();
   }
 
@@ -109,12 +109,45 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
     return Held.of(stream, rows, revision(stream));
   }
 
-  private Optional<Classified> classification(StreamInfo stream, List<Held> copies) {
+  /** One that an earlier release noted is noted again, once {@link #misclassified} is seen to. */
+  private Optional<PlaintextSpell> spell(StreamInfo stream, List<Held> copies) {
     boolean personal = stream.contents() == StreamInfo.Contents.PLAINTEXT;
-    boolean matters =
-        catalogue.has(new Classified(stream.id(), true))
-            || (personal && copies.stream().anyMatch(held -> !held.personal()));
-    return Optional.of(new Classified(stream.id(), personal)).filter(_ -> matters);
+    int number =
+        copies.stream()
+            .filter(held -> !held.personal() && (personal || isNotedTheOldWay(stream)))
+            .mapToInt(held -> personal ? held.revision() + 1 : 1)
+            .max()
+            .orElse(0);
+    return Optional.of(new PlaintextSpell(stream.id(), number)).filter(_ -> number > 0);
+  }
+
+  private boolean isNotedTheOldWay(StreamInfo stream) {
+    return catalogue.lastSpell(stream.id()) == 1
+        && !catalogue.has(new PlaintextSpell(stream.id(), 1));
+  }
+
+  /**
+   * The impersonal streams that an earlier release's takeover may have filled from a backup with
+   * personal data, having forgotten that it had any.
+   */
+  List<StreamInfo> misclassified() {
+    return rows.all(StreamInfo.TABLE).stream()
+        .filter(stream -> stream.contents() == StreamInfo.Contents.NO_PERSONAL_DATA)
+        .filter(stream -> stream.policy() == null && isNotedTheOldWay(stream))
+        .filter(this::wasSavedBeforeATakeover)
+        .toList();
+  }
+
+  private boolean wasSavedBeforeATakeover(StreamInfo stream) {
+    int lastTakeover =
+        catalogue.all(BackupFact.Drill.class).stream()
+            .filter(BackupFact.Drill::tookOver)
+            .mapToInt(BackupFact.Drill::epoch)
+            .max()
+            .orElse(0);
+    return catalogue.all(Begun.class).stream()
+        .anyMatch(
+            backup -> backup.epoch() < lastTakeover && backup.copyOf(stream.id()).isPresent());
   }
 
   private Optional<PolicyAttached> policy(StreamInfo stream, List<Held> copies) {
@@ -139,7 +172,9 @@ record StreamNotes(Catalogue catalogue, Rows rows) {
 
   private int revision(StreamInfo stream) {
     if (stream.policy() == null) {
-      return 0;
+      return stream.contents() == StreamInfo.Contents.PLAINTEXT
+          ? 0
+          : catalogue.lastSpell(stream.id());
     }
     PolicyAttached noted = noted(stream).orElse(null);
     Integer counted = noted == null ? null : noted.revision();

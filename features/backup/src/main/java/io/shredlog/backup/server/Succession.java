@@ -63,6 +63,7 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
     new LastDeclarations(tx, from.old(), catalogue).inherit();
     LastSealedConsumers.inherit(tx, from.old());
     EarlierGroups.inherit(tx, from.old());
+    classifyByLedger(tx, catalogue);
     List<String> plaintextAgain =
         tx.all(StreamInfo.TABLE).stream()
             .filter(stream -> became(StreamInfo.Contents.NO_PERSONAL_DATA, stream, from.old()))
@@ -71,6 +72,16 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
     var succession = new Succession(dropped, plaintextAgain);
     tx.put(TABLE, KEY, succession);
     return succession;
+  }
+
+  /** A stream may have been plaintext for a while since the restore last asked. */
+  private static void classifyByLedger(MetadataEdit tx, Catalogue catalogue) {
+    BackupFact.Begun backup = catalogue.require(Drills.mark(tx).backup());
+    Drills.restored(tx, backup)
+        .filter(
+            stream -> stream.policy() == null && stream.contents() != StreamInfo.Contents.PLAINTEXT)
+        .filter(stream -> catalogue.hasBecomePlaintext(backup.copyOf(stream.id()).orElseThrow()))
+        .forEach(stream -> StreamCatalog.classify(tx, stream, StreamInfo.Contents.PLAINTEXT));
   }
 
   /** Administrators whose tokens last stay too, if none of those who must stay is one. */

@@ -332,6 +332,7 @@ final class Takeover {
     return requireLaterAssignments()
         .thenCompose(_ -> Catalogue.write(ledger, era))
         .thenCompose(_ -> node.metadata().latest())
+        .thenCompose(rows -> noteSource(catalogue, identity, rows).thenApply(_ -> rows))
         .thenCompose(
             rows -> {
               String backup = Drills.mark(rows).backup();
@@ -342,6 +343,19 @@ final class Takeover {
                       _ -> inheriting(from -> beginLastStep(from, catalogue, era.era(), whole)));
             })
         .thenCompose(this::sealNewEvents);
+  }
+
+  private CompletableFuture<Void> noteSource(Catalogue catalogue, Identity identity, Rows rows) {
+    BackupFact.Begun source = catalogue.require(Drills.mark(rows).backup());
+    Set<String> restored =
+        Drills.restored(rows, source).map(StreamInfo::id).collect(Collectors.toSet());
+    List<String> emptied =
+        source.held().stream()
+            .map(BackupFact.Held::streamId)
+            .filter(id -> !restored.contains(id))
+            .toList();
+    return Catalogue.write(
+        ledger, new BackupFact.RestoredFrom(identity.epoch(), source.backup(), emptied));
   }
 
   private CompletableFuture<?> listQuarantineKeys(List<StreamInfo> streams) {
