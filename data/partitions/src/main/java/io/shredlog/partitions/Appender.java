@@ -61,12 +61,13 @@ public interface Appender {
   CompletableFuture<Result> load(Load load, BooleanSupplier wanted);
 
   /**
-   * Events for the offsets from one up to another, with any gaps. A log that ends at 0 may be
-   * loaded from any offset, which becomes its start.
+   * Events for the offsets from one up to another, with any gaps.
    *
    * @param streamId a later stream of the same name is not loaded
    * @param batches Kafka v2 batches in heap buffers, one in each, which the caller gives up
    * @param stored whether they are in the partition's stored form already, and not to be sealed
+   * @param opens whether a log that ends at 0 may take them, and start at their offset. Only the
+   *     first load of a run may, since the log can be lost between any two.
    */
   record Load(
       String streamId,
@@ -74,7 +75,19 @@ public interface Appender {
       long fromOffset,
       List<ByteBuffer> batches,
       long endOffset,
-      boolean stored) {}
+      boolean stored,
+      boolean opens) {
+    /** One that needs no earlier load. */
+    public Load(
+        String streamId,
+        PartitionId partition,
+        long fromOffset,
+        List<ByteBuffer> batches,
+        long endOffset,
+        boolean stored) {
+      this(streamId, partition, fromOffset, batches, endOffset, stored, true);
+    }
+  }
 
   /**
    * One Kafka v2 record batch in a heap buffer, which the caller gives up.

@@ -340,7 +340,7 @@ class UpkeepTest {
     long now = log.cluster.context(1).env().clock().epochMillis();
     log.offer(batchOf(at(0, now, order("ada"))));
     var metadata = log.cluster.context(1).metadata();
-    var restoring = new Restoring("backup", true, null, false, null);
+    var restoring = new Restoring("backup", true, null, false, null, null);
     log.world.await(metadata.update(tx -> tx.put(Restoring.TABLE, Restoring.KEY, restoring)));
 
     log.world.runFor(Duration.ofSeconds(20));

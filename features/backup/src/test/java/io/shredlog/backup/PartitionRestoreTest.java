@@ -62,7 +62,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionRestoreTest {
-  private static final Target FIRST = new Target(STREAM, 0);
+  private static final PartitionRestoreRoutes.Opening GIVE_UP =
+      new PartitionRestoreRoutes.Opening(STREAM, 0, null);
   private static final String QUARANTINING = "version: 2\nunattributed: quarantine\n" + POLICY;
   private static final String CALL = "{\"type\":\"call\",\"name\":\"%s\"}";
 
@@ -507,7 +508,7 @@ class PartitionRestoreTest {
     PartitionRestoreJob job = job(site, store, 0);
     job.begin();
 
-    site.call(PartitionRestoreRoutes.OPEN, FIRST);
+    site.call(PartitionRestoreRoutes.OPEN, GIVE_UP);
 
     assertThatThrownBy(job::finish).hasMessageContaining("being restored");
     assertThat(lastOffset(site.visit("ben"))).isGreaterThan(LostOffsets.SKIP);

@@ -4,6 +4,7 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +18,16 @@ import org.jspecify.annotations.Nullable;
  *     before 0.3.0 stored none of this and the next two.
  * @param takingOver whether the old cluster is fenced, and the takeover's last step has begun
  * @param drill tells this drill from others that have had the same settings on other disks
+ * @param recoveries by stream id, the sum of its partitions' numbers of recovery when it was last
+ *     wholly loaded, unless that is 0. Releases before 0.7.0 stored none.
  */
 public record Restoring(
     String backup,
     boolean loading,
     @Nullable List<String> loaded,
     boolean takingOver,
-    @Nullable String drill) {
+    @Nullable String drill,
+    @Nullable Map<String, Long> recoveries) {
   public static final Table<Restoring> TABLE = new Table<>("restoring", Restoring.class);
 
   /** The key of the one row. */

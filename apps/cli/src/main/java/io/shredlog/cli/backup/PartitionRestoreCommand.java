@@ -56,7 +56,10 @@ public final class PartitionRestoreCommand extends ClusterCommand {
     if (place == null) {
       confirmation.require(
           "The partition will go on with only the events that have been loaded. The rest of the backup can't be added later.");
-      client().callPatiently(PartitionRestoreRoutes.OPEN, target);
+      client()
+          .callPatiently(
+              PartitionRestoreRoutes.OPEN,
+              new PartitionRestoreRoutes.Opening(stream, partition, null));
       print(target, () -> "The partition goes on with what it has.");
       return;
     }

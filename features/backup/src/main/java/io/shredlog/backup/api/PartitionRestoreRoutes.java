@@ -7,6 +7,7 @@ import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Nothing;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The admin operations that bring one partition back in place, in their order. Its events are
@@ -35,8 +36,21 @@ public final class PartitionRestoreRoutes {
     }
   }
 
-  /** The sentences name the transactions that the loss may have torn. */
-  public record Begun(List<String> doubts) {}
+  /**
+   * A restore that is ready for its events.
+   *
+   * @param doubts sentences that name the transactions which the loss may have torn
+   * @param recovery the number of the partition's last recovery. Releases before 0.7.0 do not say.
+   */
+  public record Begun(List<String> doubts, @Nullable Long recovery) {}
+
+  /**
+   * Ends a restore.
+   *
+   * @param recovery as {@link Begun} gave it before the events were loaded. Without it, the
+   *     partition opens with whatever it has.
+   */
+  public record Opening(String stream, int partition, @Nullable Long recovery) {}
 
   public record Target(String stream, int partition) {}
 
@@ -56,12 +70,12 @@ public final class PartitionRestoreRoutes {
           Source.class,
           Begun.class);
 
-  public static final Route<Target, Nothing> OPEN =
+  public static final Route<Opening, Nothing> OPEN =
       Route.action(
           "restore/open-partition",
-          "Open a restored partition to clients, with the events that it has by now.",
+          "Open a restored partition to clients.",
           Grant.ADMIN,
-          Target.class,
+          Opening.class,
           Nothing.class);
 
   private PartitionRestoreRoutes() {}

@@ -7,10 +7,12 @@ import io.shredlog.backup.api.BackupRoutes.Place;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Nothing;
 import io.shredlog.keyshards.KeyTables;
+import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.partitions.Deletions;
 import java.util.List;
 import java.util.Map;
@@ -68,17 +70,33 @@ public final class RestoreRoutes {
    *
    * @param loading whether it takes keys and events now
    * @param streams those that it has
-   * @param loaded those whose events an earlier restore has wholly loaded
+   * @param loaded those whose events an earlier restore has wholly loaded, with no recovery since
    * @param settled those whose groups' offsets are to stay as they are
+   * @param recoveries to give to {@link #OPEN}. Releases before 0.7.0 give none.
    */
   public record Begun(
-      boolean loading, List<String> streams, List<String> loaded, List<String> settled) {
-    /** Releases before 0.3.0 give neither of the last two. */
+      boolean loading,
+      List<String> streams,
+      List<String> loaded,
+      List<String> settled,
+      @Nullable Map<String, Long> recoveries) {
+    /** Releases before 0.3.0 give only the first two. */
     public Begun {
       loaded = Objects.requireNonNullElse(loaded, List.of());
       settled = Objects.requireNonNullElse(settled, List.of());
     }
   }
+
+  /**
+   * Says what one run has loaded.
+   *
+   * @param recoveries for each stream of that run, how often it had been recovered before the run's
+   *     first chunk. Commands before 0.7.0 do not say.
+   */
+  public record Loaded(@Nullable Map<String, Long> recoveries) {}
+
+  /** Whether the policy was allowed as an amendment. If not, it needs a new generation. */
+  public record Amended(boolean allowed) {}
 
   /** The streams of which the drill is a plaintext copy. Releases before 0.4.0 do not say. */
   public record Opened(@Nullable List<String> plaintext) {}
@@ -182,12 +200,28 @@ public final class RestoreRoutes {
           LoadDeletions.class,
           Nothing.class);
 
-  public static final Route<Nothing, Opened> OPEN =
+  public static final Route<OffsetRoutes.Offsets, Nothing> OFFSETS =
+      Route.action(
+          "restore/offsets",
+          "Set committed offsets, while a restore is loading.",
+          Grant.ADMIN,
+          OffsetRoutes.Offsets.class,
+          Nothing.class);
+
+  public static final Route<MigrationRoutes.Amend, Amended> AMEND =
+      Route.action(
+          "restore/amend",
+          "Amend a stream's policy, while a restore is loading.",
+          Grant.ADMIN,
+          MigrationRoutes.Amend.class,
+          Amended.class);
+
+  public static final Route<Loaded, Opened> OPEN =
       Route.action(
           "restore/open",
           "Let consumers read the restored cluster.",
           Grant.ADMIN,
-          Nothing.class,
+          Loaded.class,
           Opened.class);
 
   public static final Route<Fence, Fenced> FENCE =

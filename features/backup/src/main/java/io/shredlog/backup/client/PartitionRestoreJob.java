@@ -11,7 +11,9 @@ import io.shredlog.backup.api.PartitionRestoreRoutes.Target;
 import io.shredlog.backup.client.Repository.Stored;
 import io.shredlog.env.Refusal;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Brings back one partition that has lost every replica, in place. It can be run again. */
 public final class PartitionRestoreJob {
@@ -22,6 +24,7 @@ public final class PartitionRestoreJob {
   private final Target target;
   private final Run run;
   private final Source source;
+  private PartitionRestoreRoutes.@Nullable Begun begun;
 
   public PartitionRestoreJob(
       AdminCalls admin, Repository repository, Stored backup, JobHost host, Target target) {
@@ -81,12 +84,16 @@ public final class PartitionRestoreJob {
 
   /** Closes the partition, and gives sentences on the transactions that the loss may have torn. */
   public List<String> begin() {
-    return admin.call(PartitionRestoreRoutes.BEGIN, source).doubts();
+    begun = admin.call(PartitionRestoreRoutes.BEGIN, source);
+    return begun.doubts();
   }
 
-  /** Loads the events, and opens the partition to clients. */
+  /** After {@link #begin}, loads the events, and opens the partition to clients. */
   public void finish() {
+    Long recovery = Objects.requireNonNull(begun).recovery();
     new EventLoader(admin, repository, manifest, host).load(List.of(source.place()));
-    admin.call(PartitionRestoreRoutes.OPEN, target);
+    admin.call(
+        PartitionRestoreRoutes.OPEN,
+        new PartitionRestoreRoutes.Opening(target.stream(), target.partition(), recovery));
   }
 }

@@ -148,7 +148,7 @@ public final class RestoreJob {
       KeyLoader.load(admin, repository, keys, host);
       SchemaChunks.load(admin, repository, KeySource.Found.whole(backup));
       List<SavedStream> lacking =
-          wanted.stream()
+          all.stream()
               .filter(s -> here.contains(s.info()))
               .filter(s -> !begun.loaded().contains(s.info().id()))
               .toList();
@@ -171,7 +171,8 @@ public final class RestoreJob {
         amend(stream, amended);
       }
     }
-    List<String> plaintext = admin.call(RestoreRoutes.OPEN, NOTHING).plaintext();
+    List<String> plaintext =
+        admin.call(RestoreRoutes.OPEN, new RestoreRoutes.Loaded(begun.recoveries())).plaintext();
     return plaintext != null
         ? plaintext
         : here.stream().map(StreamInfo::name).filter(now.info().plaintext()::contains).toList();
@@ -224,12 +225,9 @@ public final class RestoreJob {
 
   /** Amendments that were allowed one by one may be refused together. A new generation never is. */
   private void amend(StreamInfo stream, String policy) {
-    try {
-      admin.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(stream.name(), policy));
-    } catch (Refusal refusal) {
-      if (refusal.kind() != Refusal.Kind.CONFLICT && refusal.kind() != Refusal.Kind.INVALID) {
-        throw refusal;
-      }
+    if (!admin
+        .call(RestoreRoutes.AMEND, new MigrationRoutes.Amend(stream.name(), policy))
+        .allowed()) {
       attach(stream, policy);
     }
   }
@@ -237,7 +235,7 @@ public final class RestoreJob {
   private void setOffsets(List<Committed> offsets) {
     for (int from = 0; from < offsets.size(); ) {
       var page = OffsetRoutes.Offsets.pageOf(offsets.subList(from, offsets.size()), OFFSETS_BYTES);
-      admin.call(OffsetRoutes.SET, page);
+      admin.call(RestoreRoutes.OFFSETS, page);
       from += page.offsets().size();
     }
   }

@@ -84,7 +84,8 @@ public final class BackupService {
     admin.serve(RestoreRoutes.LATER_ASSIGNMENTS, (_, place) -> chunks.assignLater(place));
     admin.serve(RestoreRoutes.DELETIONS, (_, load) -> chunks.inherit(load));
     admin.serve(RestoreRoutes.EVENTS, (_, load) -> chunks.load(load));
-    admin.serve(RestoreRoutes.OPEN, (_, _) -> drills.open());
+    new RestoreChanges(node, tables).serve();
+    admin.serve(RestoreRoutes.OPEN, (_, loaded) -> drills.open(loaded));
     admin.serve(RestoreRoutes.FENCE, takeover::fence);
     admin.serve(
         RestoreRoutes.UNACCOUNTED,

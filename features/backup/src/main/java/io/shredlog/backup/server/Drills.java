@@ -30,9 +30,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The steps by which a new cluster becomes a drill: a read-only copy of a backup. */
 final class Drills {
@@ -51,7 +53,9 @@ final class Drills {
   }
 
   CompletableFuture<RestoreRoutes.Begun> begin(RestoreRoutes.Begin request) {
-    return Catalogue.read(ledger)
+    return node.metadata()
+        .latest()
+        .thenCompose(_ -> Catalogue.read(ledger))
         .thenCombine(
             tables.identity(), (catalogue, identity) -> begin(request, catalogue, identity))
         .thenCompose(begun -> begun);
@@ -86,8 +90,24 @@ final class Drills {
               .thenCompose(_ -> classify(catalogue, held))
               .thenCompose(
                   _ -> node.metadata().update(tx -> prepare(tx, catalogue, request, held, settled)))
-              .thenApply(_ -> new RestoreRoutes.Begun(true, ids, loaded, settled));
+              .thenApply(_ -> begun(node.metadata().image(), held, loaded, settled));
         });
+  }
+
+  private static RestoreRoutes.Begun begun(
+      Rows rows, List<Held> held, List<String> loaded, List<String> settled) {
+    Map<String, Long> then = mark(rows).recoveries();
+    var recoveries = new TreeMap<String, Long>();
+    var whole = new ArrayList<>(loaded);
+    for (Held one : held) {
+      StreamInfo stream = StreamInfo.require(rows, one.stream());
+      recoveries.put(stream.id(), Recoveries.of(rows, stream));
+      if (Recoveries.cameSince(then, rows, stream)) {
+        whole.remove(stream.id());
+      }
+    }
+    return new RestoreRoutes.Begun(
+        true, held.stream().map(Held::streamId).toList(), whole, settled, recoveries);
   }
 
   /** The streams that the cluster will have. One that it has loaded can no longer be left out. */
@@ -103,7 +123,7 @@ final class Drills {
     return request.streams().stream().anyMatch(stream -> stream.id().equals(held.streamId()));
   }
 
-  CompletableFuture<RestoreRoutes.Opened> open() {
+  CompletableFuture<RestoreRoutes.Opened> open(RestoreRoutes.Loaded run) {
     return node.metadata()
         .latest()
         .thenCompose(this::accountForReaders)
@@ -112,7 +132,8 @@ final class Drills {
             catalogue ->
                 LaterSchemas.inherit(node, catalogue)
                     .thenCompose(_ -> HistoryDays.read(ledger))
-                    .thenCompose(days -> node.metadata().transact(tx -> open(tx, catalogue, days))))
+                    .thenCompose(
+                        days -> node.metadata().transact(tx -> open(tx, run, catalogue, days))))
         .thenCompose(opened -> node.metadata().awaitSpread().thenApply(_ -> opened));
   }
 
@@ -123,8 +144,17 @@ final class Drills {
   }
 
   private RestoreRoutes.Opened open(
-      MetadataEdit tx, Catalogue catalogue, Map<String, HistoryDays.Noted> days) {
+      MetadataEdit tx,
+      RestoreRoutes.Loaded run,
+      Catalogue catalogue,
+      Map<String, HistoryDays.Noted> days) {
     Restoring restoring = mark(tx);
+    List<StreamInfo> streams = restored(tx, catalogue.require(restoring.backup())).toList();
+    Map<String, Long> counted = run.recoveries();
+    if (counted != null && !streams.stream().map(StreamInfo::id).allMatch(counted::containsKey)) {
+      throw notWhole();
+    }
+    requireNoRecovery(tx, streams, counted != null ? counted : restoring.recoveries());
     for (Held held : catalogue.require(restoring.backup()).held()) {
       catalogue
           .laterPolicy(held)
@@ -135,7 +165,14 @@ final class Drills {
                 HistoryDays.inherit(tx, policy, days);
               });
     }
-    new Restoring(restoring.backup(), false, streamsIn(tx), false, restoring.drill()).saveIn(tx);
+    new Restoring(
+            restoring.backup(),
+            false,
+            streamsIn(tx),
+            false,
+            restoring.drill(),
+            Recoveries.of(tx.unchecked(), tx.all(StreamInfo.TABLE)))
+        .saveIn(tx);
     return new RestoreRoutes.Opened(listedAsPlaintext(tx, catalogue, restoring.backup()));
   }
 
@@ -173,9 +210,35 @@ final class Drills {
     return mark(rows).nameIn(node.settings().clusterId());
   }
 
-  static void requireLoaded(Rows rows) {
-    if (mark(rows).loading()) {
-      throw Refusal.conflict("The backup is not wholly loaded. Run the restore again.");
+  /** Refuses unless every stream has all of the backup's events. */
+  static void requireLoaded(MetadataEdit tx) {
+    Restoring restoring = mark(tx);
+    if (restoring.loading()) {
+      throw notWhole();
+    }
+    List<StreamInfo> filled =
+        tx.all(StreamInfo.TABLE).stream()
+            .filter(
+                stream -> Backups.worthSaving(stream) && !LastStreams.isEmptied(tx, stream.id()))
+            .toList();
+    requireNoRecovery(tx, filled, restoring.recoveries());
+  }
+
+  private static Refusal notWhole() {
+    return Refusal.conflict("The backup is not wholly loaded. Run the restore again.");
+  }
+
+  /**
+   * The counts are only a hint to the edit, which would otherwise carry a read of each partition.
+   */
+  private static void requireNoRecovery(
+      MetadataEdit tx, List<StreamInfo> streams, @Nullable Map<String, Long> then) {
+    for (StreamInfo stream : streams) {
+      if (Recoveries.cameSince(then, tx.unchecked(), stream)) {
+        throw Refusal.conflict(
+            "A partition of '%s' has been recovered, and may lack some of the backup's events. Run the restore again."
+                .formatted(stream.name()));
+      }
     }
   }
 
@@ -206,12 +269,18 @@ final class Drills {
                 .formatted(held.stream()));
       }
     }
-    new Restoring(backup, true, loaded, false, already == null ? fresh : already.drill())
+    new Restoring(
+            backup,
+            true,
+            loaded,
+            false,
+            already == null ? fresh : already.drill(),
+            already == null ? null : already.recoveries())
         .saveIn(tx);
     return loaded;
   }
 
-  private static List<String> loadedIn(Rows rows, Restoring restoring) {
+  static List<String> loadedIn(Rows rows, Restoring restoring) {
     if (restoring.loaded() != null) {
       return restoring.loaded();
     }

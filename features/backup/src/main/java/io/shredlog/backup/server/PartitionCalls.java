@@ -231,6 +231,9 @@ final class PartitionCalls {
   private CompletableFuture<Nothing> load(Partition partition, LoadEvents load) {
     requireRestoring(partition, load.place());
     Events events = load.events();
+    if (events.to() > partition.state().appendedEnd()) {
+      requireSavedPolicy(load.place());
+    }
     long from = Math.max(events.from(), Math.min(load.start(), events.to()));
     CompletableFuture<byte[]> batches =
         from == events.to()
@@ -253,7 +256,8 @@ final class PartitionCalls {
                         from,
                         BatchHeader.split(ByteBuffer.wrap(bytes)),
                         events.to(),
-                        true),
+                        /* stored= */ true,
+                        /* opens= */ from <= load.start()),
                     () -> isRestoring(load.place()))
                 .thenApply(PartitionCalls::requireLoaded)
                 .thenCompose(
@@ -261,6 +265,21 @@ final class PartitionCalls {
                         load.findAssigned() && partition.state().policy() != null
                             ? assignUnsaved(partition, load, bytes)
                             : CompletableFuture.completedFuture(loaded)));
+  }
+
+  /**
+   * A log believes that what it takes was sealed by its policy, and a restore attaches later ones.
+   */
+  private void requireSavedPolicy(Place place) {
+    StreamInfo saved = place.stream().info();
+    StreamInfo stream = StreamInfo.withId(node.metadata().image(), saved.id());
+    if (stream != null
+        && (stream.migrating() || !Objects.equals(stream.policy(), saved.policy()))
+        && Restoring.isLoading(node.metadata().image())) {
+      throw Refusal.conflict(
+          "Partition %d of '%s' has lost some of the backup's events, and can't take them under the policy that it has had since. Restore into a new cluster."
+              .formatted(place.partition(), saved.name()));
+    }
   }
 
   private CompletableFuture<Nothing> assignUnsaved(
@@ -452,6 +471,9 @@ final class PartitionCalls {
     return switch (result.outcome()) {
       case OK -> Nothing.NOTHING;
       case NOT_LEADER, TIMED_OUT, TRY_AGAIN -> throw Refusal.unavailable(message);
+      case OUT_OF_ORDER ->
+          throw Refusal.conflict(
+              message + " Run the restore again, which loads whatever has been lost.");
       default -> throw Refusal.conflict(message);
     };
   }

@@ -3,8 +3,8 @@ package io.shredlog.backup.server;
 import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.backup.api.PartitionRestoreRoutes;
 import io.shredlog.backup.api.PartitionRestoreRoutes.Begun;
+import io.shredlog.backup.api.PartitionRestoreRoutes.Opening;
 import io.shredlog.backup.api.PartitionRestoreRoutes.Source;
-import io.shredlog.backup.api.PartitionRestoreRoutes.Target;
 import io.shredlog.backup.server.BackupFact.Held;
 import io.shredlog.backup.server.BackupFact.OffsetEra;
 import io.shredlog.cluster.MetadataEdit;
@@ -16,6 +16,7 @@ import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.cluster.marks.SavedOffset;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.PartitionRecovery.Survey;
+import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.keeper.Identity;
@@ -24,6 +25,7 @@ import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.SavedAssignment;
 import io.shredlog.migration.model.Stage;
+import io.shredlog.raft.GroupId;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -58,10 +60,12 @@ final class PartitionRestores {
         .serve(
             PartitionRestoreRoutes.BEGIN,
             (by, source) -> plan(source).thenCompose(plan -> begin(by, plan)));
-    node.admin().serve(PartitionRestoreRoutes.OPEN, (_, target) -> open(target));
+    node.admin().serve(PartitionRestoreRoutes.OPEN, (_, opening) -> open(opening));
   }
 
-  private record Plan(Source source, Catalogue catalogue, Identity identity, Survey survey) {}
+  /** The rows are from before the survey. */
+  private record Plan(
+      Source source, Catalogue catalogue, Identity identity, Rows rows, Survey survey) {}
 
   private CompletableFuture<Plan> plan(Source source) {
     return node.metadata()
@@ -73,12 +77,13 @@ final class PartitionRestores {
                     .identity()
                     .thenCompose(
                         identity -> {
-                          StreamInfo stream =
-                              requireFits(node.metadata().image(), source, catalogue, identity);
+                          Rows rows = node.metadata().image();
+                          StreamInfo stream = requireFits(rows, source, catalogue, identity);
                           return recovery
                               .surveyOnceStarted(
                                   new PartitionRecovery.Target(stream.name(), source.partition()))
-                              .thenApply(survey -> new Plan(source, catalogue, identity, survey));
+                              .thenApply(
+                                  survey -> new Plan(source, catalogue, identity, rows, survey));
                         }))
         .thenApply(this::requireLostOrLoading);
   }
@@ -106,14 +111,20 @@ final class PartitionRestores {
 
   private CompletableFuture<Begun> begin(String by, Plan plan) {
     if (!PartitionRecovery.lostMajority(plan.survey)) {
-      return CompletableFuture.completedFuture(new Begun(List.of()));
+      return begun(plan, List.of());
     }
     return node.metadata()
         .transact(tx -> close(tx, by, plan))
         .thenCompose(era -> Catalogue.write(tables.ledger(), new OffsetEra(era, 0)))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenCompose(_ -> recovery.restartEmpty(plan.survey))
-        .thenApply(Begun::new);
+        .thenCompose(doubts -> begun(plan, doubts));
+  }
+
+  private CompletableFuture<Begun> begun(Plan plan, List<String> doubts) {
+    return node.metadata()
+        .latest()
+        .thenApply(rows -> new Begun(doubts, RecoveryCount.of(rows, plan.survey.group())));
   }
 
   /** Gives the era, which a takeover must pass too. */
@@ -121,6 +132,7 @@ final class PartitionRestores {
     Source source = plan.source;
     StreamInfo stream = requireFits(tx, source, plan.catalogue, plan.identity);
     int partition = source.partition();
+    requireStillLost(tx, plan, stream);
     long noted =
         plan.catalogue.all(OffsetEra.class).stream().mapToLong(OffsetEra::era).max().orElse(0);
     long era =
@@ -137,6 +149,18 @@ final class PartitionRestores {
     return OffsetEras.worthNoting(era) ? era : 0;
   }
 
+  /** Another command may have restored or recovered the partition since the survey. */
+  private static void requireStillLost(Rows rows, Plan plan, StreamInfo stream) {
+    int partition = plan.source.partition();
+    GroupId group = plan.survey.group();
+    if (RecoveryCount.of(rows, group) != RecoveryCount.of(plan.rows, group)
+        || !Objects.equals(
+            RestoredPartition.find(rows, stream.id(), partition),
+            RestoredPartition.find(plan.rows, stream.id(), partition))) {
+      throw Refusal.unavailable("The partition has changed meanwhile. Try again.");
+    }
+  }
+
   /** A migration's counts and checksums are kept in the partitions' logs, and in no backup. */
   private void noteLostEvidence(MetadataEdit tx, String by, StreamInfo stream, int partition) {
     Migration migration = Migration.find(tx, stream.id());
@@ -148,19 +172,28 @@ final class PartitionRestores {
     }
   }
 
-  private CompletableFuture<Nothing> open(Target target) {
-    return node.metadata()
-        .update(
-            tx -> {
-              StreamInfo stream = StreamInfo.require(tx, target.stream());
-              RestoredPartition row = RestoredPartition.find(tx, stream.id(), target.partition());
-              if (row == null) {
-                throw Refusal.conflict("No restore of that partition has begun.");
-              }
-              row.loaded().save(tx);
-            })
+  private CompletableFuture<Nothing> open(Opening opening) {
+    return recovery
+        .surveyOnceStarted(new PartitionRecovery.Target(opening.stream(), opening.partition()))
+        .thenCompose(survey -> node.metadata().update(tx -> open(tx, opening, survey)))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenApply(_ -> Nothing.NOTHING);
+  }
+
+  /** A log loses what it has loaded only with all its replicas, or to a recovery. */
+  private static void open(MetadataEdit tx, Opening opening, Survey survey) {
+    StreamInfo stream = StreamInfo.require(tx, opening.stream());
+    RestoredPartition row = RestoredPartition.find(tx, stream.id(), opening.partition());
+    if (row == null) {
+      throw Refusal.conflict("No restore of that partition has begun.");
+    }
+    Long loadedAfter = opening.recovery();
+    if (survey.best() == null
+        || (loadedAfter != null && loadedAfter != RecoveryCount.of(tx, survey.group()))) {
+      throw Refusal.conflict(
+          "The partition has been lost or recovered since its restore began. Run the restore again.");
+    }
+    row.loaded().save(tx);
   }
 
   private StreamInfo requireFits(Rows rows, Source source, Catalogue catalogue, Identity identity) {

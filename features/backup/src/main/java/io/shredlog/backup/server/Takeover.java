@@ -293,7 +293,7 @@ final class Takeover {
   CompletableFuture<List<Unaccounted>> complete(String principal) {
     return node.metadata()
         .latest()
-        .thenAccept(Drills::requireLoaded)
+        .thenCompose(_ -> node.metadata().update(Drills::requireLoaded))
         .thenCompose(_ -> tables.identity())
         .thenCompose(identity -> complete(principal, identity))
         .exceptionallyCompose(this::unlessComplete);
@@ -384,7 +384,8 @@ final class Takeover {
     if (DrillWatch.lacksAny(tx, catalogue.laterPolicies(catalogue.require(drill.backup())))) {
       throw Refusal.conflict("A stream was given a policy during the takeover. Run it again.");
     }
-    new Restoring(drill.backup(), false, drill.loaded(), true, drill.drill()).saveIn(tx);
+    new Restoring(drill.backup(), false, drill.loaded(), true, drill.drill(), drill.recoveries())
+        .saveIn(tx);
     Succession.updateStreams(tx, from.old(), catalogue);
     List<StreamInfo> streams =
         tx.all(StreamInfo.TABLE).stream().filter(Backups::worthSaving).toList();

@@ -300,10 +300,10 @@ final class Copier implements ImportTask {
     if (setbacks.has(row)) {
       return;
     }
-    emptyLogs.replace(partition, true);
+    boolean opens = emptyLogs.replace(partition, true) != null;
     var load =
         new Appender.Load(
-            Objects.requireNonNull(row.streamId()), partition, from, batches, to, false);
+            Objects.requireNonNull(row.streamId()), partition, from, batches, to, false, opens);
     int bytes = 1 + batches.stream().mapToInt(ByteBuffer::remaining).sum();
     var result =
         appender.load(

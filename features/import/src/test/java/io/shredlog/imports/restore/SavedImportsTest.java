@@ -319,7 +319,7 @@ public class SavedImportsTest {
     drill.put(
         Restoring.TABLE,
         Restoring.KEY,
-        new Restoring("backup", false, List.of(ID), false, "drill"));
+        new Restoring("backup", false, List.of(ID), false, "drill", null));
     new SavedImports().restoreOnDrill(drill, new SavedImports().save(old, STREAM), List.of());
 
     assertThat(List.of(old, drill, afterATakeover(old), heirOf(with(FOLLOWING), old)))
@@ -336,7 +336,7 @@ public class SavedImportsTest {
       drill.put(
           Restoring.TABLE,
           Restoring.KEY,
-          new Restoring("backup", false, List.of(ID), false, "drill"));
+          new Restoring("backup", false, List.of(ID), false, "drill", null));
 
       new SavedImports()
           .restoreOnDrill(drill, new SavedImports().save(with(row), STREAM), List.of(8L));
