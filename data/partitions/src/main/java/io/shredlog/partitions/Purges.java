@@ -3,6 +3,7 @@ package io.shredlog.partitions;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.marks.Purge;
+import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Method;
 import io.shredlog.raft.GroupId;
@@ -26,6 +27,33 @@ public final class Purges {
   public static CompletableFuture<Purge.Extent> confirmedBy(Partition partition) {
     Replica<?> replica = partition.replica();
     return replica.confirmLeadership().thenApply(_ -> partition.files().purged());
+  }
+
+  /** What this replica must have deleted. */
+  public static Purge.Extent dueFrom(Partition partition, Purge purge) {
+    return purge.of(partition.id().index(), partition.files().lastRecovery());
+  }
+
+  /**
+   * Excuses a log that has begun again with no events from what its forerunner deleted. Call it on
+   * a leader that is confirmed, before the log takes any.
+   */
+  public static CompletableFuture<Void> excuseIfEmpty(NodeContext node, Partition partition) {
+    String id = partition.streamId();
+    long recovery = partition.files().lastRecovery();
+    if (recovery == 0 || partition.state().appendedEnd() > 0) {
+      return Futures.done();
+    }
+    return node.metadata()
+        .update(
+            tx -> {
+              Purge purge = Purge.find(tx, id);
+              if (purge != null
+                  && partition.state().appendedEnd() == 0
+                  && RecoveryCount.of(tx, partition.replica().id()) == recovery) {
+                purge.restarted(partition.id().index(), recovery).saveIn(tx, id);
+              }
+            });
   }
 
   private static CompletableFuture<Purge> of(NodeContext node, StreamInfo stream) {

@@ -88,13 +88,13 @@ class PartitionRestoreTest {
     site.call(PartitionRecovery.RECOVER_ALL, NOTHING);
   }
 
-  private static PartitionRestoreJob job(Site site, MemoryStore from, int partition) {
+  static PartitionRestoreJob job(Site site, MemoryStore from, int partition) {
     var repository = new Repository(from);
     var target = new Target(STREAM, partition);
     return new PartitionRestoreJob(site, repository, repository.newest(), site, target);
   }
 
-  private static List<String> restore(Site site, MemoryStore from, int partition) {
+  static List<String> restore(Site site, MemoryStore from, int partition) {
     PartitionRestoreJob job = job(site, from, partition);
     job.check();
     List<String> doubts = job.begin();

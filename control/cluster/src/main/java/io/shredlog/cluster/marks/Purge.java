@@ -5,6 +5,9 @@ import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,8 +15,14 @@ import org.jspecify.annotations.Nullable;
  * operator's word can't cover that, so a disk stays a {@link PlaintextCopy} while it may have any.
  *
  * @param partitions in order
+ * @param restarts by partition, the number of a recovery since which its log has begun afresh, with
+ *     none of those events. Releases before 0.7.0 stored none.
  */
-public record Purge(List<Extent> partitions) {
+public record Purge(List<Extent> partitions, @Nullable Map<Integer, Long> restarts) {
+  public Purge(List<Extent> partitions) {
+    this(partitions, null);
+  }
+
   /** By stream id, for as long as that word stands. */
   public static final Table<Purge> TABLE = new Table<>("purges", Purge.class);
 
@@ -37,8 +46,17 @@ public record Purge(List<Extent> partitions) {
     return streamId == null ? null : rows.get(TABLE, streamId);
   }
 
-  public Extent of(int partition) {
-    return partition < partitions.size() ? partitions.get(partition) : Extent.NONE;
+  /** What a log must have deleted, given the number of the last recovery that went on from it. */
+  public Extent of(int partition, long lastRecovery) {
+    boolean afresh = restarts != null && Objects.equals(restarts.get(partition), lastRecovery);
+    return afresh || partition >= partitions.size() ? Extent.NONE : partitions.get(partition);
+  }
+
+  /** Excuses only that log. One that was given up may yet be found, with all that it had. */
+  public Purge restarted(int partition, long recovery) {
+    var all = new TreeMap<>(Objects.requireNonNullElse(restarts, Map.<Integer, Long>of()));
+    all.put(partition, recovery);
+    return new Purge(partitions, all);
   }
 
   public boolean deletedAny() {

@@ -9,6 +9,7 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.RestoreGuard;
+import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
@@ -551,6 +552,10 @@ public final class StreamCatalog implements Streams {
     if (before.contents() != contents) {
       if (!before.id().equals(seen.id()) || before.contents() != seen.contents()) {
         throw Refusal.unavailable("The stream has changed meanwhile. Try again.");
+      }
+      if (contents == Contents.NO_PERSONAL_DATA) {
+        // The word can't cover events that are yet to be loaded.
+        RestoredPartition.requireNoneLoading(tx, before);
       }
       if (purge.deletedAny()) {
         purge.saveIn(tx, before.id());

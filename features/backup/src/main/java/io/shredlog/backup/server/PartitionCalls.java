@@ -36,6 +36,7 @@ import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.PartitionState;
 import io.shredlog.partitions.PartitionState.AttachedPolicy;
 import io.shredlog.partitions.Partitions;
+import io.shredlog.partitions.Purges;
 import io.shredlog.partitions.StoredPage;
 import io.shredlog.partitions.compaction.CompactionPause;
 import io.shredlog.records.BatchHeader;
@@ -245,26 +246,32 @@ final class PartitionCalls {
                         from == events.from()
                             ? CompletableFuture.completedFuture(bytes)
                             : reader.dropBefore(partition, from, bytes));
-    return batches.thenCompose(
-        bytes ->
-            partitions
-                .appender()
-                .load(
-                    new Appender.Load(
-                        partition.streamId(),
-                        partition.id(),
-                        from,
-                        BatchHeader.split(ByteBuffer.wrap(bytes)),
-                        events.to(),
-                        /* stored= */ true,
-                        /* opens= */ from <= load.start()),
-                    () -> isRestoring(load.place()))
-                .thenApply(PartitionCalls::requireLoaded)
-                .thenCompose(
-                    loaded ->
-                        load.findAssigned() && partition.state().policy() != null
-                            ? assignUnsaved(partition, load, bytes)
-                            : CompletableFuture.completedFuture(loaded)));
+    CompletableFuture<Void> excused =
+        Restoring.isLoading(node.metadata().image())
+            ? Futures.done()
+            : Purges.excuseIfEmpty(node, partition);
+    return excused
+        .thenCompose(_ -> batches)
+        .thenCompose(
+            bytes ->
+                partitions
+                    .appender()
+                    .load(
+                        new Appender.Load(
+                            partition.streamId(),
+                            partition.id(),
+                            from,
+                            BatchHeader.split(ByteBuffer.wrap(bytes)),
+                            events.to(),
+                            /* stored= */ true,
+                            /* opens= */ from <= load.start()),
+                        () -> isRestoring(load.place()))
+                    .thenApply(PartitionCalls::requireLoaded)
+                    .thenCompose(
+                        loaded ->
+                            load.findAssigned() && partition.state().policy() != null
+                                ? assignUnsaved(partition, load, bytes)
+                                : CompletableFuture.completedFuture(loaded)));
   }
 
   /**

@@ -221,11 +221,7 @@ final class PartitionRestores {
     if (!source.clusterId().equals(node.settings().clusterId())) {
       throw misfit(source, "is from before this cluster's takeover");
     }
-    if (catalogue.plaintext(held, rows)) {
-      throw misfit(
-          source,
-          "has values that an erasure can't reach, since it is plaintext or from before a migration");
-    }
+    requireNoHiddenPlaintext(source, stream, held, catalogue.plaintext(held, rows));
     if (!Objects.equals(stream.policy(), saved.info().policy())) {
       throw misfit(source, "is from before an amendment of the policy");
     }
@@ -248,6 +244,21 @@ final class PartitionRestores {
       throw misfit(source, "has an event in quarantine that has since been assigned");
     }
     return stream;
+  }
+
+  /** Erasures wait for a plaintext stream's disks, so it can take what was saved as impersonal. */
+  private static void requireNoHiddenPlaintext(
+      Source source, StreamInfo stream, Held held, boolean plaintext) {
+    if (plaintext && (held.personal() || stream.policy() != null)) {
+      throw misfit(
+          source,
+          "has values that an erasure can't reach, since it is plaintext or from before a migration");
+    }
+    if (plaintext && stream.contents() != StreamInfo.Contents.PLAINTEXT) {
+      throw Refusal.conflict(
+          "Stream '%s' has been plaintext since backup %s, which may have personal data that was deleted since. Use a later backup, or run `shredlog stream classify %1$s --plaintext` first."
+              .formatted(stream.name(), source.backup()));
+    }
   }
 
   private static Refusal misfit(Source source, String why) {

@@ -60,14 +60,18 @@ public final class PurgedCopies {
   private CompletableFuture<Void> review(LocalCopy copy, Purge purge) {
     List<Partition> partitions = copy.replicas().stream().map(History::partition).toList();
     for (Partition partition : partitions) {
-      Purge.Extent due = purge.of(partition.id().index());
+      Purge.Extent due = Purges.dueFrom(partition, purge);
       if (partition.replica().status().leading() && !partition.files().purged().covers(due)) {
         return Purges.confirmedBy(partition)
             .thenCompose(
                 now ->
                     now.covers(due)
                         ? Futures.done()
-                        : node.metadata().update(tx -> takeWordBack(tx, copy.stream(), purge)));
+                        : Purges.excuseIfEmpty(node, partition)
+                            .thenCompose(
+                                _ ->
+                                    node.metadata()
+                                        .update(tx -> takeWordBack(tx, copy.stream(), purge))));
       }
     }
     PlaintextCopy row = copy.row(node.metadata().image());
@@ -86,7 +90,7 @@ public final class PurgedCopies {
 
   private static boolean areRid(List<Partition> partitions, Purge purge, int largestEventBytes) {
     return partitions.stream()
-        .allMatch(one -> one.files().isRidOf(purge.of(one.id().index()), largestEventBytes));
+        .allMatch(one -> one.files().isRidOf(Purges.dueFrom(one, purge), largestEventBytes));
   }
 
   private static void strikeOff(MetadataEdit tx, LocalCopy copy, Purge purge) {
