@@ -120,6 +120,36 @@ final class Layouts {
         .borrowing(owner.members(Role.KEEPER), owner.settings().keyShards());
   }
 
+  /** Three log nodes with no other role, three for the rest, and four keepers. */
+  static ClusterSettings bare() {
+    var nodes = new ArrayList<>(bareNodes(1));
+    IntStream.range(0, 4)
+        .mapToObj(i -> node(ClusterSettings.FIRST_KEEPER + i, List.of(Role.KEEPER), "zone-" + i))
+        .forEach(nodes::add);
+    return new ClusterSettings("simulated", KEY_SHARDS, NO_GROUP_SHARDS, false, nodes);
+  }
+
+  /**
+   * An empty one of that shape, which uses the founder's keepers. Each number has its own nodes.
+   */
+  static ClusterSettings bareHeirOf(Site founder, int number) {
+    return new ClusterSettings("heir-" + number, 0, 1, false, bareNodes(number * FIRST_DRILL_NODE))
+        .borrowing(founder.members(Role.KEEPER), founder.settings().keyShards());
+  }
+
+  private static List<NodeInfo> bareNodes(int first) {
+    return IntStream.range(first, first + 2 * CONTROLLERS)
+        .mapToObj(
+            id ->
+                node(
+                    id,
+                    id < first + CONTROLLERS
+                        ? List.of(Role.KEY_SHARD, Role.CONTROLLER)
+                        : List.of(Role.LOG),
+                    "rack-" + id))
+        .toList();
+  }
+
   /** A keeper that is not a founder. */
   static NodeInfo spareKeeper(int number, String zone) {
     return node(FIRST_SPARE + number, List.of(Role.KEEPER), zone);

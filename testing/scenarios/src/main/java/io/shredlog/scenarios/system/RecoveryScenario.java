@@ -49,6 +49,10 @@ public final class RecoveryScenario implements Nemesis.Target {
 
   /** Runs one seed. */
   public static void run(SimWorld world, Coverage coverage) {
+    if (world.seed() % 3 == 0) {
+      // In a world of its own, since it ends in another cluster.
+      Dynasty.run(new SimWorld(world.seed()), coverage);
+    }
     new RecoveryScenario(world, coverage).play();
   }
 
@@ -59,6 +63,7 @@ public final class RecoveryScenario implements Nemesis.Target {
         Stream.of(
                 Stream.of(Catastrophes.ROOT_BEFORE),
                 LostPartition.required(),
+                Dynasty.required(),
                 EarlierDisks.required(),
                 Trims.required())
             .flatMap(some -> some));

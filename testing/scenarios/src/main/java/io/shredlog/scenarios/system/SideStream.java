@@ -46,9 +46,13 @@ record SideStream(Site site, PartitionId partition) {
 
   /** Runs the world until an event is acknowledged, and gives its offset. */
   long append(long timestamp) {
+    return append(timestamp, new byte[1]);
+  }
+
+  long append(long timestamp, byte[] value) {
     ByteBuffer batch =
         new BatchWriter(Compression.NONE)
-            .addAll(EventBatch.of(List.of(new Event(0, timestamp, null, new byte[1], List.of()))))
+            .addAll(EventBatch.of(List.of(new Event(0, timestamp, null, value, List.of()))))
             .buffer();
     return new Terminal(site)
         .persist(() -> site.ask(site.pickFor(partition), node -> send(node, batch)));
