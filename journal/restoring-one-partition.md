@@ -31,7 +31,7 @@ A partition believes that what it stores was sealed by the policy attached at th
 | refused | why |
 |---|---|
 | Plaintext, or a backup from before a migration | Erasures have passed it, or will not reach it. |
-| A stream in mid-migration | The old generation is not in the backup, and its readers and the audit need it. This is the largest gap, since the migration can't end without the partition. |
+| A load in mid-migration | The old generation is not in the backup, and its readers and the audit need it. Since [owned-3](bugs/backup/owned-3-a-lost-partition-stranded-a-migration.md), the partition restarts closed, and is loaded after retirement. |
 | An event that was assigned since | The new log would repeat the assignment before the event is there, and then store it under the quarantine key. |
 | A backup from before a takeover | It may have events and keys that the takeover gave up. |
 

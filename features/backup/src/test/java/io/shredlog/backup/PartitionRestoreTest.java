@@ -62,8 +62,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class PartitionRestoreTest {
-  private static final PartitionRestoreRoutes.Opening GIVE_UP =
-      new PartitionRestoreRoutes.Opening(STREAM, 0, null);
+  private static final Target FIRST = new Target(STREAM, 0);
   private static final String QUARANTINING = "version: 2\nunattributed: quarantine\n" + POLICY;
   private static final String CALL = "{\"type\":\"call\",\"name\":\"%s\"}";
 
@@ -346,15 +345,6 @@ class PartitionRestoreTest {
     expectRefusal(site, "an erasure can't reach");
   }
 
-  @Test
-  void andAStreamInMidMigration() {
-    Site site = site(null).visit("ada");
-    site.migrate(POLICY, Step.READERS, Step.BACKFILL);
-    site.backUp(store);
-
-    expectRefusal(site, "being migrated");
-  }
-
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anAmendmentMustComeBeforeTheBackup(boolean before) {
@@ -508,7 +498,7 @@ class PartitionRestoreTest {
     PartitionRestoreJob job = job(site, store, 0);
     job.begin();
 
-    site.call(PartitionRestoreRoutes.OPEN, GIVE_UP);
+    site.call(PartitionRestoreRoutes.GIVE_UP, FIRST);
 
     assertThatThrownBy(job::finish).hasMessageContaining("being restored");
     assertThat(lastOffset(site.visit("ben"))).isGreaterThan(LostOffsets.SKIP);

@@ -40,7 +40,7 @@ public final class PartitionRestoreCommand extends ClusterCommand {
 
   @Option(
       names = "--give-up",
-      description = "End a restore that can't finish, and go on with what it has loaded.")
+      description = "Go on with what a restore has loaded, or with nothing.")
   boolean giveUp;
 
   @Mixin Confirmation confirmation = new Confirmation();
@@ -55,11 +55,8 @@ public final class PartitionRestoreCommand extends ClusterCommand {
     var target = new Target(stream, partition);
     if (place == null) {
       confirmation.require(
-          "The partition will go on with only the events that have been loaded. The rest of the backup can't be added later.");
-      client()
-          .callPatiently(
-              PartitionRestoreRoutes.OPEN,
-              new PartitionRestoreRoutes.Opening(stream, partition, null));
+          "The partition will go on with only the events that have been loaded, which is none if it has no replica left. The rest of the backup can't be added later.");
+      client().callPatiently(PartitionRestoreRoutes.GIVE_UP, target).doubts().forEach(this::say);
       print(target, () -> "The partition goes on with what it has.");
       return;
     }

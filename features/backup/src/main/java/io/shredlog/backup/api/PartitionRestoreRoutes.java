@@ -78,5 +78,13 @@ public final class PartitionRestoreRoutes {
           Opening.class,
           Nothing.class);
 
+  public static final Route<Target, Begun> GIVE_UP =
+      Route.action(
+          "restore/give-up-partition",
+          "Open a partition with what a restore has loaded or, if it has no replica left, empty.",
+          Grant.ADMIN,
+          Target.class,
+          Begun.class);
+
   private PartitionRestoreRoutes() {}
 }

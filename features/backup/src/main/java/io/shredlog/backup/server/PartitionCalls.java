@@ -433,7 +433,11 @@ final class PartitionCalls {
       throw Refusal.conflict("Events are loaded only into a cluster that is being restored.");
     }
     Rows rows = node.metadata().image();
-    if (!Restoring.isLoading(rows) && !isUpToDate(partition.state(), rows, place)) {
+    if (Restoring.isLoading(rows)) {
+      return;
+    }
+    BackupFit.requireNoMigration(rows, requireIn(rows, place.stream().info()));
+    if (!isUpToDate(partition.state(), rows, place)) {
       throw Refusal.unavailable(
           "The partition is catching up with its stream's policy. Try again.");
     }

@@ -1,17 +1,17 @@
 package io.shredlog.backup.server;
 
-import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.backup.api.PartitionRestoreRoutes;
 import io.shredlog.backup.api.PartitionRestoreRoutes.Begun;
 import io.shredlog.backup.api.PartitionRestoreRoutes.Opening;
 import io.shredlog.backup.api.PartitionRestoreRoutes.Source;
-import io.shredlog.backup.server.BackupFact.Held;
+import io.shredlog.backup.api.PartitionRestoreRoutes.Target;
 import io.shredlog.backup.server.BackupFact.OffsetEra;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.admin.AdminApi;
 import io.shredlog.cluster.marks.LostOffsets;
 import io.shredlog.cluster.marks.SavedOffset;
 import io.shredlog.cluster.recovery.PartitionRecovery;
@@ -19,28 +19,22 @@ import io.shredlog.cluster.recovery.PartitionRecovery.Survey;
 import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
-import io.shredlog.keeper.Identity;
 import io.shredlog.keyshards.KeyTables;
 import io.shredlog.keyshards.Restoring;
 import io.shredlog.migration.model.Migration;
-import io.shredlog.migration.model.SavedAssignment;
-import io.shredlog.migration.model.Stage;
 import io.shredlog.raft.GroupId;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Brings one partition back in place. It is recovered with an empty log, which takes its stream's
- * migrations as any recovered partition does, and then the backup is loaded into that.
- *
- * <p>Invariant: what is loaded is sealed as the stream would seal it today, under keys that every
- * erasure reaches. Any other backup is refused. See journal/restoring-one-partition.md.
+ * migrations as any recovered partition does, and then a backup that {@linkplain BackupFit fits} is
+ * loaded into that.
  */
 final class PartitionRestores {
-  private static final String WAYS_OUT =
-      " Without a backup that fits, use a takeover, or delete the stream.";
-
   private final NodeContext node;
   private final KeyTables tables;
   private final PartitionRecovery recovery;
@@ -52,56 +46,64 @@ final class PartitionRestores {
   }
 
   void serve() {
-    node.admin()
-        .serve(
-            PartitionRestoreRoutes.CHECK,
-            (_, source) -> plan(source).thenApply(_ -> Nothing.NOTHING));
-    node.admin()
-        .serve(
-            PartitionRestoreRoutes.BEGIN,
-            (by, source) -> plan(source).thenCompose(plan -> begin(by, plan)));
-    node.admin().serve(PartitionRestoreRoutes.OPEN, (_, opening) -> open(opening));
+    AdminApi admin = node.admin();
+    admin.serve(
+        PartitionRestoreRoutes.CHECK, (_, source) -> plan(source).thenApply(_ -> Nothing.NOTHING));
+    admin.serve(
+        PartitionRestoreRoutes.BEGIN,
+        (by, source) -> plan(source).thenCompose(plan -> begin(by, plan, source)));
+    admin.serve(PartitionRestoreRoutes.OPEN, (_, opening) -> open(opening));
+    admin.serve(PartitionRestoreRoutes.GIVE_UP, this::giveUp);
   }
 
   /** The rows are from before the survey. */
-  private record Plan(
-      Source source, Catalogue catalogue, Identity identity, Rows rows, Survey survey) {}
+  private record Plan(Target target, BackupFit fit, Rows rows, Survey survey) {}
 
   private CompletableFuture<Plan> plan(Source source) {
+    return plan(
+            new Target(source.stream(), source.partition()),
+            (fit, rows) -> fit.require(rows, source))
+        .thenApply(plan -> requireLostOrLoading(plan, source));
+  }
+
+  private CompletableFuture<Plan> plan(Target target, BiConsumer<BackupFit, Rows> check) {
     return node.metadata()
         .witnessed()
         .thenCompose(_ -> Catalogue.read(tables.ledger()))
+        .thenCombine(
+            tables.identity(),
+            (catalogue, identity) ->
+                new BackupFit(catalogue, identity, node.settings().clusterId()))
         .thenCompose(
-            catalogue ->
-                tables
-                    .identity()
-                    .thenCompose(
-                        identity -> {
-                          Rows rows = node.metadata().image();
-                          StreamInfo stream = requireFits(rows, source, catalogue, identity);
-                          return recovery
-                              .surveyOnceStarted(
-                                  new PartitionRecovery.Target(stream.name(), source.partition()))
-                              .thenApply(
-                                  survey -> new Plan(source, catalogue, identity, rows, survey));
-                        }))
-        .thenApply(this::requireLostOrLoading);
+            fit -> {
+              Rows rows = node.metadata().image();
+              if (Restoring.find(rows) != null || !fit.identity().owner()) {
+                throw Refusal.conflict(
+                    "Only the cluster that owns the keepers restores a partition. Make a drill afresh.");
+              }
+              check.accept(fit, rows);
+              return survey(target.stream(), target.partition())
+                  .thenApply(survey -> new Plan(target, fit, rows, survey));
+            });
   }
 
-  private Plan requireLostOrLoading(Plan plan) {
+  private CompletableFuture<Survey> survey(String stream, int partition) {
+    return recovery.surveyOnceStarted(new PartitionRecovery.Target(stream, partition));
+  }
+
+  private Plan requireLostOrLoading(Plan plan, Source source) {
     if (PartitionRecovery.lostMajority(plan.survey)) {
       PartitionRecovery.requireAllEmpty(plan.survey);
       return plan;
     }
-    var place = plan.source.place();
     String loading =
         RestoredPartition.loadingInto(
-            node.metadata().image(), place.stream().info().id(), place.partition());
+            node.metadata().image(), source.saved().info().id(), source.partition());
     if (loading == null) {
       throw Refusal.conflict(
           "The partition has a leader or a sound majority, so it needs no restore.");
     }
-    if (!loading.equals(place.backup())) {
+    if (!loading.equals(source.backup())) {
       throw Refusal.conflict(
           "The partition is being restored from backup %s, and can't load another. To go on with that one, add --id %1$s."
               .formatted(loading));
@@ -109,12 +111,29 @@ final class PartitionRestores {
     return plan;
   }
 
-  private CompletableFuture<Begun> begin(String by, Plan plan) {
-    if (!PartitionRecovery.lostMajority(plan.survey)) {
-      return begun(plan, List.of());
-    }
+  private CompletableFuture<Begun> begin(String by, Plan plan, Source source) {
+    return PartitionRecovery.lostMajority(plan.survey)
+        ? restart(by, plan, source)
+        : begun(plan, List.of());
+  }
+
+  private CompletableFuture<Begun> giveUp(String by, Target target) {
+    return plan(target, (_, _) -> StreamInfo.requireUsers(target.stream()))
+        .thenCompose(
+            plan -> {
+              if (plan.survey.best() != null || !PartitionRecovery.lostMajority(plan.survey)) {
+                return open(new Opening(target.stream(), target.partition(), null))
+                    .thenCompose(_ -> begun(plan, List.of()));
+              }
+              PartitionRecovery.requireAllEmpty(plan.survey);
+              return restart(by, plan, null);
+            });
+  }
+
+  /** With no source, the partition opens at once. */
+  private CompletableFuture<Begun> restart(String by, Plan plan, @Nullable Source source) {
     return node.metadata()
-        .transact(tx -> close(tx, by, plan))
+        .transact(tx -> mark(tx, by, plan, source))
         .thenCompose(era -> Catalogue.write(tables.ledger(), new OffsetEra(era, 0)))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenCompose(_ -> recovery.restartEmpty(plan.survey))
@@ -128,32 +147,37 @@ final class PartitionRestores {
   }
 
   /** Gives the era, which a takeover must pass too. */
-  private long close(MetadataEdit tx, String by, Plan plan) {
-    Source source = plan.source;
-    StreamInfo stream = requireFits(tx, source, plan.catalogue, plan.identity);
-    int partition = source.partition();
+  private long mark(MetadataEdit tx, String by, Plan plan, @Nullable Source source) {
+    StreamInfo stream = StreamInfo.require(tx, plan.target.stream());
+    int partition = plan.target.partition();
     requireStillLost(tx, plan, stream);
+    long end = source == null ? 0 : source.end();
+    if (source != null) {
+      plan.fit.require(tx, source);
+      if (stream.policy() != null && stream.keptBytes() > 0) {
+        SavedOffset.RESTORED.raise(tx, stream.id(), partition, end);
+      }
+    }
     long noted =
-        plan.catalogue.all(OffsetEra.class).stream().mapToLong(OffsetEra::era).max().orElse(0);
+        plan.fit.catalogue().all(OffsetEra.class).stream()
+            .mapToLong(OffsetEra::era)
+            .max()
+            .orElse(0);
     long era =
         LostOffsets.eraPast(
-            tx,
-            stream,
-            Math.max(source.end(), noted * LostOffsets.SKIP),
-            node.groups().rollbacksMet());
-    new RestoredPartition(stream.id(), partition, source.backup(), era).save(tx);
-    if (stream.policy() != null && stream.keptBytes() > 0) {
-      SavedOffset.RESTORED.raise(tx, stream.id(), partition, source.end());
-    }
-    noteLostEvidence(tx, by, stream, partition);
+            tx, stream, Math.max(end, noted * LostOffsets.SKIP), node.groups().rollbacksMet());
+    new RestoredPartition(stream.id(), partition, source == null ? null : source.backup(), era)
+        .save(tx);
+    noteLostEvidence(tx, by, stream, partition, source != null);
     return OffsetEras.worthNoting(era) ? era : 0;
   }
 
   /** Another command may have restored or recovered the partition since the survey. */
   private static void requireStillLost(Rows rows, Plan plan, StreamInfo stream) {
-    int partition = plan.source.partition();
+    int partition = plan.target.partition();
     GroupId group = plan.survey.group();
-    if (RecoveryCount.of(rows, group) != RecoveryCount.of(plan.rows, group)
+    if (!stream.groups().contains(group)
+        || RecoveryCount.of(rows, group) != RecoveryCount.of(plan.rows, group)
         || !Objects.equals(
             RestoredPartition.find(rows, stream.id(), partition),
             RestoredPartition.find(plan.rows, stream.id(), partition))) {
@@ -162,19 +186,19 @@ final class PartitionRestores {
   }
 
   /** A migration's counts and checksums are kept in the partitions' logs, and in no backup. */
-  private void noteLostEvidence(MetadataEdit tx, String by, StreamInfo stream, int partition) {
+  private void noteLostEvidence(
+      MetadataEdit tx, String by, StreamInfo stream, int partition, boolean restored) {
     Migration migration = Migration.find(tx, stream.id());
     if (migration != null) {
       String what =
-          "Partition %d lost its log, and is restored from a backup. The counts and checksums above now leave it out."
-              .formatted(partition);
+          "Partition %d lost its log, and %s. The counts and checksums above now leave it out."
+              .formatted(partition, restored ? "is restored from a backup" : "was given up");
       migration.noting(new Migration.Entry(node.env().clock().epochMillis(), by, what)).saveIn(tx);
     }
   }
 
   private CompletableFuture<Nothing> open(Opening opening) {
-    return recovery
-        .surveyOnceStarted(new PartitionRecovery.Target(opening.stream(), opening.partition()))
+    return survey(opening.stream(), opening.partition())
         .thenCompose(survey -> node.metadata().update(tx -> open(tx, opening, survey)))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenApply(_ -> Nothing.NOTHING);
@@ -194,77 +218,5 @@ final class PartitionRestores {
           "The partition has been lost or recovered since its restore began. Run the restore again.");
     }
     row.loaded().save(tx);
-  }
-
-  private StreamInfo requireFits(Rows rows, Source source, Catalogue catalogue, Identity identity) {
-    if (Restoring.find(rows) != null || !identity.owner()) {
-      throw Refusal.conflict(
-          "Only the cluster that owns the keepers restores a partition. Make a drill afresh.");
-    }
-    SavedStream saved = source.saved();
-    StreamInfo stream = StreamInfo.require(rows, source.stream());
-    String backup = source.claim().backup();
-    catalogue.check(source.claim(), identity, rows).info().requireReadable(List.of(stream.name()));
-    Held held =
-        catalogue.require(backup).held().stream()
-            .filter(one -> one.streamId().equals(stream.id()))
-            .findAny()
-            .filter(_ -> saved.info().id().equals(stream.id()))
-            .filter(_ -> source.backup().equals(backup))
-            .orElseThrow(() -> misfit(source, "has an earlier stream of that name"));
-    Migration migration = Migration.find(rows, stream.id());
-    if (stream.migrating() || (migration != null && migration.stage() != Stage.RETIRED)) {
-      throw Refusal.conflict(
-          "Stream '%s' is being migrated, so a partition can't be restored in place. Use a takeover, or delete the stream."
-              .formatted(stream.name()));
-    }
-    if (!source.clusterId().equals(node.settings().clusterId())) {
-      throw misfit(source, "is from before this cluster's takeover");
-    }
-    requireNoHiddenPlaintext(source, stream, held, catalogue.plaintext(held, rows));
-    if (!Objects.equals(stream.policy(), saved.info().policy())) {
-      throw misfit(source, "is from before an amendment of the policy");
-    }
-    if (saved.feed() != null) {
-      throw misfit(source, "was taken while the stream was being imported");
-    }
-    if (stream.policy() != null && !held.guardsDestruction()) {
-      throw misfit(source, "was taken by a release before 0.4.0");
-    }
-    if (catalogue.isUnsearched(backup, held, rows)) {
-      throw Refusal.conflict(
-          "Backup %s may have values that an earlier release sealed wrongly. Run `shredlog backup verify` on it first."
-              .formatted(backup));
-    }
-    String place = SavedAssignment.prefixOf(stream.id(), source.partition());
-    if (rows.withPrefix(SavedAssignment.TABLE, place).stream()
-        .map(SavedAssignment::offset)
-        .filter(offset -> offset >= source.start() && offset < source.end())
-        .anyMatch(offset -> !source.assigned().contains(offset))) {
-      throw misfit(source, "has an event in quarantine that has since been assigned");
-    }
-    return stream;
-  }
-
-  /** Erasures wait for a plaintext stream's disks, so it can take what was saved as impersonal. */
-  private static void requireNoHiddenPlaintext(
-      Source source, StreamInfo stream, Held held, boolean plaintext) {
-    if (plaintext && (held.personal() || stream.policy() != null)) {
-      throw misfit(
-          source,
-          "has values that an erasure can't reach, since it is plaintext or from before a migration");
-    }
-    if (plaintext && stream.contents() != StreamInfo.Contents.PLAINTEXT) {
-      throw Refusal.conflict(
-          "Stream '%s' has been plaintext since backup %s, which may have personal data that was deleted since. Use a later backup, or run `shredlog stream classify %1$s --plaintext` first."
-              .formatted(stream.name(), source.backup()));
-    }
-  }
-
-  private static Refusal misfit(Source source, String why) {
-    return Refusal.conflict(
-        "Backup %s can't restore a partition of '%s' in place: it %s."
-                .formatted(source.claim().backup(), source.stream(), why)
-            + WAYS_OUT);
   }
 }
