@@ -167,7 +167,9 @@ public final class AdminClient {
         if (RefusalReason.UNFINISHED.explains(refusal)) {
           progress.accept(RefusalReason.UNFINISHED.strippedFrom(refusal));
           deadline = System.nanoTime() + OUTAGE_PATIENCE.toNanos();
-        } else if (!refusal.retriable() || System.nanoTime() - deadline > 0) {
+        } else if (!refusal.retriable()
+            || RefusalReason.STOPPED_PART_WAY.explains(refusal)
+            || System.nanoTime() - deadline > 0) {
           throw refusal;
         }
         Waiting.pause(Duration.ofMillis(200));

@@ -26,6 +26,10 @@ public enum RefusalReason {
   ADOPTED("This keeper has been adopted."),
   /** A long check has made progress, and goes on from there if the request is repeated. */
   UNFINISHED(" Send the request again at once, and that goes on."),
+  /** Some of a request was done, and the rest refused. It is no use to repeat it as things are. */
+  STOPPED_PART_WAY(" What was done before that stands."),
+  /** A user has lost a right since the sender last read the metadata. */
+  OLDER_RIGHTS("Someone's rights have changed since this request was checked. Send it again."),
   /** The caller has said how large an answer it has room for. */
   LARGER_ANSWER(" is larger than the node that asks has made room for.");
 

@@ -1,5 +1,6 @@
 package io.shredlog.env;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -18,9 +19,20 @@ import org.jspecify.annotations.Nullable;
 public final class RequestScope {
   private static final ThreadLocal<@Nullable RequestScope> CURRENT = new ThreadLocal<>();
 
+  /** The right of a request's sender, which may end while the work goes on. */
+  @FunctionalInterface
+  public interface Right {
+    /** Refuses if it has ended. Otherwise gives a time in which no revocation of it can return. */
+    Duration require();
+  }
+
+  /** Longer than any call's time limit. */
+  public static final Duration UNLIMITED = Duration.ofDays(1);
+
   /** Null once the work is over: whatever it has left running is the node's own. */
   private volatile @Nullable Runnable requireWanted;
 
+  private volatile Right right = () -> UNLIMITED;
   private volatile boolean changeSent;
   private volatile Function<List<?>, CompletableFuture<Void>> mayEmpty = _ -> Futures.done();
 
@@ -63,13 +75,34 @@ public final class RequestScope {
     }
   }
 
-  /** The same, just before a change is sent. */
-  static void beforeChange() {
+  /**
+   * The same just before a change is sent, and also refuses if the sender has lost their right.
+   * Gives the time within which the change must arrive.
+   */
+  static Duration beforeChange() {
     requireWanted();
     RequestScope requestScope = current();
-    if (requestScope != null) {
-      requestScope.changeSent = true;
+    if (requestScope == null) {
+      return UNLIMITED;
     }
+    try {
+      Duration left = requestScope.right.require();
+      requestScope.changeSent = true;
+      return left;
+    } catch (Refusal refusal) {
+      if (!requestScope.changeSent) {
+        throw refusal;
+      }
+      throw refusal.retriable()
+          ? refusal.inDoubt()
+          : Refusal.because(
+              Refusal.Kind.TIMED_OUT, refusal.getMessage(), RefusalReason.STOPPED_PART_WAY);
+    }
+  }
+
+  /** Has each further change of the calling task's request depend on a right. */
+  public static void dependOn(Right right) {
+    Objects.requireNonNull(current()).right = right;
   }
 
   /** Gives the calling task's request a check for {@link #confirmEmptying}. */

@@ -7,11 +7,13 @@ import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.time.AgreedTime;
+import io.shredlog.env.RequestScope;
 import io.shredlog.grantlease.GrantLease;
 import io.shredlog.kafka.logins.TrustedIssuers;
 import io.shredlog.kafka.wire.Passwords;
 import io.shredlog.kafka.wire.Peer;
 import io.shredlog.kafka.wire.Request;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -139,6 +141,24 @@ public final class Guard implements Passwords {
   /** Whether the sender may look at a transactional id's state. */
   public boolean maySeeTransactionsOf(Request<?> request, String id) {
     return mayTransactAs(request, id) || maySeeCluster(request);
+  }
+
+  /** For the changes of a request, which stop if its sender has lost any right since this call. */
+  RequestScope.Right rightsOf(Request<?> request) {
+    Peer.Login login = request.peer().login();
+    User before = login == null ? null : metadata.image().get(User.TABLE, login.user());
+    return () -> {
+      Duration left = grants.timeLeft();
+      if (before != null
+          && !sender(
+              request,
+              now ->
+                  now.rights().containsAll(before.rights())
+                      && now.groups().containsAll(before.groups()))) {
+        throw RequestScope.tooLate("The user's rights have changed since the request came");
+      }
+      return left;
+    };
   }
 
   private boolean sender(Request<?> request, Predicate<User> test) {

@@ -166,10 +166,12 @@ final class LateChanges {
     return requestScopes
         .run(
             request.sender(),
-            () ->
-                silence == null
-                    ? ready.get().thenCompose(_ -> work.get())
-                    : afterSilence(request, silence, ready.get(), work))
+            () -> {
+              RequestScope.dependOn(guard.rightsOf(request));
+              return silence == null
+                  ? ready.get().thenCompose(_ -> work.get())
+                  : afterSilence(request, silence, ready.get(), work);
+            })
         .thenApply(reply -> noteOffsets(request, reply));
   }
 

@@ -12,6 +12,7 @@ import io.shredlog.env.Clock;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RequestScope;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import java.time.Duration;
@@ -181,6 +182,13 @@ public final class GrantLease {
     return user != null
         && user.has(Grant.ADMIN, null)
         && lastNotes.stream().noneMatch(note -> note.user().equals(name) && !note.isIn(image));
+  }
+
+  /** No revocation that this node has yet to hear of can return so soon. Ask before the rights. */
+  public Duration timeLeft() {
+    return secure
+        ? LedgerCalls.LEASE.minusNanos(clock.nanos() - renewedAtNanos)
+        : RequestScope.UNLIMITED;
   }
 
   /** Refuses, retriably, unless the lease {@link #covers} the user. */

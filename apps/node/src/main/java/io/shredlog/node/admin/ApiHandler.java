@@ -149,7 +149,8 @@ public final class ApiHandler implements HttpHandler {
   }
 
   /**
-   * A right may end during any wait: for the body, for the audit trail, or for a query's answer.
+   * A right may end during any wait: for the body, for the audit trail, for a change to be
+   * prepared, or for a query's answer.
    */
   private <Q, R> Object call(
       HttpExchange exchange,
@@ -176,7 +177,12 @@ public final class ApiHandler implements HttpHandler {
     RequestScopes.Sender sender = senderOf(socket, arrivedNanos, answered);
     var reply =
         route.changes()
-            ? requestScopes.run(sender, work)
+            ? requestScopes.run(
+                sender,
+                () -> {
+                  RequestScope.dependOn(() -> requireRight(exchange, route));
+                  return work.get();
+                })
             : isScoped(route) ? RequestScope.run(() -> requireWaiting(sender), work) : work.get();
     String late = "The cluster took too long to answer. See `shredlog cluster status`.";
     Object whole =
@@ -191,6 +197,20 @@ public final class ApiHandler implements HttpHandler {
     return granted && (route.changes() || admit(exchange, route))
         ? whole
         : OfficerView.narrow(whole, context.admin());
+  }
+
+  /** A rescue that needs no lease has had the keepers' word, and may leave this node none. */
+  private Duration requireRight(HttpExchange exchange, Route<?, ?> route) {
+    if (WITHOUT_LEASE.contains(route)) {
+      return RequestScope.UNLIMITED;
+    }
+    Duration left = grants.timeLeft();
+    try {
+      admit(exchange, route);
+    } catch (Tokens.Unknown ended) {
+      throw Refusal.denied(String.valueOf(ended.getMessage()));
+    }
+    return left;
   }
 
   /** A question about a long list would otherwise go on beside its own repeat. */

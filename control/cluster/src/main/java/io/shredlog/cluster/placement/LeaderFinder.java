@@ -338,7 +338,9 @@ public final class LeaderFinder implements Leaders {
       if (refusal.kind() == Refusal.Kind.UNAVAILABLE && (cause.isEmpty() || !neverLeft(refusal))) {
         cause = refusal.getMessage() + " ";
       }
-      if (!refusal.retriable() || RefusalReason.TOO_LATE.explains(refusal)) {
+      if (!refusal.retriable()
+          || RefusalReason.TOO_LATE.explains(refusal)
+          || RefusalReason.STOPPED_PART_WAY.explains(refusal)) {
         result.completeExceptionally(refusal);
       } else if (deadlineNanos - env.clock().nanos() <= RETRY_PAUSE.toNanos()) {
         String message =
