@@ -128,7 +128,7 @@ public interface Streams {
   /** The same, with the operator's word that events of unknown people are under no legal hold. */
   CompletableFuture<Void> delete(String name, boolean overrideHolds);
 
-  /** Deletes one of the cluster's own streams, if it is still there. Its service makes it again. */
+  /** Replaces one of the cluster's own streams with an empty one, which keeps its consumers. */
   CompletableFuture<Void> discardOwn(StreamInfo stream);
 
   /** Is asked before any of a stream's events may go unread, and refuses if they must stay. */

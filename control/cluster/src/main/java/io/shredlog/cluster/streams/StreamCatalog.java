@@ -506,12 +506,20 @@ public final class StreamCatalog implements Streams {
 
   @Override
   public CompletableFuture<Void> discardOwn(StreamInfo stream) {
-    return metadata.update(
-        tx -> {
-          if (stream.isOwn() && stream.equals(tx.get(StreamInfo.TABLE, stream.name()))) {
-            StreamDeletion.remove(tx, stream);
-          }
-        });
+    String id = env.entropy().hex(16);
+    return health
+        .overview()
+        .thenCompose(
+            overview -> metadata.update(tx -> makeAgain(tx, stream, id, overview.nodes())));
+  }
+
+  private void makeAgain(MetadataEdit tx, StreamInfo old, String id, List<NodeHealth> nodes) {
+    if (old.isOwn() && old.equals(tx.get(StreamInfo.TABLE, old.name()))) {
+      List<ConsumerInfo> consumers = ConsumerInfo.of(tx, old);
+      StreamDeletion.remove(tx, old);
+      StreamInfo empty = add(tx, NewStream.like(old), id, nodes);
+      consumers.forEach(consumer -> consumer.inheritedBy(empty, false).saveIn(tx));
+    }
   }
 
   /** Records the operator's word on whether a stream with no policy holds personal data. */
