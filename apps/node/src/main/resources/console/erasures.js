@@ -34,7 +34,7 @@ function receiptButton(request, repeat) {
     URL.revokeObjectURL(link.href);
     link.hidden = !signed;
     link.href = URL.createObjectURL(new Blob([`${text}\n`], { type: "application/json" }));
-    link.download = `receipt-${request.first_position}${repeat ? "-repeat" : ""}${interim ? "-interim" : ""}${request.kept ? "-in-part" : ""}.json`;
+    link.download = `receipt-${request.first_position}${repeat ? `-repeat-${request.accepted_at.replace(/\D/g, "")}` : ""}${interim ? "-interim" : ""}${request.kept ? "-in-part" : ""}.json`;
   });
 }
 
@@ -113,18 +113,35 @@ async function person(id) {
     error instanceof Refusal && error.status === 400 ? null : Promise.reject(error),
   );
   const found = shown?.people[0];
-  const own = await presentLife(id, shown, found);
-  /** @type {number[]} */
-  const past = found?.past_lives ?? [];
-  if (past.length === 0) return own;
-  const earlier = await Promise.all(past.toReversed().map((position) => requestsOf(position, [])));
-  const present = own === NOBODY ? "Nobody has asked to erase that one." : own.note;
-  const note = `This person was erased and readmitted, and is in life ${past.length + 1}. ${present}`;
-  return { ...own, note, matches: [...own.matches, ...earlier.flatMap(({ ofPerson }) => ofPerson ?? [])] };
+  /** @type {any[]} */
+  const lives = found?.lives ?? (found ? [{ ...found, purpose_positions: [] }] : []);
+  const own = await presentLife(id, shown, found, lives.at(-1));
+  if (lives.length <= 1) return own;
+  const earlier = await Promise.all(lives.slice(0, -1).toReversed().map(async (life) => rowsOf(life, await requestsOf(life.position, life.purpose_positions)).matches));
+  const present = own === NOBODY ? "Nobody has asked to erase their present life." : `As for their present life: ${own.note}`;
+  const kept = lives.slice(0, -1).flatMap((life, n) => (life.kept ?? []).map((/** @type {any} */ one) => `Of life ${n + 1}: ${keptLine(one)}`));
+  const spelling = lives.at(-1).ids ? "Another spelling was readmitted, so this one is still erased in streams that match case." : "";
+  const note = [`This person was erased and readmitted, and is in life ${lives.length}.`, present, ...kept, spelling].join(" ").trim();
+  // A request that asks again, or for a purpose, may be about several lives.
+  const all = [...own.matches, ...earlier.flat()];
+  const same = (/** @type {any} */ a, /** @type {any} */ b) => a.repeat === b.repeat && sameRequest(a.request, b.request) && a.request.first_position === b.request.first_position;
+  return { ...own, note, matches: all.filter((match, n) => all.findIndex((other) => same(match, other)) === n) };
 }
 
-/** @param {string} id @param {any} shown @param {any} found @returns {Promise<Own>} */
-async function presentLife(id, shown, found) {
+/** The requests about a life that has been erased, with that life's own standing.
+ * @param {any} life @param {{ofPerson: any, ofPurposes: any[], repeats: any[]}} requests */
+function rowsOf(life, { ofPerson, ofPurposes, repeats }) {
+  // A purpose counts as kept until it is erased, though its own request may have destroyed its key.
+  const ending = ofPurposes.filter(({ request }) => life.kept?.some((/** @type {any} */ kept) => kept.purpose === request.purpose));
+  const kept = life.kept?.filter((/** @type {any} */ one) => !ending.some(({ request }) => request.purpose === one.purpose));
+  const standing = { state: life.state, kept };
+  // A repeat waits for the plaintext of its own day.
+  const again = repeats.map((one) => (one.request.purpose || !one.request.state.startsWith("erased") ? one : { ...one, standing }));
+  return { kept, ending, matches: [...(ofPerson ? [{ ...ofPerson, standing }] : []), ...ofPurposes, ...again] };
+}
+
+/** @param {string} id @param {any} shown @param {any} found @param {any} life @returns {Promise<Own>} */
+async function presentLife(id, shown, found, life) {
   if (found?.state === "none" && found.also_means) {
     const meant = await person(found.also_means.id);
     return { ...meant, note: `Nobody has asked to erase an id that is this very text, as typed, but it also names a number or an id without quotes. ${meant.note}` };
@@ -134,17 +151,14 @@ async function presentLife(id, shown, found) {
   const isHeld = found.held || found.state === "held";
   if (found.state === "none" && !isHeld && alone.length === 0) return NOBODY;
   const { refs, held } = isHeld ? await heldRequests(id, found.state === "held") : { refs: "", held: [] };
-  const { ofPerson, ofPurposes, repeats } = await requestsOf(found.position, shown.purpose_positions ?? []);
+  const asked = await requestsOf(life.position, life.purpose_positions);
+  const { ofPerson, ofPurposes, repeats } = asked;
   if (ofPerson) {
-    // A purpose counts as kept until it is erased, though its own request may have destroyed its key.
-    const ending = ofPurposes.filter(({ request }) => found.kept?.some((/** @type {any} */ kept) => kept.purpose === request.purpose));
-    const kept = found.kept?.filter((/** @type {any} */ one) => !ending.some(({ request }) => request.purpose === one.purpose));
+    const { kept, ending, matches } = rowsOf(life, asked);
     const hold = isHeld ? `What is kept stays, even past its date, until the release of a legal hold: ${refs}.` : "";
-    const match = { ...ofPerson, standing: { state: found.state, kept } };
-    if (found.state === "erased-in-part") match.waiting_for = shown.waiting_for;
+    if (life.state === "erased-in-part") matches[0].waiting_for = shown.waiting_for;
     const ended = ending.map(({ request }) => `Their ${request.purpose} is no longer kept: its erasure is ${request.state}.`);
-    const note = [STANDINGS[found.state], ...(kept ?? []).map(keptLine), ...ended, hold].join(" ").trim();
-    return { note, matches: [match, ...ofPurposes, ...repeats.map((one) => (one.request.purpose ? one : { ...one, standing: match.standing }))], held };
+    return { note: [STANDINGS[life.state], ...(kept ?? []).map(keptLine), ...ended, hold].join(" ").trim(), matches, held };
   }
   const toKeep = shown.kept_at_release ? ` It will then keep their ${shown.kept_at_release.join(", ")}.` : "";
   const note =

@@ -15,6 +15,7 @@ import io.shredlog.keeper.ledger.Erasures.Run;
 import io.shredlog.keeper.ledger.Erasures.Story;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.keeper.ledger.Terms;
 import io.shredlog.sealing.ids.KeyIds;
 import java.time.Duration;
 import java.time.Instant;
@@ -93,6 +94,7 @@ final class Expiry {
     String ref = Objects.requireNonNullElse(run.ref(), "");
     return run.context().notice() == null
         && (run.termsInForce().isNobodys()
+            || run.termsInForce().kind() == Terms.Kind.REPEAT
             || ref.startsWith(Notices.SECRET_PREFIX)
             || ref.startsWith(Ledger.QUARANTINE_REF));
   }

@@ -26,21 +26,17 @@ import io.shredlog.records.EventBatch;
 import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.ids.KeyIds;
 import io.shredlog.sealing.ids.PersonHasher;
-import io.shredlog.sealing.ids.PersonId;
 import io.shredlog.sealing.ids.Purpose;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -53,7 +49,7 @@ final class Publisher {
   private static final int EVENTS_PER_BATCH = 2000;
 
   /** Some runs by their last positions, and their people's ids. */
-  private record Page(TreeMap<Long, Story> runs, Map<KeyId, String> ids, PersonHasher hasher) {
+  private record Page(TreeMap<Long, Story> runs, NoticeIds ids) {
     Story storyAt(long position) {
       return Objects.requireNonNull(runs.ceilingEntry(position)).getValue();
     }
@@ -63,17 +59,6 @@ final class Publisher {
       var key = new KeyId(entries.hi(index), entries.lo(index));
       String purpose = storyAt(entries.position(index)).run().termsInForce().purpose();
       return purpose == null ? key : new Purpose(purpose).ownersOf(key).getFirst();
-    }
-
-    /** That id and, until its text expires, those that it shares with other spellings. */
-    Set<KeyId> personOf(ErasureEntries entries, int index) {
-      KeyId owner = ownerOf(entries, index);
-      var all = new LinkedHashSet<>(List.of(owner));
-      String text = ids.get(owner);
-      if (text != null) {
-        People.addKeyIds(hasher, new PersonId(text), all);
-      }
-      return all;
     }
 
     KeyIds ownersOf(ErasureEntries entries) {
@@ -118,28 +103,10 @@ final class Publisher {
       }
       lists.add(idsOf(all.subList(first, end)));
     }
+    boolean ofPurposes = all.stream().anyMatch(run -> run.termsInForce().purpose() != null);
     return Futures.all(lists)
-        .thenCombineAsync(
-            people.hasher(), (ids, hasher) -> new Page(runs, index(ids, hasher), hasher), workers)
-        .thenCombineAsync(people.anyLives(), this::withLaterLives, workers)
-        .thenCompose(page -> page);
-  }
-
-  /** Each life's erasure has a notice, which names the same id. */
-  private CompletableFuture<Page> withLaterLives(Page page, boolean any) {
-    return people
-        .laterLives(any ? List.copyOf(page.ids.keySet()) : List.of(), any)
-        .thenApply(
-            lives -> {
-              lives
-                  .byFirstId()
-                  .forEach(
-                      (first, later) -> {
-                        String id = Objects.requireNonNull(page.ids.get(first));
-                        later.forEach(life -> page.ids.put(life, id));
-                      });
-              return page;
-            });
+        .thenCompose(texts -> NoticeIds.of(texts, ofPurposes, people, workers))
+        .thenApply(ids -> new Page(runs, ids));
   }
 
   /** The ids of runs that share a notice. */
@@ -160,19 +127,6 @@ final class Publisher {
                 notices
                     .read(spellings, ids)
                     .thenApply(kept -> Stream.concat(ids.stream(), kept.stream()).toList()));
-  }
-
-  private static Map<KeyId, String> index(List<List<String>> lists, PersonHasher hasher) {
-    var ids = new HashMap<KeyId, String>();
-    for (List<String> list : lists) {
-      for (String id : list) {
-        var person = new PersonId(id);
-        hasher.furtherIds(person).forEach(further -> ids.put(further, id));
-        hasher.earlierIdsOfNamesake(person).forEach(earlier -> ids.put(earlier, id));
-        ids.put(hasher.hash(person), id);
-      }
-    }
-    return ids;
   }
 
   private CompletableFuture<Void> publish(String streamId, Page page, long after) {
@@ -206,7 +160,7 @@ final class Publisher {
         .noneMatch(story -> story.run().termsInForce().kind() == Terms.Kind.END_OF_KEEP)) {
       return CompletableFuture.completedFuture(new long[entries.size()]);
     }
-    return positionsOf(page.ownersOf(entries));
+    return ledger.positionsOf(page.ownersOf(entries));
   }
 
   /** For each entry, what was kept of its person. */
@@ -223,42 +177,66 @@ final class Publisher {
     var all = new ArrayList<KeyId>();
     int[] starts = new int[entries.size() + 1];
     for (int i = 0; i < entries.size(); i++) {
-      all.addAll(page.personOf(entries, i));
+      all.addAll(page.ids.personOf(page.ownerOf(entries, i)));
       starts[i + 1] = all.size();
     }
     KeyIds ids = KeyIds.of(all);
     return Futures.all(
-            purposes.stream().map(name -> positionsOf(new Purpose(name).idsOf(ids))).toList())
-        .thenApply(
-            positions ->
-                i ->
-                    page.storyAt(entries.position(i)).sequels().stream()
-                        .map(Sequel::kept)
-                        .filter(
-                            kept ->
-                                Arrays.stream(
-                                        positions.get(purposes.indexOf(kept.purpose())),
-                                        starts[i],
-                                        starts[i + 1])
-                                    .anyMatch(
-                                        at -> PurposeStates.outlives(at, entries.position(i))))
-                        .toList());
+            purposes.stream()
+                .map(name -> ledger.positionsOf(new Purpose(name).idsOf(ids)))
+                .toList())
+        .thenCombine(
+            ledger.positionsOf(ids),
+            (ofPurposes, own) ->
+                i -> {
+                  long position = entries.position(i);
+                  return keptAt(
+                      page.storyAt(position).sequels(),
+                      purpose ->
+                          IntStream.range(starts[i], starts[i + 1])
+                              .filter(id -> own[id] > 0 && own[id] <= position)
+                              .filter(
+                                  id ->
+                                      PurposeStates.outlives(
+                                          ofPurposes.get(purposes.indexOf(purpose))[id], position))
+                              .mapToLong(id -> own[id]));
+                });
   }
 
-  private CompletableFuture<long[]> positionsOf(KeyIds ids) {
-    return ledger.find(ids).thenApply(LedgerQueries.Found::positions);
+  /**
+   * Each purpose once, with the date that was last set for one person. An earlier life's or another
+   * spelling's counts only where they have none of their own, so that no consumer purges it early.
+   *
+   * @param keeping the positions of their ids that still had a purpose
+   */
+  private static List<Kept> keptAt(List<Sequel> sequels, Function<String, LongStream> keeping) {
+    record Dated(long position, Kept kept) {}
+    var latest = new TreeMap<String, Dated>();
+    for (Sequel sequel : sequels) {
+      String purpose = sequel.kept().purpose();
+      keeping
+          .apply(purpose)
+          .filter(sequel::mayBeOf)
+          .forEach(
+              at ->
+                  latest.merge(
+                      purpose,
+                      new Dated(at, sequel.kept()),
+                      (a, b) -> b.position > a.position ? b : a));
+    }
+    return latest.values().stream().map(Dated::kept).toList();
   }
 
   /** Someone who is named like a day may have that day's id, and then their own. */
   private static boolean isAnnouncedNext(Page page, ErasureEntries erasureEntries, int index) {
-    String id = page.ids.get(new KeyId(erasureEntries.hi(index), erasureEntries.lo(index)));
+    String id = page.ids.textOf(new KeyId(erasureEntries.hi(index), erasureEntries.lo(index)));
     return id != null
         && id.startsWith(PersonHasher.DAY_KIND)
         && IntStream.range(index + 1, erasureEntries.size())
             .mapToObj(next -> new KeyId(erasureEntries.hi(next), erasureEntries.lo(next)))
             .filter(key -> !key.caseBlind())
             .limit(1)
-            .anyMatch(key -> id.equals(page.ids.get(key)));
+            .anyMatch(key -> id.equals(page.ids.textOf(key)));
   }
 
   private static Appender.Load loadOf(
@@ -275,16 +253,16 @@ final class Publisher {
       KeyId key = page.ownerOf(erasureEntries, i);
       boolean isPerson =
           switch (run.termsInForce().kind()) {
-            case PEOPLE, START, ANONYMOUS ->
+            case PEOPLE, START, ANONYMOUS, REPEAT ->
                 !key.caseBlind() && !isAnnouncedNext(page, erasureEntries, i);
-            case PURPOSE, OVERRIDE -> page.ids.containsKey(key);
+            case PURPOSE, OVERRIDE -> page.ids.textOf(key) != null;
             case END_OF_KEEP -> own[i] > 0;
           };
       // A run may have only case-blind ids, and a commit must be able to reach its end.
       if (notice != null && (isPerson || position == run.through())) {
         events.add(
             Topic.eventOf(
-                position, page.ids.get(key), own[i], run, kept.apply(i), notice.secret()));
+                position, page.ids.textOf(key), own[i], run, kept.apply(i), notice.secret()));
       }
     }
     List<ByteBuffer> batches =

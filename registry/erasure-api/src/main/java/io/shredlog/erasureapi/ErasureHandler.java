@@ -2,14 +2,12 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.env.Futures;
-import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.RefusalReason;
 import io.shredlog.env.Words;
 import io.shredlog.env.Workers;
 import io.shredlog.erasureapi.ErasureRoutes.Accepted;
 import io.shredlog.erasureapi.ErasureRoutes.HeldRequest;
-import io.shredlog.erasureapi.ErasureRoutes.Person;
 import io.shredlog.erasureapi.ErasureRoutes.Preview;
 import io.shredlog.erasureapi.ErasureRoutes.Reached;
 import io.shredlog.erasureapi.People.Named;
@@ -21,12 +19,10 @@ import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.Holds;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import io.shredlog.keeper.ledger.LedgerQueries.Awaited;
-import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.keeper.ledger.LedgerQueries.Progress;
 import io.shredlog.keeper.ledger.Standing;
-import io.shredlog.sealing.ids.Purpose;
+import io.shredlog.keeper.ledger.Terms;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -49,6 +45,7 @@ public final class ErasureHandler {
   private final PurposeKeys keys;
   private final Workers workers;
   private final ListJobs jobs;
+  private final PersonAccounts accounts;
   private final DeclaredLinks links = new DeclaredLinks();
 
   public ErasureHandler(
@@ -58,6 +55,7 @@ public final class ErasureHandler {
     this.people = people;
     this.commands = new PeopleCommands(node, ledger, people, notices);
     this.keys = new PurposeKeys(node, ledger, keys);
+    this.accounts = new PersonAccounts(node, ledger, people, this.keys);
     this.jobs = new ListJobs(node.env());
     this.workers = node.env().threads().live();
   }
@@ -66,7 +64,7 @@ public final class ErasureHandler {
     node.admin().serve(ErasureRoutes.ERASE, this::erase);
     node.admin().serve(ErasureRoutes.DRY_RUN, (_, request) -> preview(request.ids()));
     node.admin().serve(ErasureRoutes.WAIT, (_, request) -> await(request));
-    node.admin().serve(ErasureRoutes.SHOW, (_, request) -> show(request.ids()));
+    node.admin().serve(ErasureRoutes.SHOW, (_, request) -> accounts.show(request.ids()));
     node.admin().serve(ErasureRoutes.LIST, (_, request) -> list(request));
     var holds = new LegalHolds(node);
     node.admin()
@@ -260,101 +258,14 @@ public final class ErasureHandler {
         position <= progress.erased() ? List.of() : readableIn(position));
   }
 
-  // The shards are asked second, so a person shown as key-destroyed is never shown with a key that
-  // they had only before.
-  private CompletableFuture<ErasureRoutes.Shown> show(List<String> ids) {
-    return people
-        .name(ids)
-        .thenCompose(
-            named ->
-                people
-                    .find(named)
-                    .thenCompose(
-                        found ->
-                            keys.inspectIfAble(named.ids())
-                                .thenCombineAsync(
-                                    purposePositions(named, found),
-                                    (has, later) -> shown(ids, named, found, has, later),
-                                    workers)));
-  }
-
-  private CompletableFuture<List<Long>> purposePositions(Named named, Found found) {
-    if (named.count() > 1 || found.purposes() == null) {
-      return CompletableFuture.completedFuture(List.of());
-    }
-    return ledger
-        .call(LedgerQueries.PURPOSES, Nothing.NOTHING)
-        .thenCompose(
-            all ->
-                Futures.all(
-                    Stream.of(all)
-                        .map(purpose -> people.find(new Purpose(purpose.name()).idsOf(named.ids())))
-                        .toList()))
-        .thenApply(
-            all ->
-                all.stream()
-                    .map(one -> Arrays.stream(one.positions()).reduce(0, Math::max))
-                    .filter(at -> at > 0)
-                    .distinct()
-                    .toList());
-  }
-
   private CompletableFuture<Preview> preview(List<String> ids) {
-    return show(ids.stream().distinct().toList())
+    return accounts
+        .inBrief(ids.stream().distinct().toList())
         .thenCompose(shown -> previews().of(shown.people()));
   }
 
   private Previews previews() {
     return new Previews(node, people, keys, links.streamsIn(node.metadata().image()));
-  }
-
-  private ErasureRoutes.Shown shown(
-      List<String> ids, Named named, Found found, byte[] has, List<Long> ofPurposes) {
-    var shown = new ArrayList<Person>(ids.size());
-    for (int p = 0; p < named.count(); p++) {
-      ErasureState state = named.state(p, found);
-      long position =
-          state == ErasureState.NONE
-              ? 0
-              : named.formsOf(p).mapToLong(f -> found.positions()[f]).reduce(0, Math::max);
-      boolean hasKey = named.formsOf(p).anyMatch(form -> has[form] == KeyInspector.HAS_KEY);
-      boolean unknown =
-          !hasKey && named.formsOf(p).anyMatch(form -> has[form] == KeyInspector.UNKNOWN);
-      var alone = named.askedAlone(p, found);
-      shown.add(
-          new Person(
-              ids.get(p),
-              state,
-              unknown ? null : hasKey,
-              named.held(p, found),
-              position,
-              alsoMeans(named, p, found),
-              Kept.latest(named.kept(p, found)),
-              alone.isEmpty() ? null : alone,
-              named.pastLives(p, found)));
-    }
-    long last =
-        Stream.concat(shown.stream().map(Person::position), ofPurposes.stream())
-            .reduce(0L, Math::max);
-    boolean anyHeld = shown.stream().anyMatch(person -> person.state() == ErasureState.HELD);
-    return new ErasureRoutes.Shown(
-        shown,
-        withHolds(waitingFor(last, found.progress()), anyHeld),
-        found.version(),
-        ofPurposes.isEmpty() ? null : ofPurposes,
-        named.count() > 1 ? null : named.keptAtRelease(0, found));
-  }
-
-  /** Erasing 17 leaves alone whoever has the text 17.0 for an id, so each has a state. */
-  private static ErasureRoutes.@Nullable Meaning alsoMeans(Named named, int person, Found found) {
-    ErasureState last = found.stateOf(named.starts()[person + 1] - 1);
-    if (last.compareTo(named.state(person, found)) <= 0) {
-      return null;
-    }
-    String id = named.textsOf(person).getLast();
-    return id.equals(People.parse(named.typed().get(person)).text())
-        ? null
-        : new ErasureRoutes.Meaning(id, last);
   }
 
   private CompletableFuture<ErasureRoutes.Listed> list(ErasureRoutes.Page page) {
@@ -368,11 +279,19 @@ public final class ErasureHandler {
                     Stream.concat(
                             reference.repeats().stream().map(Erasures.Repeated::story),
                             reply.stories().stream())
-                        .filter(story -> story.run().termsInForce().isRequest())
+                        .filter(
+                            story ->
+                                story.run().termsInForce().isRequest()
+                                    || (page.ref() == null && isWaitingRepeat(story)))
                         .filter(story -> page.ref() == null || page.ref().equals(story.run().ref()))
                         .map(ErasureHandler::requestOf)
                         .toList(),
                     reply.next()));
+  }
+
+  /** One that has finished is found by its reference, with its people's own positions. */
+  private static boolean isWaitingRepeat(Erasures.Story story) {
+    return story.run().termsInForce().kind() == Terms.Kind.REPEAT && story.erased() == null;
   }
 
   static ErasureRoutes.Request requestOf(Erasures.Story story) {
@@ -401,7 +320,7 @@ public final class ErasureHandler {
     return Copies.streamsWithNoPolicy(node.metadata().image(), position);
   }
 
-  private static List<String> withHolds(List<String> reasons, boolean held) {
+  static List<String> withHolds(List<String> reasons, boolean held) {
     return held ? Stream.concat(Stream.of("a legal hold"), reasons.stream()).toList() : reasons;
   }
 

@@ -304,6 +304,8 @@ public final class ErasureRoutes {
    * @param purposes the states of those that were asked for alone, if any, until the person is
    * @param pastLives if they have been readmitted, the position at which each earlier life was
    *     erased. The rest is about their present one, but for what is {@code kept}.
+   * @param lives each of them, the present one last; absent if they have had only one, and no
+   *     purpose of theirs has an erasure entry
    */
   public record Person(
       String id,
@@ -314,12 +316,28 @@ public final class ErasureRoutes {
       @Nullable Meaning alsoMeans,
       @Nullable List<Kept> kept,
       @Nullable SortedMap<String, ErasureState> purposes,
-      @Nullable List<Long> pastLives) {
+      @Nullable List<Long> pastLives,
+      @Nullable List<Life> lives) {
     public Person(
         String id, ErasureState state, @Nullable Boolean hasKey, boolean held, long position) {
-      this(id, state, hasKey, held, position, null, null, null, null);
+      this(id, state, hasKey, held, position, null, null, null, null, null);
     }
   }
+
+  /**
+   * One life of a person.
+   *
+   * @param position at which it was erased, or 0
+   * @param purposePositions those at which its purposes were, alone or with it
+   * @param ids {@code ignore-case} if it is theirs only in such streams, by another spelling's
+   *     erasure or readmission
+   */
+  public record Life(
+      ErasureState state,
+      long position,
+      @Nullable List<Kept> kept,
+      List<Long> purposePositions,
+      @Nullable String ids) {}
 
   public record Meaning(String id, ErasureState state) {}
 

@@ -148,7 +148,7 @@ public final class ErasureSearch {
     if (request.state().reached(ErasureState.ERASED_IN_PART)) {
       return CompletableFuture.completedFuture(new Match(request, List.of()));
     }
-    long last = request.lastPosition();
+    long last = story.position();
     return ledger
         .call(LedgerQueries.PROGRESS, new LedgerQueries.Awaited(last, ErasureState.ACCEPTED))
         .thenApply(

@@ -2,6 +2,7 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.erasureapi.ErasureRoutes.Accepted;
 import io.shredlog.erasureapi.ErasureRoutes.OtherCase;
 import io.shredlog.erasureapi.ListJob.Stage;
@@ -66,7 +67,10 @@ record FormChoice(ErasureRoutes.Erase request, Previews previews, ListJob job) {
             forms -> {
               Set<String> listed = Set.copyOf(chosen.ids);
               if (!forms.found().stream().map(OtherCase::knownAs).allMatch(listed::contains)) {
-                throw Refusal.conflict(ErasureRoutes.LATE_FORMS + " Send the request again.");
+                throw Refusal.because(
+                    Refusal.Kind.TIMED_OUT,
+                    ErasureRoutes.LATE_FORMS + " Send the request again.",
+                    RefusalReason.STOPPED_PART_WAY);
               }
               return accepted;
             });

@@ -26,7 +26,7 @@ public record Kept(
     @Nullable String erasedAt,
     @Nullable String ids) {
   static Kept of(Keeps.Kept kept, @Nullable String ids) {
-    return of(new Erasures.Sequel(kept, null, null, ids));
+    return of(new Erasures.Sequel(kept, null, null, ids, null));
   }
 
   private static Kept of(Erasures.Sequel sequel) {

@@ -15,9 +15,10 @@ import java.util.concurrent.Executor;
  * What the ledger says of some ids' later {@linkplain Life lives}.
  *
  * @param byFirstId only for those that have been readmitted, oldest first
+ * @param begunAt for each of those lives, the position of the entry that began it
  */
-public record LaterLives(Map<KeyId, List<KeyId>> byFirstId) {
-  static final LaterLives NONE = new LaterLives(Map.of());
+public record LaterLives(Map<KeyId, List<KeyId>> byFirstId, Map<KeyId, Long> begunAt) {
+  static final LaterLives NONE = new LaterLives(Map.of(), Map.of());
 
   /** Whether anyone has been readmitted. */
   public static CompletableFuture<Boolean> anyIn(LedgerClient ledger) {
@@ -28,7 +29,8 @@ public record LaterLives(Map<KeyId, List<KeyId>> byFirstId) {
   static CompletableFuture<LaterLives> of(
       List<KeyId> ids, boolean any, LedgerClient ledger, Executor workers) {
     return any
-        ? new LaterLives(new HashMap<>()).follow(ids.stream().distinct().toList(), ledger, workers)
+        ? new LaterLives(new HashMap<>(), new HashMap<>())
+            .follow(ids.stream().distinct().toList(), ledger, workers)
         : CompletableFuture.completedFuture(NONE);
   }
 
@@ -46,6 +48,7 @@ public record LaterLives(Map<KeyId, List<KeyId>> byFirstId) {
                 if (markers[n] > 0) {
                   KeyId next = Life.next(present(firsts.get(n)));
                   byFirstId.computeIfAbsent(firsts.get(n), _ -> new ArrayList<>()).add(next);
+                  begunAt.put(next, markers[n]);
                   goOn.add(firsts.get(n));
                 }
               }

@@ -2,7 +2,9 @@ package io.shredlog.erasureapi;
 
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.cluster.Releases;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.keeper.Identity;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.keyring.Crypto;
@@ -21,6 +23,7 @@ import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Carries erased people's ids to the consumers that must purge them. A request's ids are committed
@@ -105,6 +108,16 @@ public final class Notices {
     return !node.metadata().image().all(PlaintextCopy.TABLE).isEmpty();
   }
 
+  /** For an entry that is announced to nobody. */
+  Context bareContext() {
+    return new Context(null, unsealedHistory(), null, node.time().bestGuess(), true, level());
+  }
+
+  /** See {@link Context#level}. */
+  @Nullable Integer level() {
+    return Releases.allows(node.metadata().image(), Release.V0_7) ? Release.V0_7.level() : null;
+  }
+
   CompletableFuture<Context> contextFor(List<String> ids) {
     return node.time()
         .awaitKnown()
@@ -147,7 +160,7 @@ public final class Notices {
               var notice =
                   new Notice(secret, nonce, Crypto.encrypt(key, nonce, UNBOUND, plaintext));
               return CompletableFuture.completedFuture(
-                  new Context(notice, unsealedHistory(), null, now, true));
+                  new Context(notice, unsealedHistory(), null, now, true, level()));
             },
             node.env().threads().live());
   }

@@ -10,6 +10,7 @@ import io.shredlog.keeper.ledger.KeptWhere;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.keeper.ledger.PersonIds;
 import io.shredlog.keeper.ledger.PurposeStates;
+import io.shredlog.keeper.ledger.Requests.Growth;
 import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.ids.KeyIds;
 import io.shredlog.sealing.ids.Life;
@@ -19,6 +20,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +28,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -93,26 +96,35 @@ public final class People {
       return new Named(typed, spelt, forms, from, KeyIds.of(all), stillFurther, ended, later);
     }
 
+    /** The latest life of each of their ids. An exact one's may have ended long ago. */
     IntStream presentFormsOf(int person) {
       return formsOf(person).filter(form -> !past.get(form));
     }
 
-    /** Where each earlier life of their id as it is spelt was erased, or null if it has none. */
-    @Nullable List<Long> pastLives(int person, Found found) {
-      if (past.isEmpty()) {
-        return null;
-      }
-      KeyId present = id(starts[person + 1] - 1);
-      List<Long> positions =
+    /**
+     * Their ids by life, the present one last. The spellings that share a case-blind id share its
+     * lives too, so an exact id belongs to the life in which it was erased.
+     */
+    List<int[]> byLife(int person, Found found) {
+      List<KeyId> later =
           formsOf(person)
-              .mapToObj(this::id)
-              .filter(first -> !first.equals(present) && lives.present(first).equals(present))
-              .flatMap(first -> Stream.concat(Stream.of(first), lives.after(first).stream()))
-              .filter(life -> !life.equals(present))
-              .flatMap(life -> formsOf(person).filter(form -> id(form).equals(life)).boxed())
-              .map(form -> found.positions()[form])
-              .toList();
-      return positions.isEmpty() ? null : positions;
+              .mapToObj(form -> lives.after(id(form)))
+              .max(Comparator.comparingInt(List::size))
+              .orElseThrow();
+      IntUnaryOperator lifeOf =
+          form -> {
+            long position = found.positions()[form];
+            return (int)
+                later.stream()
+                    .filter(
+                        life -> position <= 0 || lives.begunAt().getOrDefault(life, 0L) < position)
+                    .count();
+          };
+      return IntStream.rangeClosed(0, later.size())
+          .mapToObj(
+              life -> formsOf(person).filter(form -> lifeOf.applyAsInt(form) == life).toArray())
+          .filter(forms -> forms.length > 0)
+          .toList();
     }
 
     /** How many have begun, the first included, for whichever of their ids has had most. */
@@ -136,6 +148,7 @@ public final class People {
       return (int) IntStream.range(0, count()).filter(test).count();
     }
 
+    /** In all their lives. */
     IntStream formsOf(int person) {
       return IntStream.range(starts[person], starts[person + 1]);
     }
@@ -156,7 +169,13 @@ public final class People {
     }
 
     Stream<Kept> kept(int person, Found found) {
-      return purposes(person, found)
+      return kept(person, formsOf(person), found);
+    }
+
+    /** Of some of their ids. */
+    Stream<Kept> kept(int person, IntStream forms, Found found) {
+      return forms
+          .mapToObj(found::purposesOf)
           .flatMap(one -> one.kept().stream())
           .distinct()
           .map(
@@ -189,7 +208,10 @@ public final class People {
       List<PurposeStates> present =
           found.purposes() == null
               ? List.of()
-              : presentFormsOf(person).mapToObj(found::purposesOf).toList();
+              : formsOf(person)
+                  .filter(form -> found.positions()[form] <= 0)
+                  .mapToObj(found::purposesOf)
+                  .toList();
       present.stream().limit(1).forEach(first -> states.putAll(first.asked()));
       present.forEach(
           one -> {
@@ -202,11 +224,16 @@ public final class People {
     }
 
     ErasureState state(int person, Found found) {
-      return formsOf(person)
+      return state(formsOf(person), found);
+    }
+
+    /** Of some of a person's ids. */
+    ErasureState state(IntStream forms, Found found) {
+      return forms
           .filter(form -> !further.get(form) || found.positions()[form] != 0)
           .mapToObj(found::stateOf)
           .min(ErasureState::compareTo)
-          .orElseThrow();
+          .orElse(ErasureState.NONE);
     }
   }
 
@@ -216,6 +243,18 @@ public final class People {
     return known != null
         ? CompletableFuture.completedFuture(known)
         : ledger.identity().thenApply(identity -> hasher = new PersonHasher(identity.hashKey()));
+  }
+
+  /** What erasing some ids would add to a ledger in which nobody is erased, held or readmitted. */
+  CompletableFuture<Growth> mostGrowthOf(List<String> ids, int purposes) {
+    return hasher()
+        .thenApplyAsync(
+            h -> {
+              Named named = name(h, ids, ids, Map.of());
+              return Growth.atMost(named.ids.size(), purposes)
+                  .withNoticeOf(IdTexts.encode(named.forms).length);
+            },
+            workers());
   }
 
   /** Refuses the whole list if any id is wrong. */

@@ -178,8 +178,11 @@ public record Purges(
             .mapToLong(Erasures.Mark::through)
             .reduce(request.run().through(), Math::max);
     Span lost = missed.get(name);
+    Long plaintextAt = request.plaintextAt();
     return readThrough.getOrDefault(name, 0L) >= through
         && (lost == null || !lost.overlaps(new Span(request.run().after(), through)))
+        && (plaintextAt == null
+            || told.getOrDefault(name, Told.NOTHING).purgedThrough() >= plaintextAt)
         && request.sequels().stream()
             .allMatch(sequel -> canPurge(told.getOrDefault(name, Told.NOTHING), sequel));
   }

@@ -287,13 +287,13 @@ public final class ReceiptHandler {
         keysDestroyed > 0 ? "yes" : unsealed || !story.kept().isEmpty() ? "unknown" : "no",
         destroyed,
         erased == null
-            ? Copies.writtenOff(image, run.through())
+            ? Copies.writtenOff(image, story.position())
             : story.marks().flatMap(mark -> mark.writtenOff().stream()).distinct().toList(),
         issuer.purges.confirmed(story),
         issuer.purges.unconfirmed(story),
         notified.isEmpty() ? null : notified,
         erased == null ? true : null,
-        erased == null ? Copies.outstanding(image, issuer.copies.progress, run.through()) : null,
+        erased == null ? Copies.outstanding(image, issuer.copies.progress, story.position()) : null,
         terms.purpose(),
         terms.kind() == Terms.Kind.OVERRIDE ? true : null,
         erased == null || story.sequels().isEmpty() ? null : Words.time(erased.atMillis()),

@@ -95,7 +95,7 @@ record UnusedPurposes(
                         kept -> kept.purpose().equals(purpose) && kept.untilMillis() < wanted);
     for (int person = 0; person < named.count(); person++) {
       if (named.state(person, found) == ErasureState.NONE
-          && named.formsOf(person).anyMatch(used.and(mayGoSooner))) {
+          && IntStream.of(named.byLife(person, found).getLast()).anyMatch(used.and(mayGoSooner))) {
         throw Refusal.conflict(
             "Where letter case is ignored, id number %d shares its key for %s with another spelling, whose erasure has set that key's date. So nobody was erased. Erase it without --keep-until."
                 .formatted(before + person + 1, purpose));

@@ -6,12 +6,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.PlaintextCopy;
+import io.shredlog.env.Refusal;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** Another form of an id gets its key only after the request to erase has been answered. */
 class LateFormsTest {
   private final SimRegistry registry = new SimRegistry(1);
+
+  @Test
+  void aCallerThatWaitsIsNotToldThatNothingWasDone() {
+    registry.list(PlaintextCopy.of("x", "backup", "a tape", null));
+    var reply =
+        registry.ask(ErasureRoutes.ERASE, new ErasureRoutes.Erase(List.of("Ada"), null, ERASED));
+    registry.until("her key is destroyed", () -> registry.stateOf("Ada") == KEY_DESTROYED);
+    registry.enrol("ada");
+    registry.call(CopyHandler.WRITE_OFF, new CopyHandler.WriteOff("x", "shredded"));
+
+    assertThatThrownBy(() -> registry.world.await(reply))
+        .hasMessageStartingWith(ErasureRoutes.LATE_FORMS)
+        .matches(error -> Refusal.of(error).kind() == Refusal.Kind.TIMED_OUT);
+  }
 
   @Test
   void aCallerThatDoesNotWaitIsToldToAskAgainAndThenLearnsOfIt() {

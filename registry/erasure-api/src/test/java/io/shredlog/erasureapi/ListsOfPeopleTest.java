@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.keeper.ErasureState;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +34,9 @@ class ListsOfPeopleTest {
 
     Receipt.Statement receipt = desk.receipts("T-3").getFirst();
     assertThat(receipt.kept()).isNull();
-    assertThat(receipt.erasedAt()).isEqualTo(desk.receipts("T-2").getFirst().erasedAt());
+    assertThat(Instant.parse(receipt.erasedAt()))
+        .isAfterOrEqualTo(Instant.parse(receipt.acceptedAt()))
+        .isAfter(Instant.parse(desk.receipts("T-2").getFirst().erasedAt()));
   }
 
   @Test
@@ -117,16 +120,17 @@ class ListsOfPeopleTest {
   }
 
   @Test
-  void aRepeatIsAnsweredAheadOfStrangersAndKeepsItsPositionWhenSentAgain() {
+  void aRetryIsAnsweredAheadOfStrangersAndKeepsItsPosition() {
     registry.enrol("1" + FOR + "tax");
     long first = desk.erase("T-1", "1", "2").position();
+    long again = desk.erase("T-3", "2").position();
     registry.list(PlaintextCopy.of("tape", "backup", "a tape", null));
     desk.erase("T-2", "3");
 
-    ErasureRoutes.Accepted repeat = desk.erase("T-3", "2");
+    ErasureRoutes.Accepted retry = desk.erase("T-3", "2");
 
-    assertThat(repeat.state()).isEqualTo(ERASED);
-    assertThat(desk.erase("T-3", "2").position()).isEqualTo(repeat.position()).isNotEqualTo(first);
+    assertThat(retry.state()).isEqualTo(ERASED);
+    assertThat(retry.position()).isEqualTo(again).isNotEqualTo(first);
     assertThat(desk.erase("T-1", "1", "2").position()).isEqualTo(first);
   }
 

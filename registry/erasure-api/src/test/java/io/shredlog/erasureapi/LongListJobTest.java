@@ -5,6 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.cluster.HoldStamp;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
@@ -13,7 +15,9 @@ import io.shredlog.env.Release;
 import io.shredlog.env.RequestScope;
 import io.shredlog.erasureapi.ErasureRoutes.Accepted;
 import io.shredlog.erasureapi.ErasureRoutes.Erase;
+import io.shredlog.keeper.ErasureRoom;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.client.LedgerClient;
 import io.shredlog.keeper.ledger.LedgerQueries;
 import java.time.Duration;
@@ -194,6 +198,151 @@ class LongListJobTest {
           .hasMessageMatching("(Id number 60001 has another form|An id is empty).*");
     }
 
+    assertThat(commands()).isZero();
+  }
+
+  @Test
+  void nobodyIsErasedIfTheLedgerWouldRefuseTheEnd() {
+    var desk = new PurposeDesk(1);
+    desk.registry.enrol("17" + SimRegistry.FOR + "tax");
+    desk.erase("T-1", "17", "18");
+    desk.readmit("18");
+    desk.set("tax", "0");
+    List<String> first = IDS.subList(0, IdParts.A_COMMAND);
+    long end = desk.registry.world.await(desk.registry.ledger().end());
+
+    assertThatThrownBy(() -> desk.erase("T-1", endingIn(first, "18")))
+        .hasMessageStartingWith("Nothing was erased");
+    assertThatThrownBy(() -> desk.ask("T-2", "tax", false, null, endingIn(first, "17")))
+        .hasMessageStartingWith("That purpose is kept");
+
+    assertThat(desk.registry.world.await(desk.registry.ledger().end())).isEqualTo(end);
+  }
+
+  private static String[] endingIn(List<String> ids, String last) {
+    return Stream.concat(ids.stream(), Stream.of(last)).toArray(String[]::new);
+  }
+
+  private void leaveRoomFor(long entries) {
+    ErasureRoom.report(registry.cluster.context(2), 0, entries);
+    registry.world.runFor(ofMillis(500));
+  }
+
+  @Test
+  void orHasRoomOnlyForItsStart() {
+    leaveRoomFor(IDS.size() - 5000);
+
+    assertThatThrownBy(() -> registry.world.await(erasing(IDS)))
+        .hasMessageStartingWith("A node has no room");
+    assertThat(commands()).isZero();
+
+    leaveRoomFor(IDS.size());
+    assertThat(registry.world.await(erasing(IDS)).accepted()).isEqualTo(IDS.size());
+  }
+
+  @Test
+  void aRefusalAfterAnAcceptedPartNeverSaysThatNothingWasDone() {
+    delay("ledger.submit", ofMillis(1500));
+    var list = erasing(IDS);
+    while (commands() == 0) {
+      registry.world.runFor(ofMillis(10));
+    }
+    leaveRoomFor(IdParts.A_COMMAND);
+
+    assertStoppedAfterOnePart(list);
+  }
+
+  private void assertStoppedAfterOnePart(CompletableFuture<Accepted> list) {
+    assertThatThrownBy(() -> registry.world.await(list))
+        .hasMessageStartingWith("The first 20,000 ids of the list are accepted")
+        .matches(error -> Refusal.of(error).kind() == Refusal.Kind.TIMED_OUT)
+        .matches(RefusalReason.STOPPED_PART_WAY::explains);
+    assertThat(commands()).isOne();
+  }
+
+  private CompletableFuture<Accepted> erasingUnless(AtomicBoolean revoked, List<String> ids) {
+    return RequestScope.run(
+        () -> {},
+        () -> {
+          RequestScope.dependOn(
+              () -> {
+                if (revoked.get()) {
+                  throw Refusal.denied("The grant is gone.");
+                }
+                return ofSeconds(5);
+              });
+          return erasing(ids);
+        });
+  }
+
+  @Test
+  void aListStopsOnceItsSenderHasLostTheRight() {
+    delay("ledger.submit", ofMillis(500));
+    var revoked = new AtomicBoolean();
+    var list = erasingUnless(revoked, IDS);
+    while (commands() == 0) {
+      registry.world.runFor(ofMillis(10));
+    }
+    revoked.set(true);
+
+    assertStoppedAfterOnePart(list);
+  }
+
+  @Test
+  void aChangeThatArrivesAfterTheRightMayHaveEndedIsDropped() {
+    registry.erase(ErasureState.ACCEPTED, "16");
+    var revoked = new AtomicBoolean();
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, _, method, reply) -> {
+              boolean isChange = method.equals("ledger.submit") && !reply;
+              return isChange ? ofMillis(1000) : Duration.ZERO;
+            });
+    var erasure =
+        RequestScope.run(
+            () -> {},
+            () -> {
+              RequestScope.dependOn(
+                  () -> {
+                    if (revoked.getAndSet(true)) {
+                      throw Refusal.denied("The grant is gone.");
+                    }
+                    return ofMillis(900);
+                  });
+              return erasing(List.of("17"));
+            });
+
+    assertThatThrownBy(() -> registry.world.await(erasure))
+        .hasMessageContaining("The grant is gone");
+    assertThat(registry.stateOf("17")).isEqualTo(ErasureState.NONE);
+  }
+
+  @Test
+  void aPartThatARevocationOvertakesIsNotCommitted() {
+    var revoked = new AtomicBoolean();
+    var sent = new AtomicBoolean();
+    registry
+        .world
+        .network()
+        .intercept(
+            (from, _, method, reply) -> {
+              boolean isList = from.value() == 1 && method.equals("ledger.submit") && !reply;
+              sent.compareAndSet(false, isList);
+              return isList ? ofMillis(6500) : Duration.ZERO;
+            });
+    var list = erasingUnless(revoked, IDS.subList(0, IdParts.A_COMMAND));
+    registry.world.runUntil("it has left", sent::get);
+
+    revoked.set(true);
+    NodeContext other = registry.cluster.context(2);
+    String note = Ledger.REVOCATION_NOTES + other.settings().clusterId() + "/officer/";
+    registry.world.await(other.metadata().update(new HoldStamp("any change")::put));
+    registry.world.await(
+        registry.holder(2).ledger.note(note + other.metadata().image().version(), new byte[1]));
+
+    assertThatThrownBy(() -> registry.world.await(list)).hasMessageContaining("The grant is gone");
     assertThat(commands()).isZero();
   }
 

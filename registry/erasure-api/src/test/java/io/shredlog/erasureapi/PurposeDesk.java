@@ -31,13 +31,21 @@ final class PurposeDesk {
             List.of(ids), ref, ErasureState.ERASED, true, null, purpose, override, keepUntil));
   }
 
-  void hold(String... ids) {
-    registry.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of(ids), "case"));
+  ErasureRoutes.HoldsChanged hold(String... ids) {
+    return registry.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of(ids), "case"));
   }
 
   void release(String... ids) {
     registry.call(ErasureRoutes.HOLD_RELEASE, new ErasureRoutes.ReleaseHold(List.of(ids), null));
     registry.world.runFor(Duration.ofSeconds(3));
+  }
+
+  void readmit(String... ids) {
+    registry.call(ReadmitHandler.READMIT, new ReadmitHandler.Readmit(List.of(ids), "back"));
+  }
+
+  ErasureRoutes.Person show(String id) {
+    return registry.show(id).people().getFirst();
   }
 
   void pass(int days) {

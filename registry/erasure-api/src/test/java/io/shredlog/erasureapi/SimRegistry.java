@@ -31,6 +31,7 @@ import io.shredlog.keeper.custody.ShareWrappers;
 import io.shredlog.keeper.ledger.LedgerQueries.Status;
 import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.ids.KeyIds;
+import io.shredlog.sealing.ids.Life;
 import io.shredlog.sealing.ids.PersonHasher;
 import io.shredlog.sealing.ids.PersonId;
 import io.shredlog.sealing.ids.Purpose;
@@ -104,6 +105,9 @@ final class SimRegistry {
   /** Before a name: that person as releases before 0.3.0 hashed them, with no regard for days. */
   static final String BEFORE_030 = "before 0.3.0, ";
 
+  /** Before all else: that person's next life. */
+  static final String LATER = "next life of ";
+
   /** Between a name and a purpose: that person's key for it. */
   static final String FOR = " for ";
 
@@ -163,6 +167,12 @@ final class SimRegistry {
   }
 
   KeyId idOf(String person) {
+    if (person.startsWith(LATER)) {
+      int split = person.indexOf(FOR);
+      KeyId life =
+          Life.next(idOf(person.substring(LATER.length(), split < 0 ? person.length() : split)));
+      return split < 0 ? life : new Purpose(person.substring(split + FOR.length())).idOf(life);
+    }
     int split = person.indexOf(FOR);
     if (split >= 0) {
       return new Purpose(person.substring(split + FOR.length()))
@@ -331,6 +341,7 @@ final class SimRegistry {
     holder.ledger = Ledger.connect(node);
     holder.lease = holder.ledger.lease(holder);
     holder.ledger.feed(shard, new TableShard(shard));
+    new ReadmitHandler(node, _ -> {}).serve();
     ErasureService.start(node, ids -> keyrings(holder.ledger).thenApply(all -> inspect(all, ids)));
     return holder;
   }

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,18 +103,44 @@ final class ReceiptCommands {
     }
 
     private void fetchFor(List<String> ids) {
+      var positions = new TreeSet<Long>();
       for (List<String> batch : IdOptions.batches(ids)) {
         for (var person :
             client().call(ErasureRoutes.SHOW, new ErasureRoutes.Ids(batch)).people()) {
-          var next = byLastPosition.ceilingEntry(person.position());
-          if (!person.state().reached(needed())) {
-            unfinished++;
-          } else if (next == null
-              || next.getValue().statement().firstPosition() > person.position()) {
-            fetch(person.position() - 1, person.position());
-          }
+          List<Long> own = positionsOf(person);
+          positions.addAll(own);
+          boolean waitsForHold =
+              person.state() == ErasureState.HELD
+                  || (person.purposes() != null
+                      && person.purposes().containsValue(ErasureState.HELD));
+          unfinished += (own.isEmpty() || waitsForHold) ? 1 : 0;
         }
       }
+      // A position at which a date ran out is no request's.
+      while (!positions.isEmpty()) {
+        var page =
+            client().call(ErasureRoutes.LIST, new ErasureRoutes.Page(positions.first() - 1, null));
+        for (ErasureRoutes.Request request : page.erasures()) {
+          if (!positions.subSet(request.firstPosition(), request.lastPosition() + 1).isEmpty()) {
+            fetch(request.firstPosition() - 1, request.lastPosition());
+          }
+        }
+        positions.headSet(Objects.requireNonNullElse(page.next(), Long.MAX_VALUE), true).clear();
+      }
+    }
+
+    /** Those of each life, and of each life's purposes. */
+    private static List<Long> positionsOf(ErasureRoutes.Person person) {
+      return Stream.concat(
+              Stream.of(person.position()),
+              Stream.ofNullable(person.lives())
+                  .flatMap(List::stream)
+                  .flatMap(
+                      life ->
+                          Stream.concat(
+                              Stream.of(life.position()), life.purposePositions().stream())))
+          .filter(position -> position > 0)
+          .toList();
     }
 
     private void fetch(long start, long through) {

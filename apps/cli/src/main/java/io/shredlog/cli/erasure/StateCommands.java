@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SortedMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -38,7 +39,8 @@ final class StateCommands {
         List<String> waitingFor,
         List<Kept> kept,
         @Nullable SortedMap<String, ErasureState> purposes,
-        @Nullable List<Long> pastLives) {}
+        @Nullable List<Long> pastLives,
+        @Nullable List<ErasureRoutes.Life> lives) {}
 
     @Mixin private IdOptions people = new IdOptions();
 
@@ -65,7 +67,8 @@ final class StateCommands {
                   waitingFor,
                   Objects.requireNonNullElse(first.kept(), List.of()),
                   first.purposes(),
-                  first.pastLives())
+                  first.pastLives(),
+                  first.lives())
               : new Shown(shown, waitingFor, null),
           () ->
               Text.table(
@@ -87,9 +90,7 @@ final class StateCommands {
 
     private static Stream<String> purposeLines(Person person) {
       return Stream.concat(
-          Stream.ofNullable(person.kept())
-              .flatMap(List::stream)
-              .map(kept -> "Kept of %s: %s.\n".formatted(person.id(), kept.words())),
+          keptLines(person),
           Stream.ofNullable(person.purposes())
               .flatMap(all -> all.entrySet().stream())
               .map(
@@ -98,12 +99,40 @@ final class StateCommands {
                           .formatted(one.getKey(), person.id(), one.getValue().word())));
     }
 
+    /** Each life has its own dates. */
+    private static Stream<String> keptLines(Person person) {
+      List<ErasureRoutes.Life> lives = Objects.requireNonNullElse(person.lives(), List.of());
+      return lives.size() <= 1
+          ? keptLines(person.id(), person.kept())
+          : IntStream.range(0, lives.size())
+              .boxed()
+              .flatMap(
+                  n ->
+                      keptLines(
+                          "%s, from life %d".formatted(person.id(), n + 1), lives.get(n).kept()));
+    }
+
+    private static Stream<String> keptLines(String whose, @Nullable List<Kept> kept) {
+      return Stream.ofNullable(kept)
+          .flatMap(List::stream)
+          .map(one -> "Kept of %s: %s.\n".formatted(whose, one.words()));
+    }
+
+    private static String otherSpelling(Person person) {
+      List<ErasureRoutes.Life> lives = person.lives();
+      return lives == null || lives.getLast().ids() == null
+          ? ""
+          : "It was another spelling that was readmitted, so %s is still erased in streams that match case.\n"
+              .formatted(person.id());
+    }
+
     private static String pastLives(Person person) {
       List<Long> past = person.pastLives();
       return past == null
           ? ""
           : "%s has been readmitted, and that is the state of life %d. Earlier lives were erased at the positions %s.\n"
-              .formatted(person.id(), past.size() + 1, past);
+                  .formatted(person.id(), past.size() + 1, past)
+              + otherSpelling(person);
     }
 
     private static String otherMeaning(Person person) {

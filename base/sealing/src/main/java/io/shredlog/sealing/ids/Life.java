@@ -37,6 +37,14 @@ public final class Life {
     return derived("shredlog readmitted", life).blind();
   }
 
+  /**
+   * The exact id that takes the place of one which was erased before a case-blind id of its
+   * spelling. It never has a key, and its entry is the one that counts and announces the person.
+   */
+  public static KeyId standIn(KeyId exact, KeyId blind) {
+    return derived("shredlog stand-in", exact, blind).exact();
+  }
+
   /** The id that spells out when a life's key was destroyed. */
   public static KeyId ending(KeyId life, long atMillis) {
     return new KeyId(~marker(life).hi(), atMillis << 1).blind();
@@ -91,11 +99,13 @@ public final class Life {
     return millis >= LEAST_DATED_MILLIS;
   }
 
-  private static KeyId derived(String use, KeyId from) {
+  private static KeyId derived(String use, KeyId... from) {
     MessageDigest digest = Sha256.create();
     digest.update(use.getBytes(UTF_8));
-    var id = ByteBuffer.allocate(KeyId.SIZE);
-    from.write(id);
+    var id = ByteBuffer.allocate(KeyId.SIZE * from.length);
+    for (KeyId one : from) {
+      one.write(id);
+    }
     return KeyId.read(ByteBuffer.wrap(digest.digest(id.array())));
   }
 }

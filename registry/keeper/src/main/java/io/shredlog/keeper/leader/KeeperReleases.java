@@ -22,6 +22,11 @@ record KeeperReleases(Term term, Keepers keepers, StatusReporter reporter) {
 
   private static Release releaseOf(Command.Request request) {
     return switch (request) {
+      case Command.ErasePeople erase when erase.context().level() != null -> Release.V0_7;
+      case Command.ReleasePeople release when release.context().level() != null -> Release.V0_7;
+      case Command.EndKeeps end when end.context().level() != null -> Release.V0_7;
+      case Command.HoldPeople hold when hold.level() != null -> Release.V0_7;
+      case Command.JoinParts join when join.anew() != null -> Release.V0_7;
       case Command.Erase _,
           Command.Hold _,
           Command.Release _,

@@ -47,7 +47,11 @@ record LedgerCapacity(long memoryBytes) {
         && lackOfRoom(erasures, requests.mostGrowthOf(list), nodesRoom).isEmpty()) {
       return;
     }
-    Optional<String> lack = lackOfRoom(erasures, requests.growthOf(request), nodesRoom);
+    require(erasures, requests.growthOf(request), nodesRoom);
+  }
+
+  void require(Erasures erasures, Requests.Growth growth, @Nullable Long nodesRoom) {
+    Optional<String> lack = lackOfRoom(erasures, growth, nodesRoom);
     if (lack.isPresent()) {
       throw Refusal.conflict(lack.get());
     }

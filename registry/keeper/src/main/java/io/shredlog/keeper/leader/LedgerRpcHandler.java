@@ -3,8 +3,10 @@ package io.shredlog.keeper.leader;
 import io.shredlog.cluster.Confirmations;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.Identity;
+import io.shredlog.keeper.Ledger;
 import io.shredlog.keeper.keyring.Address;
 import io.shredlog.keeper.ledger.Command;
 import io.shredlog.keeper.ledger.ErasureTable;
@@ -20,6 +22,7 @@ import io.shredlog.keeper.ledger.LedgerState;
 import io.shredlog.keeper.ledger.LedgerState.Registry;
 import io.shredlog.keeper.ledger.PurposeStates;
 import io.shredlog.keeper.ledger.Purposes;
+import io.shredlog.keeper.ledger.Requests;
 import io.shredlog.keeper.ledger.Root;
 import io.shredlog.keeper.ledger.Sequels;
 import io.shredlog.sealing.ids.KeyId;
@@ -200,6 +203,7 @@ final class LedgerRpcHandler {
     Registry registry = admit(submission.cluster());
     Command.Request request = submission.request();
     validate(registry, request);
+    requireNoLaterRevocation(submission);
     state.erasures().purposes().validate(request);
     leadership.releases.requireFor(request);
     new LedgerCapacity(term.setup().memoryBytes())
@@ -208,6 +212,40 @@ final class LedgerRpcHandler {
     var outcome = term.propose(new Command.Asked(submission.cluster(), now, request));
     lists.add(submission, outcome);
     return outcome;
+  }
+
+  /** A long list may be on its way for longer than a revocation takes. */
+  private void requireNoLaterRevocation(LedgerCalls.Submission submission) {
+    Long version = submission.rightsAsOf();
+    if (version != null
+        && state.notes(Ledger.REVOCATION_NOTES + submission.cluster() + "/").keySet().stream()
+            .anyMatch(
+                name -> Long.parseLong(name.substring(name.lastIndexOf('/') + 1)) > version)) {
+      throw Refusal.because(Refusal.Kind.CONFLICT, "", RefusalReason.OLDER_RIGHTS);
+    }
+  }
+
+  CompletableFuture<LedgerQueries.Tried> tryOut(Command.ErasePeople request) {
+    return confirmed(
+        () -> {
+          requireGrouped(request);
+          state.erasures().purposes().validate(request);
+          return new Requests(state.erasures()).tryOut(request);
+        });
+  }
+
+  CompletableFuture<Nothing> room(LedgerQueries.RoomFor wanted) {
+    return confirmed(
+        () -> {
+          new LedgerCapacity(term.setup().memoryBytes())
+              .require(
+                  state.erasures(),
+                  wanted
+                      .growth()
+                      .plus(new Requests(state.erasures()).mostGrowthOfWaiting(wanted.mayWait())),
+                  wanted.mostErasureEntries());
+          return Nothing.NOTHING;
+        });
   }
 
   CompletableFuture<Progress> progress(LedgerQueries.Awaited awaited) {
@@ -413,7 +451,13 @@ final class LedgerRpcHandler {
       requireAnotherEpoch(recover.epoch());
     } else if (request instanceof Command.TakeOver) {
       requireAnotherEpoch(registry.epoch());
-    } else if (request instanceof Command.OfPeople named && !named.people().wellFormed()) {
+    } else if (request instanceof Command.OfPeople named) {
+      requireGrouped(named);
+    }
+  }
+
+  private static void requireGrouped(Command.OfPeople named) {
+    if (!named.people().wellFormed()) {
       throw Refusal.invalid("The request's ids are not grouped into people.");
     }
   }

@@ -96,6 +96,10 @@ public sealed interface Command {
       this(people, ref, principal, context, spellings, null, null);
     }
 
+    public ErasePeople of(PersonIds others) {
+      return new ErasePeople(others, ref, principal, context, Map.of(), terms, null);
+    }
+
     Holds.Asker asker() {
       return new Holds.Asker(ref, principal, terms);
     }
@@ -105,8 +109,10 @@ public sealed interface Command {
    * Asks for one position that stands for all the people of a list which went in parts.
    *
    * @param awaited the position that stands for each part
+   * @param anew from release 0.7.0, if the list was erased already and must wait for plaintext that
+   *     has come since
    */
-  record JoinParts(long[] awaited, String principal) implements Request {}
+  record JoinParts(long[] awaited, String principal, @Nullable Context anew) implements Request {}
 
   /**
    * Begins the next life of some of people's ids. A repeat changes nothing.
@@ -134,8 +140,17 @@ public sealed interface Command {
   /** Erases a day's anonymous events, if they are due by the leader's clock too. */
   record ExpireDay(AnonymousKey key) implements Request {}
 
-  /** Places legal holds, or renews their version. */
-  record HoldPeople(PersonIds people, String ref, String principal) implements OfPeople, Request {}
+  /**
+   * Places legal holds, or renews their version.
+   *
+   * @param level as in {@link Context}
+   */
+  record HoldPeople(PersonIds people, String ref, String principal, @Nullable Integer level)
+      implements OfPeople, Request {
+    public HoldPeople(PersonIds people, String ref, String principal) {
+      this(people, ref, principal, null);
+    }
+  }
 
   /**
    * Lifts the holds that were placed for these people, with the reference or with any. Kept
@@ -167,17 +182,24 @@ public sealed interface Command {
    * @param agreedMillis when it was sent, by several nodes' clocks; absent before release 0.4.0
    * @param perPerson whether the command follows release 0.5.0's rules: a held request keeps its
    *     own terms and time, a repeat for a purpose is noted, and a wait goes by its own people
+   * @param level that of the release whose rules the command follows; absent before 0.7.0, from
+   *     which on people get {@link StandIns}, and a repeat waits for an entry of its own command
    */
   record Context(
       @Nullable Notice notice,
       boolean unsealedHistory,
       @Nullable List<Spelling> spellings,
       @Nullable Long agreedMillis,
-      @Nullable Boolean perPerson) {
+      @Nullable Boolean perPerson,
+      @Nullable Integer level) {
     public static final Context NONE = new Context(null, false);
 
     public Context(@Nullable Notice notice, boolean unsealedHistory) {
-      this(notice, unsealedHistory, null, null, null);
+      this(notice, unsealedHistory, null, null, null, null);
+    }
+
+    boolean followsRelease07() {
+      return level != null && goesByPerson();
     }
 
     public boolean goesByPerson() {
@@ -190,7 +212,12 @@ public sealed interface Command {
 
     Context with(List<Spelling> some) {
       return new Context(
-          notice, unsealedHistory, some.isEmpty() ? null : some, agreedMillis, perPerson);
+          notice, unsealedHistory, some.isEmpty() ? null : some, agreedMillis, perPerson, level);
+    }
+
+    Context withNotice(@Nullable Notice other) {
+      return new Context(
+          other, unsealedHistory, other == null ? null : spellings, agreedMillis, perPerson, level);
     }
 
     public int noticeBytes() {

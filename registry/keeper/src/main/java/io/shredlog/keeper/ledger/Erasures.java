@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.ToLongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -82,14 +83,8 @@ public final class Erasures {
     }
 
     Run withNotice(@Nullable Notice notice) {
-      var other =
-          new Context(
-              notice,
-              context.unsealedHistory(),
-              notice == null ? null : context.spellings(),
-              context.agreedMillis(),
-              context.perPerson());
-      return new Run(after, through, people, ref, principal, atMillis, other, terms);
+      return new Run(
+          after, through, people, ref, principal, atMillis, context.withNotice(notice), terms);
     }
   }
 
@@ -100,20 +95,30 @@ public final class Erasures {
    * A run with the steps that finished it, where they have, and what it left to be erased later.
    *
    * @param shared its people's ids that earlier runs have, if there are any
+   * @param awaited for a repeat, the later position from which its steps come
+   * @param plaintextAt for a repeat that found plaintext after its people were erased, its
+   *     position. Consumers may have read that since their notices.
    */
   public record Story(
       Run run,
       @Nullable Mark keyDestroyed,
       @Nullable Mark erased,
       List<Sequel> sequels,
-      @Nullable KeyIds shared) {
+      @Nullable KeyIds shared,
+      @Nullable Long awaited,
+      @Nullable Long plaintextAt) {
     /** A keeper of an earlier release sends none. */
     public Story {
       sequels = Objects.requireNonNullElse(sequels, List.of());
     }
 
     public Story of(Run other) {
-      return new Story(other, keyDestroyed, erased, sequels, shared);
+      return new Story(other, keyDestroyed, erased, sequels, shared, awaited, plaintextAt);
+    }
+
+    /** The position whose state is this story's. */
+    public long position() {
+      return awaited == null ? run.through : awaited;
     }
 
     public Story withoutNotice() {
@@ -122,9 +127,11 @@ public final class Erasures {
 
     /** The step by which the last of its people's purposes was erased too, if that has come. */
     public @Nullable Mark finished() {
-      return erased == null || !kept().isEmpty()
-          ? null
-          : marks().max(Comparator.comparingLong(Mark::through)).orElseThrow();
+      if (erased == null || !kept().isEmpty()) {
+        return null;
+      }
+      Mark last = marks().max(Comparator.comparingLong(Mark::through)).orElseThrow();
+      return awaited != null && awaited > last.through ? erased : last;
     }
 
     /** The steps by which its own entries, and then its kept purposes, have been erased so far. */
@@ -153,9 +160,22 @@ public final class Erasures {
    * @param namedAfter if the notice of its end points to ones whose ids have expired, the position
    *     that those follow
    * @param ids for a request about one person, see {@link KeptWhere}
+   * @param span whose keep it is; absent before release 0.7.0
    */
   public record Sequel(
-      Keeps.Kept kept, @Nullable Mark erased, @Nullable Long namedAfter, @Nullable String ids) {}
+      Keeps.Kept kept,
+      @Nullable Mark erased,
+      @Nullable Long namedAfter,
+      @Nullable String ids,
+      @Nullable Span span) {
+    /** Whether it may be the keep of the own id at a position. */
+    public boolean mayBeOf(long position) {
+      return span == null || (span.after < position && position <= span.through);
+    }
+  }
+
+  /** The positions after one, through another. */
+  public record Span(long after, long through) {}
 
   /**
    * The people who were asked for under a reference when they had their erasure entries already.
@@ -190,6 +210,12 @@ public final class Erasures {
           || (repeats != null && repeats.stream().anyMatch(repeat -> repeat.purpose() != null))
           || (ofPurposes != null
               && ofPurposes.reaches.stream().anyMatch(reach -> reach.named() != null));
+    }
+
+    /** Whether a keeper of release 0.6.0 would. */
+    boolean hasAwaitedRepeats() {
+      return runs.stream().anyMatch(run -> run.termsInForce().kind() == Terms.Kind.REPEAT)
+          || (repeats != null && repeats.stream().anyMatch(repeat -> repeat.awaited() != null));
     }
 
     /** The same in parts of about a megabyte, so that no copy of the whole is ever made. */
@@ -365,10 +391,7 @@ public final class Erasures {
   public List<Story> stories(long after, int limit) {
     int first = firstReaching(runs, Run::through, after + 1);
     return runs.subList(first, Math.min(runs.size(), first + limit)).stream()
-        .map(
-            run ->
-                storyOf(
-                    run, new Sequels(this).ofRun(run.through), keeps.reachOf(run.through).shared()))
+        .map(run -> storyOf(run))
         .toList();
   }
 
@@ -381,7 +404,10 @@ public final class Erasures {
     long[] ofExactIds = repeat.ofExactIds();
     long[] positions = repeat.positions();
     List<KeyId> ids = Arrays.stream(positions).mapToObj(erasureEntries::at).toList();
-    boolean unsealed = Arrays.stream(positions).anyMatch(p -> runAt(p).context.unsealedHistory());
+    long awaited = repeat.lastAwaited();
+    boolean unsealed =
+        LongStream.concat(LongStream.of(positions), LongStream.of(awaited))
+            .anyMatch(p -> runAt(p).context.unsealedHistory());
     var run =
         new Run(
             positions[0] - 1,
@@ -394,7 +420,45 @@ public final class Erasures {
             repeat.atMillis(),
             new Context(null, unsealed),
             purpose == null ? null : Terms.of(Terms.Kind.PURPOSE, purpose));
-    return new Repeated(storyOf(run, new Sequels(this).of(positions), new long[0]), KeyIds.of(ids));
+    Mark before = markOf(erased, positions[0] - 1, positions[0]);
+    Long plaintextAt =
+        repeat
+            .eachAwaited()
+            .distinct()
+            .filter(at -> runAt(at).context.unsealedHistory())
+            .filter(at -> before != null && before.atMillis < runAt(at).atMillis)
+            .boxed()
+            .max(Long::compare)
+            .orElse(null);
+    var story =
+        new Story(
+            run,
+            markOfRepeat(keyDestroyed, run, repeat),
+            markOfRepeat(erased, run, repeat),
+            new Sequels(this).of(positions),
+            null,
+            awaited > run.through ? awaited : null,
+            plaintextAt);
+    return new Repeated(story, KeyIds.of(ids));
+  }
+
+  /**
+   * The time is that of the repeat's own step. The position stays that of the last of its people's
+   * notices, which is as far as a consumer can commit.
+   */
+  private static @Nullable Mark markOfRepeat(List<Mark> marks, Run run, Repeat repeat) {
+    Mark own = markOf(marks, repeat.lastAwaited() - 1, repeat.lastAwaited());
+    if (own == null) {
+      return null;
+    }
+    List<String> writtenOff =
+        Stream.concat(
+                Stream.ofNullable(markOf(marks, run.after, run.through)),
+                repeat.eachAwaited().distinct().mapToObj(at -> markOf(marks, at - 1, at)))
+            .flatMap(mark -> Objects.requireNonNull(mark).writtenOff.stream())
+            .distinct()
+            .toList();
+    return new Mark(run.through, own.atMillis, writtenOff);
   }
 
   /** The same for the newest few references that contain a text, which is in lower case. */
@@ -417,15 +481,18 @@ public final class Erasures {
     return keyDestroyed.get(firstReaching(keyDestroyed, Mark::through, position)).atMillis;
   }
 
-  private Story storyOf(Run run, List<Sequel> sequels, long[] shared) {
+  private Story storyOf(Run run) {
+    long[] shared = keeps.reachOf(run.through).shared();
     return new Story(
         run,
         markOf(keyDestroyed, run.after, run.through),
         markOf(erased, run.after, run.through),
-        sequels,
+        new Sequels(this).ofRun(run.through),
         shared.length == 0
             ? null
-            : KeyIds.of(Arrays.stream(shared).mapToObj(erasureEntries::at).toList()));
+            : KeyIds.of(Arrays.stream(shared).mapToObj(erasureEntries::at).toList()),
+        null,
+        null);
   }
 
   /**
@@ -456,14 +523,27 @@ public final class Erasures {
    * people at some positions. It is the same one each time.
    */
   long addMark(long last, long[] heeded, String principal, long atMillis) {
+    var nobody = new Asker(null, principal, new Terms(Terms.Kind.START, null, null));
+    return addMark(last, heeded, nobody, Context.NONE, atMillis);
+  }
+
+  /** The same, but it is a new one, and waits for the plaintext that there is now. */
+  long addRepeatMark(long[] heeded, int people, Asker asker, Context context, long atMillis) {
+    stagedPeople = people;
+    var again =
+        new Asker(
+            asker.ref(), asker.principal(), new Terms(Terms.Kind.REPEAT, asker.purpose(), null));
+    return addMark(~erasureEntries.end(), heeded, again, context.withNotice(null), atMillis);
+  }
+
+  private long addMark(long salt, long[] heeded, Asker nobody, Context context, long atMillis) {
     var name = ByteBuffer.allocate(Long.BYTES * (1 + heeded.length));
-    name.asLongBuffer().put(last).put(heeded);
+    name.asLongBuffer().put(salt).put(heeded);
     KeyId mark =
         KeyId.read(ByteBuffer.wrap(HexFormat.of().parseHex(Sha256.hex(name.array())))).blind();
     long before = erasureEntries.end();
-    var nobody = new Asker(null, principal, new Terms(Terms.Kind.START, null, null));
-    long position = addRun(List.of(mark), nobody, Context.NONE, atMillis);
-    if (position > before) {
+    long position = addRun(List.of(mark), nobody, context, atMillis);
+    if (position > before && (heeded.length > 0 || !context.followsRelease07())) {
       keeps.add(new Keeps.Reach(position, position, new long[0], heeded));
     }
     return position;

@@ -42,9 +42,24 @@ record FreedRequests(Erasures erasures, Context context, long atMillis) {
     for (var bare : ids.entrySet()) {
       last = Math.max(last, write(List.of(new Waiting(bare.getValue(), bare.getKey())), context));
     }
+    long before = erasures.erasureEntries().end();
+    var repeats = new ArrayList<RepeatWriter>();
     for (List<Waiting> alike : inRuns(due)) {
+      var own = new RepeatWriter(erasures, alike.getFirst().asker(), context);
+      peopleOf(alike).forEach(own::add);
+      if (own.needsEntry()) {
+        repeats.add(own);
+      } else {
+        own.finish(atMillis);
+      }
       last = Math.max(last, enter(alike));
     }
+    // Only now, since an entry between two runs would end the sharing of their notice.
+    if (erasures.erasureEntries().end() == before && !repeats.isEmpty()) {
+      erasures.addRepeatMark(
+          new long[0], repeats.getFirst().people(), repeats.getFirst().asker(), context, atMillis);
+    }
+    repeats.forEach(one -> one.finish(atMillis));
     return last;
   }
 
@@ -69,9 +84,6 @@ record FreedRequests(Erasures erasures, Context context, long atMillis) {
   }
 
   private long enter(List<Waiting> alike) {
-    var repeats = new RepeatWriter(erasures, alike.getFirst().asker(), context);
-    alike.forEach(request -> repeats.add(request.ids().toList()));
-    repeats.finish(atMillis);
     List<Spelling> spellings =
         alike.stream().flatMap(one -> Stream.ofNullable(one.spelling())).toList();
     return write(alike, context.with(spellings));
@@ -80,10 +92,16 @@ record FreedRequests(Erasures erasures, Context context, long atMillis) {
   private long write(List<Waiting> alike, Context ofRun) {
     Waiting first = alike.getFirst();
     var writer = new RunWriter(erasures, first.asker(), erasures.purposes().asOf(first));
-    alike.forEach(request -> writer.stagePurposes(request.ids().toList(), _ -> false));
-    alike.forEach(request -> writer.stageOwn(request.ids().toList()));
+    List<List<KeyId>> people = peopleOf(alike);
+    people.forEach(person -> writer.stagePurposes(person, _ -> false));
+    people.forEach(writer::stageOwn);
     return writer.finish(
         ofRun, atMillis, alike.stream().mapToLong(this::askedAtMillis).max().orElseThrow());
+  }
+
+  private List<List<KeyId>> peopleOf(List<Waiting> alike) {
+    var standIns = new StandIns(erasures, alike.getFirst().asker(), context);
+    return alike.stream().map(request -> standIns.addTo(request.ids().toList())).toList();
   }
 
   private long askedAtMillis(Waiting request) {

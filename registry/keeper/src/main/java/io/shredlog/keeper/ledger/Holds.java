@@ -147,6 +147,10 @@ public final class Holds {
     return liftedInAll;
   }
 
+  int size() {
+    return held.size();
+  }
+
   public @Nullable HeldId get(KeyId id) {
     return held.get(id);
   }

@@ -79,7 +79,23 @@ public final class LedgerQueries {
   public static final Method<MoveAfter, Stranded> STRANDED =
       Method.of("ledger.stranded", LIVE, MoveAfter.class, Stranded.class);
 
+  /** What a short request would do, which is not done. It needs release 0.7.0. */
+  public static final Method<Command.ErasePeople, Tried> TRY_OUT =
+      Method.of("ledger.try-out", LIVE, Command.ErasePeople.class, Tried.class);
+
+  /** Refuses if so much more would not fit. It needs release 0.7.0. */
+  public static final Method<RoomFor, Nothing> ROOM =
+      Method.of("ledger.room", LIVE, RoomFor.class, Nothing.class);
+
   private LedgerQueries() {}
+
+  /**
+   * The {@link Standing} of each person for whom a request would be refused, and 0 for the rest.
+   */
+  public record Tried(byte[] standings, Requests.Growth growth) {}
+
+  /** The growth leaves out that {@code mayWait} people's requests may wait for holds. */
+  public record RoomFor(Requests.Growth growth, int mayWait, @Nullable Long mostErasureEntries) {}
 
   public record MoveAfter(KeyMove move, long position) {}
 

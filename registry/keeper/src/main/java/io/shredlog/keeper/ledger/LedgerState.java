@@ -25,7 +25,7 @@ public final class LedgerState {
   public static final long HASH_KEY_LEAF = Address.leafOf(Address.SECRETS, 0);
 
   private static final StoredFormat<Stored> FORMAT =
-      new StoredFormat<>("SLLS", 6, Codec.cbor(Stored.class));
+      new StoredFormat<>("SLLS", 7, Codec.cbor(Stored.class));
   private static final StoredFormat<Erasures.Stored> PART =
       new StoredFormat<>("SLLP", 1, Codec.cbor(Erasures.Stored.class));
   private static final String SNAPSHOT = "The ledger's snapshot";
@@ -159,7 +159,8 @@ public final class LedgerState {
     int withoutPurposes = erasures.version() > 0 ? 3 : inParts ? 2 : 1;
     int version = all.goesByPerson() ? 5 : all.ofPurposes() == null ? withoutPurposes : 4;
     TallyBook book = ownership.book().number() > 0 ? ownership.book() : null;
-    var format = new StoredFormat<>(FORMAT.magic(), book == null ? version : 6, FORMAT.codec());
+    int withBook = all.hasAwaitedRepeats() ? 7 : book == null ? version : 6;
+    var format = new StoredFormat<>(FORMAT.magic(), withBook, FORMAT.codec());
     var stored =
         new Stored(
             registry(),

@@ -26,6 +26,7 @@ final class ListErasure {
   private final BitSet kept = new BitSet();
   private final RepeatWriter repeats;
   private final RunWriter writer;
+  private final StandIns standIns;
   private final Map<String, BitSet> unused = new HashMap<>();
   private boolean refused;
   private int sorted;
@@ -39,6 +40,7 @@ final class ListErasure {
     people = request.people();
     standings = new byte[people.count()];
     writer = new RunWriter(erasures, request.asker(), erasures.purposes());
+    standIns = new StandIns(erasures, request.asker(), request.context());
     repeats = new RepeatWriter(erasures, request.asker(), request.context());
     stagedPurposes = erasures.purposes().all().isEmpty() ? people.count() : 0;
     Objects.requireNonNullElse(request.unused(), Map.<String, long[]>of())
@@ -60,8 +62,16 @@ final class ListErasure {
     return sorted == people.count() && (refused || staged == people.count());
   }
 
+  /** The standings of those for whom it would be refused. It changes nothing. */
+  byte[] refusals() {
+    while (sorted < people.count()) {
+      sort(sorted++);
+    }
+    return standings;
+  }
+
   private void sort(int p) {
-    List<KeyId> person = people.of(p);
+    List<KeyId> person = standIns.addTo(people.of(p));
     if (new Readmissions(erasures).mayBeOld(person, request.asker()) && !repeats.isRepeat(person)) {
       standings[p] = Standing.NEEDS_NEW_REF;
       refused = true;
@@ -80,14 +90,14 @@ final class ListErasure {
   private void stagePurposes(int p) {
     if (!kept.get(p)) {
       writer.stagePurposes(
-          people.of(p),
+          standIns.addTo(people.of(p)),
           purpose -> unused.containsKey(purpose.name()) && unused.get(purpose.name()).get(p));
     }
   }
 
   private void stage(int p) {
     if (!kept.get(p)) {
-      List<KeyId> person = people.of(p);
+      List<KeyId> person = standIns.addTo(people.of(p));
       repeats.add(person);
       writer.stageOwn(person);
       standings[p] = Standing.of(person, _ -> 1);
@@ -104,7 +114,6 @@ final class ListErasure {
     }
     erasures.nextVersion();
     long before = erasures.erasureEntries().end();
-    repeats.finish(atMillis);
     long last =
         writer.finish(request.context(), atMillis, request.context().sentAtMillis(atMillis));
     for (int p : kept.stream().toArray()) {
@@ -112,6 +121,13 @@ final class ListErasure {
       standings[p] = requests.standingOf(people.of(p));
     }
     int added = (int) (erasures.erasureEntries().end() - before);
+    if (added == 0) {
+      last =
+          repeats.needsEntry()
+              ? writer.addRepeatMark(repeats.people(), request.context(), atMillis)
+              : Math.max(last, repeats.awaitedBefore());
+    }
+    repeats.finish(atMillis);
     long awaited = writer.awaitedFor(last, atMillis);
     return new Outcome(
         added, kept.cardinality(), last, null, standings, awaited == last ? null : awaited);

@@ -23,6 +23,13 @@ public record PersonIds(KeyIds ids, int[] starts) {
     return List.of(own);
   }
 
+  /** The people from one up to another. */
+  public PersonIds slice(int from, int to) {
+    return new PersonIds(
+        ids.slice(starts[from], starts[to]),
+        Arrays.stream(starts, from, to + 1).map(start -> start - starts[from]).toArray());
+  }
+
   /** Whether every id is someone's, and everyone's last id is exact. */
   public boolean wellFormed() {
     return starts.length > 0

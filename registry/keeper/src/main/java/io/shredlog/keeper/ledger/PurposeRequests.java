@@ -44,6 +44,11 @@ record PurposeRequests(Erasures erasures) {
     long last = LongStream.of(awaited).max().orElse(0);
     long[] heeded =
         LongStream.of(awaited).filter(sequels::anyAwaitedAt).flatMap(sequels::heededBy).toArray();
+    Context anew = request.anew();
+    if (anew != null) {
+      var asker = new Asker(null, request.principal());
+      return new Outcome(0, 0, erasures.addRepeatMark(heeded, 0, asker, anew, atMillis));
+    }
     return new Outcome(
         0,
         0,

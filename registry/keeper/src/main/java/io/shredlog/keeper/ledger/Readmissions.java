@@ -79,6 +79,11 @@ record Readmissions(Erasures erasures) {
     return ids.stream().filter(id -> livesAfter(id).noneMatch(ids::contains));
   }
 
+  /** Those of someone's ids that follow another among them. */
+  Stream<KeyId> laterAmong(List<KeyId> ids) {
+    return ids.stream().filter(this::hasNext).map(Life::next).filter(ids::contains);
+  }
+
   private Stream<KeyId> livesAfter(KeyId id) {
     return Stream.iterate(id, this::hasNext, Life::next).map(Life::next);
   }

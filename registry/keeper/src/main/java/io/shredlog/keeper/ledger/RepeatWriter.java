@@ -12,14 +12,18 @@ final class RepeatWriter {
   private final Holds.Asker asker;
   private final UnaryOperator<KeyId> wanted;
   private final boolean isNoted;
+  private final boolean waits;
   private final LongStream.Builder positions = LongStream.builder();
   private final LongStream.Builder ofExactIds = LongStream.builder();
+  private int people;
+  private long awaitedBefore;
 
   RepeatWriter(Erasures erasures, Holds.Asker asker, Command.Context context) {
     this.erasures = erasures;
     this.asker = asker;
     wanted = asker.wanted();
     isNoted = asker.purpose() == null || context.goesByPerson();
+    waits = context.followsRelease07();
   }
 
   /** Whether all that is asked of someone has its erasure entry already. */
@@ -27,22 +31,40 @@ final class RepeatWriter {
     return isNoted && person.stream().allMatch(id -> positionOf(id) > 0);
   }
 
-  /** Whether their exact id's has, and nothing says so under this reference yet. */
+  /**
+   * Whether someone is a repeat, and nothing says so under this reference yet. Before release 0.7.0
+   * that went by their last id alone.
+   */
   boolean isUnnoted(List<KeyId> person) {
     String ref = asker.ref();
     if (!isNoted || ref == null) {
       return false;
     }
-    long last = positionOf(person.getLast());
-    return last > 0
-        && !ref.equals(erasures.runAt(last).ref())
-        && !erasures.repeats().has(ref, asker.purpose(), last);
+    List<KeyId> judged = waits ? person : List.of(person.getLast());
+    return isRepeat(judged)
+        && !erasures.repeats().has(ref, asker.purpose(), lastOf(judged))
+        && exactOf(judged).noneMatch(position -> ref.equals(erasures.runAt(position).ref()));
+  }
+
+  private LongStream exactOf(List<KeyId> person) {
+    return person.stream().filter(id -> !id.caseBlind()).mapToLong(this::positionOf);
+  }
+
+  private long lastOf(List<KeyId> person) {
+    return exactOf(person).max().orElse(0);
   }
 
   void add(List<KeyId> person) {
+    String ref = asker.ref();
     if (!isUnnoted(person)) {
+      if (waits && ref != null && isRepeat(person)) {
+        awaitedBefore =
+            Math.max(
+                awaitedBefore, erasures.repeats().awaitedFor(ref, asker.purpose(), lastOf(person)));
+      }
       return;
     }
+    people++;
     for (KeyId id : person) {
       long position = positionOf(id);
       if (position > 0) {
@@ -54,8 +76,30 @@ final class RepeatWriter {
     }
   }
 
+  /**
+   * Whether {@link #finish} needs an entry of this command, so that it waits for what is there now.
+   */
+  boolean needsEntry() {
+    return waits && people > 0;
+  }
+
+  int people() {
+    return people;
+  }
+
+  Holds.Asker asker() {
+    return asker;
+  }
+
+  /** What those who were noted before wait for, or 0. */
+  long awaitedBefore() {
+    return awaitedBefore;
+  }
+
+  /** Call it once the command has written its entries. */
   void finish(long atMillis) {
     long[] all = positions.build().toArray();
+    long end = erasures.erasureEntries().end();
     String purpose = asker.purpose();
     if (all.length > 0) {
       erasures
@@ -67,7 +111,8 @@ final class RepeatWriter {
                   atMillis,
                   all,
                   purpose,
-                  purpose == null ? null : ofExactIds.build().toArray()));
+                  purpose == null ? null : ofExactIds.build().toArray(),
+                  waits ? LongStream.of(all).map(_ -> end).toArray() : null));
     }
   }
 

@@ -2,13 +2,17 @@ package io.shredlog.keeper.ledger;
 
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +30,8 @@ final class Repeats {
    *
    * @param purpose if that alone was asked for. The positions are then those of the ids for it.
    * @param ofExactIds with a purpose, those of the positions that each count as a person
+   * @param awaited for each position, that of the command which asked for it again, or 0 if that
+   *     was before release 0.7.0; absent if all were
    */
   record Repeat(
       String ref,
@@ -33,14 +39,25 @@ final class Repeats {
       long atMillis,
       long[] positions,
       @Nullable String purpose,
-      long @Nullable [] ofExactIds) {
+      long @Nullable [] ofExactIds,
+      long @Nullable [] awaited) {
+    LongStream eachAwaited() {
+      return awaited == null ? LongStream.empty() : LongStream.of(awaited).filter(at -> at > 0);
+    }
+
+    long lastAwaited() {
+      return eachAwaited().reduce(positions[positions.length - 1], Math::max);
+    }
+
     long heapBytes() {
       return heapBytesOf(ref, positions.length);
     }
   }
 
-  /** Its positions each say whether they are among {@link Repeat#ofExactIds}. */
-  private record Entry(String principal, long atMillis, NavigableMap<Long, Boolean> positions) {}
+  /** What a {@link Repeat} says of one position. Those of one command share two of these. */
+  private record Noted(boolean ofExactId, long awaited) {}
+
+  private record Entry(String principal, long atMillis, NavigableMap<Long, Noted> positions) {}
 
   private record Key(String ref, @Nullable String purpose) {}
 
@@ -63,15 +80,29 @@ final class Repeats {
     return entry != null && entry.positions.containsKey(position);
   }
 
+  /** The position that the repeat of another waits for, or 0 if there is none. */
+  long awaitedFor(String ref, @Nullable String purpose, long position) {
+    Entry entry = byRef.get(new Key(ref, purpose));
+    Noted noted = entry == null ? null : entry.positions.get(position);
+    return noted == null ? 0 : noted.awaited;
+  }
+
   void add(Repeat repeat) {
     var key = new Key(repeat.ref, repeat.purpose);
     Entry old = byRef.get(key);
-    NavigableMap<Long, Boolean> positions = old == null ? new TreeMap<>() : old.positions;
+    NavigableMap<Long, Noted> positions = old == null ? new TreeMap<>() : old.positions;
     heapBytes -= old == null ? 0 : heapBytesOf(repeat.ref, positions.size());
-    Arrays.stream(repeat.positions).forEach(position -> positions.putIfAbsent(position, false));
-    Stream.ofNullable(repeat.ofExactIds)
-        .flatMapToLong(Arrays::stream)
-        .forEach(position -> positions.put(position, true));
+    Set<Long> exact =
+        repeat.ofExactIds == null
+            ? Set.of()
+            : LongStream.of(repeat.ofExactIds).boxed().collect(Collectors.toSet());
+    var shared = new HashMap<Noted, Noted>();
+    for (int n = 0; n < repeat.positions.length; n++) {
+      long position = repeat.positions[n];
+      var noted =
+          new Noted(exact.contains(position), repeat.awaited == null ? 0 : repeat.awaited[n]);
+      positions.putIfAbsent(position, shared.computeIfAbsent(noted, first -> first));
+    }
     heapBytes += heapBytesOf(repeat.ref, positions.size());
     byRef.put(key, new Entry(repeat.principal, repeat.atMillis, positions));
   }
@@ -111,6 +142,7 @@ final class Repeats {
     Key key = one.getKey();
     Entry entry = one.getValue();
     long[] positions = entry.positions.keySet().stream().mapToLong(Long::longValue).toArray();
+    long[] awaited = entry.positions.values().stream().mapToLong(Noted::awaited).toArray();
     return new Repeat(
         key.ref,
         entry.principal,
@@ -120,8 +152,9 @@ final class Repeats {
         key.purpose == null
             ? null
             : entry.positions.entrySet().stream()
-                .filter(Map.Entry::getValue)
+                .filter(noted -> noted.getValue().ofExactId)
                 .mapToLong(Map.Entry::getKey)
-                .toArray());
+                .toArray(),
+        LongStream.of(awaited).anyMatch(at -> at > 0) ? awaited : null);
   }
 }

@@ -29,7 +29,30 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Requests {
   /** What a request would add to the ledger. It may free more of the heap than it takes. */
-  public record Growth(long erasureEntries, long heapBytes) {}
+  public record Growth(long erasureEntries, long heapBytes) {
+    public static final Growth NONE = new Growth(0, 0);
+
+    /** A run, its keeps and its steps, which a command leaves for the next one to count. */
+    private static final int BESIDE_A_NOTICE_BYTES = 8 << 10;
+
+    /** Of a list of people who aren't held. */
+    public static Growth atMost(long keyIds, int purposes) {
+      return new Growth(keyIds * (1 + purposes), keyIds * Repeats.heapBytesOf(null, 1));
+    }
+
+    public Growth plus(Growth other) {
+      return new Growth(erasureEntries + other.erasureEntries, heapBytes + other.heapBytes);
+    }
+
+    /** For a command that was tried out without its notice. */
+    public Growth withNoticeOf(int bytes) {
+      return erasureEntries == 0 ? this : plus(new Growth(0, bytes + BESIDE_A_NOTICE_BYTES));
+    }
+  }
+
+  private static final int MOST_WAITING_BYTES = 16 << 10;
+
+  private record Placing(KeyId on, KeyId by) {}
 
   private final Erasures erasures;
   private final ErasureTable erasureEntries;
@@ -73,27 +96,42 @@ public final class Requests {
   }
 
   // An erasure entry always finishes, so a hold that comes after one is not placed, unless
-  // some purpose is still kept.
+  // some purpose is still kept. A case-blind id may outlive its exact one, by another spelling's
+  // readmission or keep. Before release 0.7.0 it was then not held.
   Outcome hold(Command.HoldPeople request, long atMillis) {
+    var lives = new Readmissions(erasures);
     long version = erasures.nextVersion();
     int placed = 0;
     for (int p = 0; p < request.people().count(); p++) {
-      if (new Readmissions(erasures).lacksALife(request.people().of(p))) {
+      List<KeyId> person = request.people().of(p);
+      if (lives.lacksALife(person)) {
         continue;
       }
-      Hold hold = null;
-      for (KeyId id : request.people().of(p).reversed()) {
-        boolean living = positionOf(id) == 0 || erasures.keepsAnyOf(id);
-        if (!id.caseBlind()) {
-          hold =
-              living ? new Hold(request.ref(), request.principal(), atMillis, id, version) : null;
+      boolean sharedCounts =
+          request.level() != null
+              && person.stream().anyMatch(id -> lives.hasNext(id) || erasures.keepsAnyOf(id));
+      var placings = new ArrayList<Placing>();
+      KeyId exact = person.getLast();
+      for (KeyId id : person.reversed()) {
+        exact = id.caseBlind() ? exact : id;
+        if (hasKeysLeft(id) && (sharedCounts || hasKeysLeft(exact))) {
+          placings.add(new Placing(id, exact));
         }
-        if (living && hold != null && holds.place(id, hold)) {
-          placed++;
-        }
+      }
+      // People are counted by their exact ids.
+      if (!placings.isEmpty() && placings.stream().allMatch(one -> one.on.caseBlind())) {
+        placings.add(new Placing(person.getLast(), person.getLast()));
+      }
+      for (Placing one : placings) {
+        var hold = new Hold(request.ref(), request.principal(), atMillis, one.by, version);
+        placed += holds.place(one.on, hold) ? 1 : 0;
       }
     }
     return outcome(request.people(), placed, 0);
+  }
+
+  private boolean hasKeysLeft(KeyId id) {
+    return positionOf(id) == 0 || erasures.keepsAnyOf(id);
   }
 
   Outcome hold(Command.Hold request, long atMillis) {
@@ -182,15 +220,18 @@ public final class Requests {
   /** A life that another of theirs has followed is not being erased any more. */
   byte standingOf(List<KeyId> person) {
     var lives = new Readmissions(erasures);
+    boolean livesAgain =
+        lives.laterAmong(person).anyMatch(id -> id.caseBlind() && positionOf(id) == 0);
     byte standing =
         Standing.of(
             person,
             i -> {
               KeyId id = person.get(i);
-              boolean isPast = lives.hasNext(id) && person.contains(Life.next(id));
+              boolean isPast = livesAgain || (lives.hasNext(id) && person.contains(Life.next(id)));
               return holds.get(id) != null ? -1 : isPast ? 0 : positionOf(id);
             });
-    boolean inPart = holds.get(person.getLast()) != null && positionOf(person.getLast()) > 0;
+    boolean inPart =
+        !livesAgain && holds.get(person.getLast()) != null && positionOf(person.getLast()) > 0;
     return (byte) (standing | (inPart ? Standing.HELD_IN_PART : 0));
   }
 
@@ -198,11 +239,23 @@ public final class Requests {
     return erasureEntries.positionOf(id.hi(), id.lo());
   }
 
+  /** More than the requests of so many people would take if they had to wait for the holds. */
+  public Growth mostGrowthOfWaiting(int people) {
+    return new Growth(0, (long) Math.min(people, holds.size()) * MOST_WAITING_BYTES);
+  }
+
+  /** Whom a request would be refused for now, and about how much it would add. */
+  public LedgerQueries.Tried tryOut(Command.ErasePeople request) {
+    return new LedgerQueries.Tried(
+        new ListErasure(erasures, request).refusals(), growthOf(request));
+  }
+
   /** About how much a request would add now. */
   public Growth growthOf(Command.Request request) {
     return switch (request) {
       case Command.ErasePeople erase -> growthOf(erase, true);
       case Command.Erase erase -> growthOfRun(living(erase.ids()), erase.context(), 0);
+      case Command.JoinParts join when join.anew() != null -> new Growth(1, 0);
       case Command.Readmit readmit -> new Growth(1 + 2L * readmit.people().ids().size(), 0);
       case Command.HoldPeople hold -> growthOfHolds(hold.people().ids(), hold.ref());
       case Command.Hold hold -> growthOfHolds(hold.ids(), hold.ref());
@@ -224,23 +277,31 @@ public final class Requests {
     UnaryOperator<KeyId> wanted = asker.wanted();
     int entriesAnId = asker.purpose() == null ? 1 + erasures.purposes().all().size() : 1;
     var repeats = new RepeatWriter(erasures, asker, request.context());
+    var standIns = new StandIns(erasures, asker, request.context());
     long living = 0;
     long bytes = 0;
+    long marks = 0;
     for (int p = 0; p < request.people().count(); p++) {
-      List<KeyId> person = request.people().of(p);
+      List<KeyId> person =
+          exactly ? standIns.addTo(request.people().of(p)) : request.people().of(p);
       if (!holds.covers(person)) {
         living +=
             exactly
                 ? person.stream().map(wanted).filter(id -> positionOf(id) == 0).count()
-                : person.size();
+                : person.size() + 1;
         if (request.ref() != null && (!exactly || repeats.isUnnoted(person))) {
-          bytes += Repeats.heapBytesOf(bytes == 0 ? request.ref() : null, person.size());
+          bytes +=
+              Repeats.heapBytesOf(
+                  bytes == 0 ? request.ref() : null, person.size() + (exactly ? 0 : 1));
+          marks = request.context().followsRelease07() ? 1 : 0;
         }
       } else if (!holds.keeps(person, asker)) {
         bytes += Holds.heapBytesOf(Waiting.of(request, p, erasures.purposes()));
       }
     }
-    return growthOfRun(living * entriesAnId, request.context(), bytes);
+    return living == 0
+        ? new Growth(marks, bytes)
+        : growthOfRun(living * entriesAnId, request.context(), bytes);
   }
 
   private Growth growthOfHolds(KeyIds ids, String ref) {

@@ -172,6 +172,12 @@ final class RunWriter {
     return erasures.addMark(last, kept, asker.principal(), atMillis);
   }
 
+  /** After {@link #finish} of a request that wrote no entry, one that waits in its place. */
+  long addRepeatMark(int people, Context context, long atMillis) {
+    long[] kept = new Sequels(erasures).stillKeeping(Objects.requireNonNull(keptOfRepeat));
+    return erasures.addRepeatMark(kept, people, asker, context, atMillis);
+  }
+
   private void addKeep(Purpose purpose, Set<KeyId> ids, long askedAtMillis) {
     // Two people of a list may share an id, and only one of them have had the purpose unused.
     for (long position = entries.end() + 1; position <= ownAfter; position++) {

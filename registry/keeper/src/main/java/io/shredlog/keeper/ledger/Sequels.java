@@ -121,7 +121,8 @@ public record Sequels(Erasures erasures) {
         share.keep.what(),
         erasures.erasedMark(share.keep.through(), share.last),
         share.byDate && run.context().notice() == null ? run.after() : null,
-        person.length == 0 ? null : whereOf(share, person));
+        person.length == 0 ? null : whereOf(share, person),
+        new Erasures.Span(share.keep.after(), share.keep.through()));
   }
 
   /** Whether anything is kept of the people of a request that was told to wait for a position. */

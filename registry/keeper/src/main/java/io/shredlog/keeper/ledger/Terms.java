@@ -28,7 +28,12 @@ public record Terms(Kind kind, @Nullable String purpose, @Nullable Long keepUnti
      */
     START,
     /** Nobody. The one entry is the key of a day's anonymous events. */
-    ANONYMOUS
+    ANONYMOUS,
+    /**
+     * Nothing more: all that was asked for had its entries. The one entry waits for the plaintext
+     * that there was when it was asked for again. From release 0.7.0.
+     */
+    REPEAT
   }
 
   public static Terms of(Kind kind, String purpose) {
@@ -43,7 +48,7 @@ public record Terms(Kind kind, @Nullable String purpose, @Nullable Long keepUnti
    * Whether an operator asked for it. The others are in no list, and get no receipt of their own.
    */
   public boolean isRequest() {
-    return kind != Kind.END_OF_KEEP && !isNobodys();
+    return kind != Kind.END_OF_KEEP && kind != Kind.REPEAT && !isNobodys();
   }
 
   /** Whether its entry is about no person, so that nobody waits for it. */

@@ -8,6 +8,7 @@ import io.shredlog.keeper.keyring.PageId;
 import io.shredlog.keeper.ledger.Custody.Keeper;
 import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.ids.KeyIds;
+import io.shredlog.sealing.ids.Life;
 import io.shredlog.sealing.ids.Lifetime;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -214,7 +215,7 @@ class LedgerStateTest {
     ask(new Command.HoldPeople(both, "case", "counsel"));
     Terms tax = Terms.of(Terms.Kind.OVERRIDE, "tax");
     for (long n = 1; n <= 2; n++) {
-      var context = new Command.Context(null, false, null, n, perPerson ? true : null);
+      var context = new Command.Context(null, false, null, n, perPerson ? true : null, null);
       ask(new Command.ErasePeople(person(n, 0), null, "officer", context, Map.of()));
       ask(new Command.ErasePeople(person(3, 0), "T-" + n, "officer", context, Map.of(), tax, null));
     }
@@ -225,7 +226,10 @@ class LedgerStateTest {
 
     var release =
         new Command.ReleasePeople(
-            both, null, 9, new Command.Context(null, false, null, 9L, perPerson ? true : null));
+            both,
+            null,
+            9,
+            new Command.Context(null, false, null, 9L, perPerson ? true : null, null));
     ask(release);
     read.apply(new Command.Asked("owner", 0, release));
     assertThat(bytesOf(read.freeze())).isEqualTo(bytesOf(state.freeze()));
@@ -233,6 +237,35 @@ class LedgerStateTest {
     assertThat(read.erasures().repeated("T-2"))
         .hasSize(perPerson ? 1 : 0)
         .allMatch(one -> one.story().run().people() == 1);
+  }
+
+  /** And so must that of release 0.6.0. */
+  @ParameterizedTest
+  @CsvSource({"7, 7, 8, 2", ", 5, 6, 0"})
+  void standInsHoldsAndRepeatsGoByTheirCommandsRulesThroughASnapshot(
+      Integer level, int version, long end, int held) throws IOException {
+    var context = new Command.Context(null, false, null, 0L, true, level);
+    var blind = new KeyId(1, 1);
+    ask(new Command.ErasePeople(person(1, 1, 1, 0), "T-1", "officer", context, Map.of()));
+    apply(new Command.Destroyed(2, 0, 0, 0));
+    ask(new Command.Erased(2, List.of()));
+    ask(new Command.Readmit(person(1, 1, 2, 0), new long[] {1}, 0, "officer"));
+    var returned =
+        new PersonIds(KeyIds.of(List.of(blind, Life.next(blind), blind.exact())), new int[] {0, 3});
+
+    ask(new Command.HoldPeople(returned, "case", "counsel", level));
+    assertThat(state.erasures().holds().all()).hasSize(held);
+    ask(new Command.ReleasePeople(returned, null, 9, context));
+    ask(new Command.ErasePeople(returned, "T-2", "officer", context, Map.of()));
+    var again = new Command.ErasePeople(returned, "T-3", "officer", context, Map.of());
+    ask(again);
+
+    byte[] snapshot = bytesOf(state.freeze());
+    assertThat(ByteBuffer.wrap(snapshot).getInt(8)).isEqualTo(version);
+    LedgerState read = LedgerState.read(new ByteArrayInputStream(snapshot), new LedgerState());
+    assertThat(bytesOf(read.freeze())).isEqualTo(snapshot);
+    assertThat(read.apply(new Command.Asked("owner", 0, again)).position()).isEqualTo(end);
+    assertThat(read.end()).isEqualTo(end);
   }
 
   private static PersonIds person(long... halves) {

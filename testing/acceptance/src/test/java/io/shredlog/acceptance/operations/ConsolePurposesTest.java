@@ -8,6 +8,7 @@ import io.shredlog.benchmark.operator.Http;
 import io.shredlog.benchmark.operator.LocalCluster;
 import io.shredlog.benchmark.operator.Shredlog;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -44,7 +45,7 @@ class ConsolePurposesTest {
     policy = Folders.write(cluster.scratch().resolve("policy.yaml"), POLICY);
     http.post("purpose/set", Map.of("name", "tax", "keep_for", "10y"));
     http.post("purpose/set", Map.of("name", "ads"));
-    create("invoices", order(6) + order(10), "--policy", policy);
+    create("invoices", order(6) + order(10) + order(14), "--policy", policy);
     browser = new Browser(cluster.scratch());
     browser.driver.get(cluster.profile().adminUrls().getFirst());
     browser.signIn(cluster.profile().token());
@@ -152,6 +153,36 @@ class ConsolePurposesTest {
     assertThat(searchFor("12"))
         .containsOnlyOnce("WHOLE")
         .contains("CONSENT-E", "AGAIN1, asked for before");
+  }
+
+  @Test
+  @Order(1)
+  void eachLifeHasItsOwnRequestsAndStanding() {
+    erase("CONSENT-L", "ads", "15");
+    erase("LIFE-1", null, "14", "15");
+    erase("ONCE-MORE", null, "15");
+    http.post("person/readmit", Map.of("ids", List.of("15"), "ref", "BACK"));
+    http.post("hold/add", Map.of("ids", List.of("15"), "ref", "CASE-L"));
+    erase("LIFE-2", null, "15");
+
+    assertThat(searchFor("15"))
+        .contains("is in life 2", "is held, and waits for the release", "LIFE-21-held")
+        .contains("CONSENT-L", "ONCE-MORE1, asked for before", "values of others")
+        .containsOnlyOnce("LIFE-1")
+        .doesNotContain("Kept for", "erased-in-part", "heldReceipt");
+    var receipts = cluster.shredlog().attempt("erasure", "receipts", "15");
+    assertThat(receipts.text()).contains("CONSENT-L", "LIFE-1", "have no receipt");
+    http.post("hold/release", Map.of("ids", List.of("15")));
+    erase("LIFE-2", null, "15");
+    assertThat(cluster.shredlog().run("erasure", "receipts", "15").out())
+        .containsSubsequence("CONSENT-L", "LIFE-1", "LIFE-2");
+  }
+
+  private void erase(String ref, String purpose, String... ids) {
+    var request =
+        new HashMap<String, Object>(Map.of("ids", List.of(ids), "ref", ref, "until", "erased"));
+    request.computeIfAbsent("purpose", _ -> purpose);
+    http.post("erase", request);
   }
 
   @Test
