@@ -8,8 +8,14 @@
 
 **Fix.** The restore writes a line in the migration's journal, which the report prints: that partition is no longer counted.
 
-**Not taken.** Keeping the totals in the metadata at retirement. It would keep the evidence whole, but gives each figure two sources, and a stored form behind a release's gate.
-
 **Test.** `PartitionRestoreTest.aMigrationsReportSaysWhichPartitionItNoLongerCounts`.
 
-**Still open.** `migrate status` has the smaller count too, and no journal. `aMigrationsStatusStillCountsARestoredPartitionsHistory` is expected to fail.
+## The status
+
+`migrate status` had the smaller count too, and no journal to say why.
+
+**Fix,** in 0.7.0. The migration's row keeps the history's total from when deletion begins. The status counts what the logs lack of it as sealed and verified, which it was. It does not read only the saved total, since a recovered partition that redoes its ranges must still show its progress.
+
+**Test.** `PartitionRestoreTest.aMigrationsStatusStillCountsARestoredPartitionsHistory`, which was expected to fail.
+
+**Limit.** A migration that 0.6.0 retired has no saved total. The report's counts by type and its checksums are still only in the logs.

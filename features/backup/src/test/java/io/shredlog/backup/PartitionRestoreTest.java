@@ -276,7 +276,7 @@ class PartitionRestoreTest {
   }
 
   @Test
-  @KnownBug("menders-3")
+  
   void aMigrationsStatusStillCountsARestoredPartitionsHistory() {
     Site site = site(null).visit("ada", "ben");
     site.migrate(POLICY, Step.READERS, Step.RETIRE);

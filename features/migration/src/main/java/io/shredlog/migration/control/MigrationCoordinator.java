@@ -1,4 +1,5 @@
 package io.shredlog.migration.control;
+import org.jspecify.annotations.Nullable;
 
 import io.shredlog.cluster.GatheredEdits;
 import io.shredlog.cluster.Image;
@@ -186,7 +187,7 @@ public final class MigrationCoordinator {
   private CompletableFuture<Void> advance(
       Image image, StreamInfo stream, Migration migration, Waits seen) {
     if (migration.stage() == Stage.DELETING) {
-      return complete(stream, migration);
+      return complete(stream, migration, null);
     }
     return surveyor
         .survey(image, stream, migration)
@@ -199,12 +200,12 @@ public final class MigrationCoordinator {
                   && 5 * status.eventsVerified() < 4 * status.eventsTotal()) {
                 farFromDone.add(stream.id());
               }
-              return survey.isStageComplete() ? complete(stream, migration) : Futures.done();
+              return survey.isStageComplete() ? complete(stream, migration, status.eventsTotal()) : Futures.done();
             },
             loop);
   }
 
-  private CompletableFuture<Void> complete(StreamInfo stream, Migration migration) {
+  private CompletableFuture<Void> complete(StreamInfo stream, Migration migration, @Nullable Long events) {
     Waits seen = waits.remove(stream.id());
     if (seen != null) {
       LOG.info("Timing of stream {}: {}", stream.name(), seen.summary(now()));
@@ -213,6 +214,10 @@ public final class MigrationCoordinator {
     return edits.update(
         tx -> {
           new Steps(tx, stream.name(), ACTOR, now).complete(migration);
+          Migration next = Migration.find(tx, stream.id());
+          if (events != null && migration.stage() == Stage.CHECKING && next != null && next.stage() == Stage.DELETING && next.generation() == migration.generation() && next.events() == null) {
+            next.counted(events).saveIn(tx);
+          }
           tx.hurry();
         });
   }

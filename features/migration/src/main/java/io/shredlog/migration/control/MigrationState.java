@@ -1,4 +1,5 @@
 package io.shredlog.migration.control;
+import java.util.Objects;
 
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
@@ -92,14 +93,17 @@ record MigrationState(
     List<String> obstacles = obstacles();
     var waitingFor = new ArrayList<>(obstacles);
     waitingFor.addAll(pending(unmoved));
+    long inLogs = sum(PartitionProgress::eventsTotal);
+    // What was verified before the deletion stays so, though a partition loses its record of that.
+    long unrecorded = Math.max(0, Objects.requireNonNullElse(migration.events(), 0L) - inLogs);
     return new MigrationStatus(
         stream.name(),
         migration.stage().step(),
         state(!obstacles.isEmpty(), unmoved),
         migration.generation(),
-        sum(PartitionProgress::eventsTotal),
-        sum(p -> isVoid(p) ? 0 : p.eventsSealed()),
-        sum(p -> isVoid(p) ? 0 : p.eventsVerified()),
+        inLogs + unrecorded,
+        sum(p -> isVoid(p) ? 0 : p.eventsSealed()) + unrecorded,
+        sum(p -> isVoid(p) ? 0 : p.eventsVerified()) + unrecorded,
         gather(PartitionProgress::liveTallies).stream().mapToLong(Opened::events).sum(),
         findingEvents(false),
         findingEvents(true),

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param generation the generation being made
  * @param copies the old stream's copies as they stood when deletion began
  * @param journal what has happened, oldest first
+ * @param events how many its history had when deletion began, since a partition may lose its log.
+ *     Releases before 0.7.0 did not say.
  */
 public record Migration(
     String streamId,
@@ -22,7 +24,8 @@ public record Migration(
     Stage stage,
     Orders orders,
     List<PlaintextCopy> copies,
-    List<Entry> journal) {
+    List<Entry> journal,
+ @Nullable Long events) {
 
   /** By stream id. */
   public static final Table<Migration> TABLE = new Table<>("migrations", Migration.class);
@@ -82,7 +85,7 @@ public record Migration(
   /** A migration at its first stage. */
   public static Migration begin(String streamId, int generation) {
     var orders = new Orders(false, 0, 0, 0, null);
-    return new Migration(streamId, generation, Stage.ATTACHING, orders, List.of(), List.of());
+    return new Migration(streamId, generation, Stage.ATTACHING, orders, List.of(), List.of(), null);
   }
 
   public static @Nullable Migration find(Rows rows, String streamId) {
@@ -100,11 +103,11 @@ public record Migration(
   }
 
   public Migration at(Stage newStage) {
-    return new Migration(streamId, generation, newStage, orders, copies, journal);
+    return new Migration(streamId, generation, newStage, orders, copies, journal, events);
   }
 
   public Migration under(Orders newOrders) {
-    return new Migration(streamId, generation, stage, newOrders, copies, journal);
+    return new Migration(streamId, generation, stage, newOrders, copies, journal, events);
   }
 
   /**
@@ -116,7 +119,11 @@ public record Migration(
   }
 
   public Migration deleting(List<PlaintextCopy> oldCopies) {
-    return new Migration(streamId, generation, Stage.DELETING, orders, oldCopies, journal);
+    return new Migration(streamId, generation, Stage.DELETING, orders, oldCopies, journal, events);
+ }
+
+ public Migration counted(long total) {
+ return new Migration(streamId, generation, stage, orders, copies, journal, total);
   }
 
   /** With one more line in its journal. A full journal keeps its beginning and its end. */
@@ -132,7 +139,7 @@ public record Migration(
         stage,
         orders,
         copies,
-        Stream.concat(kept, Stream.of(entry)).toList());
+        Stream.concat(kept, Stream.of(entry)).toList(), events);
   }
 
   public void saveIn(MetadataEdit tx) {
