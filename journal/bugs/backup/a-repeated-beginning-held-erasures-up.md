@@ -12,4 +12,12 @@
 
 **Tests.** `BackupTest.aBeginningThatIsRepeatedAfterAMigrationsStartHoldsNoErasureUp` and the seed both failed without the fix.
 
-**Limit.** The check reads the ledger and then writes it, so two requests that are both under way can still pass it. The alarm's remedy covers that.
+## owned-18: two requests at once
+
+That check read the ledger and then wrote it, so two requests that were both under way could pass it.
+
+**Fix,** in 0.7.0. Each request first notes a digest of what it would record, and then reads the backup's digests. It goes on only if there is one (`Beginnings`). A conditional write in the ledger would do the same, but needs a new command that every keeper knows.
+
+**Test.** `BackupTest.ofTwoBeginningsThatAreUnderWayTogetherAndDifferOneAtMostIsRecorded`.
+
+**Cost.** Two calls and about 60 bytes in the ledger for each backup.

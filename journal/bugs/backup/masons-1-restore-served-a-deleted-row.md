@@ -1,7 +1,5 @@
 # masons-1: a drill and a takeover served an imported table's deleted row
 
-**What users can meet.** A drill can serve a deleted row of a compacted topic that was being imported with `--keep-all`, if a release before 0.6.0 took the backup and it lacks a gap that the import met. Take a new backup after the upgrade.
-
 **Found by** the tester of the operator's tools (a model).
 
 **How it showed.** An import had missed a tombstone, so its consumers waited. On a drill, and after a takeover, they reached the end with the deleted row.
@@ -22,6 +20,14 @@ The first fix saved the holes only as the backup began. Reading them from the ke
 
 **Test.** `SuccessionTest.aDrillLearnsOfWhatAnImportMetDuringTheBackup`, which has a stand-in for the import, and `CompactedBackupTest` and `SavedImportsTest` for older backups.
 
-**Cost.** One more call and member. A drill withholds such a table of an older backup even if it is sound. It can't tell that a stream which was imported with `--keep-all` is a table, so an older backup of that goes by the holes that it has.
+**Cost.** One more call and member. A drill withholds such a table of an older backup even if it is sound.
 
-**Still open.** That is a wrong answer if the import met its hole during the backup, or 0.4.0 took it. Doubting every older import would withhold those of plain topics too. `CompactedBackupTest.soItDoesOfOneThatKeepsEveryEvent` is expected to fail.
+## Imports that keep every event
+
+An older backup does not say that a stream which was imported with `--keep-all` is a table. So it went by the holes that it had, and served a deleted row if the import met its hole during the backup, or 0.4.0 took it.
+
+**Fix,** in 0.7.0. A drill doubts every unpromoted import in a backup from before 0.6.0.
+
+**Test.** `CompactedBackupTest.soItDoesOfOneThatKeepsEveryEvent`, which was expected to fail.
+
+**Cost.** Such a drill withholds the imports of plain topics too. A newer backup or a takeover serves them.

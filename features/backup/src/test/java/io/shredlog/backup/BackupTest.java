@@ -1,4 +1,5 @@
 package io.shredlog.backup;
+import java.util.stream.Stream;
 
 import static io.shredlog.backup.Site.POLICY;
 import static io.shredlog.keeper.ErasureState.ERASED;
@@ -519,6 +520,21 @@ class BackupTest {
 
     assertThat(owner.attached().restore(store).offsets)
         .containsExactly(new OffsetRoutes.Committed("billing", Site.STREAM, 0, 2, "note"));
+  }
+
+  @Test
+  void ofTwoBeginningsThatAreUnderWayTogetherAndDifferOneAtMostIsRecorded() {
+    Site owner = Site.owner(44, POLICY).visit("ada");
+    String id = owner.call(BackupRoutes.NEW_ID, new BackupRoutes.NewId(null)).backup();
+
+    var answers =
+        Stream.of(List.<String>of(), List.of(Site.STREAM))
+            .map(skipped -> new BackupRoutes.Begin(id, "shelf", skipped, null))
+            .map(begin -> owner.node().admin().call("tester", BackupRoutes.BEGIN, begin))
+            .map(answer -> answer.handle((outline, _) -> outline != null))
+            .toList();
+
+    assertThat(answers.stream().map(owner.world::await)).contains(false);
   }
 
   @Test

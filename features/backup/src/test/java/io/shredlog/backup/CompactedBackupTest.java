@@ -373,7 +373,7 @@ class CompactedBackupTest {
 
   /** With --keep-all, nothing in such a backup says that the source was compacted. */
   @Test
-  @KnownBug("masons-1")
+  
   void soItDoesOfOneThatKeepsEveryEvent() {
     Site owner = Site.owner(9, null).visit("ada");
     owner.edit(tx -> tx.put(Site.Feeds.TABLE, STREAM, "an import"));

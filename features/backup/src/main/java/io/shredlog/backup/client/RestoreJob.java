@@ -178,10 +178,13 @@ public final class RestoreJob {
         : here.stream().map(StreamInfo::name).filter(now.info().plaintext()::contains).toList();
   }
 
-  /** Where the imported tables end of which the backup does not say what holes they had. */
+  /**
+   * Where the imports end of which the backup does not say what holes they had. Any may be of a
+   * table: nothing there tells one that keeps every event from a plain topic.
+   */
   private Map<String, List<Long>> doubtedTables(Map<String, byte[]> lastFeeds) {
     return manifest.outline().streams().stream()
-        .filter(stream -> stream.feed() != null && stream.info().compacted())
+        .filter(stream -> stream.feed() != null)
         .filter(stream -> !lastFeeds.containsKey(stream.info().id()))
         .collect(
             Collectors.toMap(

@@ -105,15 +105,6 @@ final class Catalogue {
     }
   }
 
-  /** Refuses a repeat that would replace what is on record, and may be listed, of its backup. */
-  void requireUnchanged(Begun repeat) {
-    if (facts.get(repeat.name()) instanceof Begun first
-        && !(first.held().equals(repeat.held())
-            && Objects.equals(first.recoveries(), repeat.recoveries()))) {
-      throw BackupRoutes.overtaken("The streams changed as the backup began.");
-    }
-  }
-
   /** Whether a stream can't be restored. That is so from the moment its revocation begins. */
   boolean unreadable(Begun backup, Held held) {
     return revoked(backup, held)
