@@ -24,6 +24,8 @@ The new notes' names don't begin with `backup`, since a 0.6.0 node decodes all o
 | Compare the two backups' ends | No. The ledger has no ends, and offsets skip at a loss, so the later end is always higher. |
 | Require a proof of descent | **Chosen.** Every loss of a log raises its number of recovery first, and a takeover names its source. A missing note means "keep". |
 
+The first version asked that only of the later backup. That broke a promise which 0.6.0 kept: an operator who skips a stream because its sealed backup is damaged would have lost the plaintext one too. So the stream itself must descend from the earlier backup as well.
+
 A recovery of key shards begins an epoch with no source, so it breaks the descent too. That is right: a plaintext backup may have the only readable copy of values whose keys were lost.
 
 Two backups of one generation and epoch are ordered by the cluster's time as they began. If they ran side by side, the earlier can end a moment later in the log than the one that a takeover restores. Those events are ones that the takeover's question gave up.

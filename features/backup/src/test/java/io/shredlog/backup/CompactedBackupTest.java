@@ -14,7 +14,6 @@ import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
-import io.shredlog.envsim.KnownBug;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.migration.api.Step;
@@ -373,7 +372,6 @@ class CompactedBackupTest {
 
   /** With --keep-all, nothing in such a backup says that the source was compacted. */
   @Test
-  
   void soItDoesOfOneThatKeepsEveryEvent() {
     Site owner = Site.owner(9, null).visit("ada");
     owner.edit(tx -> tx.put(Site.Feeds.TABLE, STREAM, "an import"));

@@ -69,6 +69,16 @@ class OnlyCopiesTest {
     assertThat(areRevoked(last)).containsExactly(!skipped, false, false);
   }
 
+  /** The operator may have left the stream out because the sealed backup is damaged. */
+  @Test
+  void norDoesASealedBackupTakeAnothersPlaceOnceTheStreamHasLostItsEvents() {
+    owner.backUp(first);
+    owner.migrate(POLICY, Step.READERS, Step.READERS);
+    owner.backUp(second);
+
+    assertThat(areRevoked(takeOver(owner, second, STREAM))).containsExactly(false, false);
+  }
+
   @Test
   void oneThatGoesBackToTheFirstClusterContinuesNothingOfTheSecond() {
     owner.backUp(first);

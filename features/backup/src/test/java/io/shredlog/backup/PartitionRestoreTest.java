@@ -276,7 +276,6 @@ class PartitionRestoreTest {
   }
 
   @Test
-  
   void aMigrationsStatusStillCountsARestoredPartitionsHistory() {
     Site site = site(null).visit("ada", "ben");
     site.migrate(POLICY, Step.READERS, Step.RETIRE);

@@ -256,7 +256,8 @@ final class Backups {
     var begun =
         new Begun(
             id, now, request.destination(), identity.epoch(), held, Recoveries.of(image, streams));
-    return Beginnings.claim(ledger, begun).thenCompose(_ -> Catalogue.write(ledger, due))
+    return Beginnings.claim(ledger, begun)
+        .thenCompose(_ -> Catalogue.write(ledger, due))
         .thenCompose(
             _ ->
                 Catalogue.write(

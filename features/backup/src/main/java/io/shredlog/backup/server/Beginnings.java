@@ -20,7 +20,8 @@ final class Beginnings {
 
   /** Fails as overtaken if another request has come with other streams or generations. */
   static CompletableFuture<Void> claim(Ledger ledger, Begun begun) {
-    var timeless = new Begun(begun.backup(), 0, "", begun.epoch(), begun.held(), begun.recoveries());
+    var timeless =
+        new Begun(begun.backup(), 0, "", begun.epoch(), begun.held(), begun.recoveries());
     String versions = PREFIX + begun.backup() + "/";
     String digest = Sha256.hex(BackupFact.FORMAT.encode(timeless)).substring(0, 16);
     return ledger

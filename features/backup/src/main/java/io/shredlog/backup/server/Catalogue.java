@@ -2,7 +2,6 @@ package io.shredlog.backup.server;
 
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupInfo.State;
-import io.shredlog.backup.api.BackupRoutes;
 import io.shredlog.backup.api.BackupRoutes.Claim;
 import io.shredlog.backup.api.BackupRoutes.Standing;
 import io.shredlog.backup.server.BackupFact.Begun;
@@ -23,7 +22,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;

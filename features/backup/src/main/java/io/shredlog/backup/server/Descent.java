@@ -17,14 +17,26 @@ record Descent(Catalogue catalogue, String streamId) {
     if (later.recoveries() == null) {
       return false;
     }
-    long recoveries = Recoveries.countIn(later.recoveries(), streamId);
-    if (later.epoch() == earlier.epoch()) {
-      return recoveries == Recoveries.countIn(earlier.recoveries(), streamId)
-          && (generationIn(later) > generationIn(earlier)
-              || later.createdAtMillis() > earlier.createdAtMillis());
+    return leads(earlier, later.epoch(), Recoveries.countIn(later.recoveries(), streamId))
+        && (later.epoch() != earlier.epoch()
+            || generationIn(later) > generationIn(earlier)
+            || later.createdAtMillis() > earlier.createdAtMillis());
+  }
+
+  /** The same for the stream itself, which has had that many recoveries in this cluster. */
+  boolean leadsToPresent(Begun backup, long recoveries) {
+    int epoch =
+        catalogue.all(BackupFact.TakenOver.class).stream()
+            .mapToInt(BackupFact.TakenOver::epoch)
+            .reduce(backup.epoch(), Math::max);
+    return leads(backup, epoch, recoveries);
+  }
+
+  private boolean leads(Begun earlier, int epoch, long recoveries) {
+    if (epoch == earlier.epoch()) {
+      return recoveries == Recoveries.countIn(earlier.recoveries(), streamId);
     }
-    return recoveries == 0
-        && sourceOf(later.epoch()).filter(source -> leads(earlier, source)).isPresent();
+    return recoveries == 0 && sourceOf(epoch).filter(source -> leads(earlier, source)).isPresent();
   }
 
   private int generationIn(Begun backup) {

@@ -100,6 +100,11 @@ final class Revoker {
     }
     boolean restorable = catalogue.state(backup) == BackupInfo.State.COMPLETE;
     var descent = new Descent(catalogue, stream.id());
+    // The later backup may be damaged, which the ledger can't know, so the stream must have them
+    // too.
+    if (restorable && !descent.leadsToPresent(backup, Recoveries.of(rows, stream))) {
+      return false;
+    }
     return catalogue.covers(
         stream.id(),
         (later, copy) ->

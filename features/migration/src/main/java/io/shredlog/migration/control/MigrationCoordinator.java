@@ -1,5 +1,4 @@
 package io.shredlog.migration.control;
-import org.jspecify.annotations.Nullable;
 
 import io.shredlog.cluster.GatheredEdits;
 import io.shredlog.cluster.Image;
@@ -30,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -200,12 +200,15 @@ public final class MigrationCoordinator {
                   && 5 * status.eventsVerified() < 4 * status.eventsTotal()) {
                 farFromDone.add(stream.id());
               }
-              return survey.isStageComplete() ? complete(stream, migration, status.eventsTotal()) : Futures.done();
+              return survey.isStageComplete()
+                  ? complete(stream, migration, status.eventsTotal())
+                  : Futures.done();
             },
             loop);
   }
 
-  private CompletableFuture<Void> complete(StreamInfo stream, Migration migration, @Nullable Long events) {
+  private CompletableFuture<Void> complete(
+      StreamInfo stream, Migration migration, @Nullable Long events) {
     Waits seen = waits.remove(stream.id());
     if (seen != null) {
       LOG.info("Timing of stream {}: {}", stream.name(), seen.summary(now()));
@@ -215,7 +218,12 @@ public final class MigrationCoordinator {
         tx -> {
           new Steps(tx, stream.name(), ACTOR, now).complete(migration);
           Migration next = Migration.find(tx, stream.id());
-          if (events != null && migration.stage() == Stage.CHECKING && next != null && next.stage() == Stage.DELETING && next.generation() == migration.generation() && next.events() == null) {
+          if (events != null
+              && migration.stage() == Stage.CHECKING
+              && next != null
+              && next.stage() == Stage.DELETING
+              && next.generation() == migration.generation()
+              && next.events() == null) {
             next.counted(events).saveIn(tx);
           }
           tx.hurry();

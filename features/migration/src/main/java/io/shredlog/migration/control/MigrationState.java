@@ -1,5 +1,4 @@
 package io.shredlog.migration.control;
-import java.util.Objects;
 
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
@@ -18,6 +17,7 @@ import io.shredlog.migration.model.Stage;
 import io.shredlog.schemas.MissingSchemas;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;

@@ -25,7 +25,7 @@ public record Migration(
     Orders orders,
     List<PlaintextCopy> copies,
     List<Entry> journal,
- @Nullable Long events) {
+    @Nullable Long events) {
 
   /** By stream id. */
   public static final Table<Migration> TABLE = new Table<>("migrations", Migration.class);
@@ -120,10 +120,10 @@ public record Migration(
 
   public Migration deleting(List<PlaintextCopy> oldCopies) {
     return new Migration(streamId, generation, Stage.DELETING, orders, oldCopies, journal, events);
- }
+  }
 
- public Migration counted(long total) {
- return new Migration(streamId, generation, stage, orders, copies, journal, total);
+  public Migration counted(long total) {
+    return new Migration(streamId, generation, stage, orders, copies, journal, total);
   }
 
   /** With one more line in its journal. A full journal keeps its beginning and its end. */
@@ -139,7 +139,8 @@ public record Migration(
         stage,
         orders,
         copies,
-        Stream.concat(kept, Stream.of(entry)).toList(), events);
+        Stream.concat(kept, Stream.of(entry)).toList(),
+        events);
   }
 
   public void saveIn(MetadataEdit tx) {
