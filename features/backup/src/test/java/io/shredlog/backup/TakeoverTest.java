@@ -233,6 +233,8 @@ class TakeoverTest {
     old.world.await(old.node().streams().create(late));
     old.loseLogNodes();
     Site heir = old.attached().restore(store).takeOver(store, null);
+    // Its empty successor would hold erasures up by itself.
+    heir.world.await(heir.node().streams().delete("late"));
 
     heir.eraseAndSeeHeld("ada");
 
