@@ -13,8 +13,10 @@ import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.PurposeHandler.Row;
 import io.shredlog.keeper.ErasureState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -107,6 +109,23 @@ class KeptPurposesTest {
       wrong.forEach(id -> registry.cluster.machine(id).jumpWallClock(Duration.ofDays(-5000)));
     }
     assertThat(livingOf("ada")).containsExactly("ada for tax");
+  }
+
+  @Test
+  void norDoesTheLeadersHoldOneBackOrDateAReceipt() {
+    registry.world.runFor(Duration.ofSeconds(6));
+    registry.cluster.machine(registry.leader()).jumpWallClock(Duration.ofDays(-40));
+    Instant now = Instant.ofEpochMilli(registry.cluster.context(1).env().clock().epochMillis());
+
+    erase("ada", null, false, now.plusSeconds(20).toString());
+    registry.world.runFor(Duration.ofSeconds(40));
+
+    assertThat(livingOf("ada")).isEmpty();
+    Receipt.Statement receipt = receipt("T-2");
+    assertThat(Stream.of(receipt.acceptedAt(), receipt.keyDestroyedAt(), receipt.erasedAt()))
+        .allSatisfy(
+            at ->
+                assertThat(Instant.parse(at)).isBetween(now.minusSeconds(1), now.plusSeconds(60)));
   }
 
   @Test

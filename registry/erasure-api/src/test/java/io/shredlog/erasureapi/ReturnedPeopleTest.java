@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.erasureapi.ErasureRoutes.Life;
 import io.shredlog.erasureapi.ErasureRoutes.Person;
+import io.shredlog.sealing.ids.KeyId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -140,6 +142,21 @@ class ReturnedPeopleTest {
     assertThat(earlier.state()).isEqualTo(ERASED);
     assertThat(earlier.kept()).isNull();
     assertThat(earlier.purposePositions()).contains(ads);
+  }
+
+  @Test
+  void theLeadersFastClockDoesNotProlongAnEndedLife() {
+    registry.world.runFor(Duration.ofSeconds(6));
+    registry.cluster.machine(registry.leader()).jumpWallClock(Duration.ofMinutes(4));
+    desk.erase("T-1", "17");
+    registry.world.runFor(Duration.ofSeconds(2));
+    long signedUp = registry.cluster.context(1).env().clock().epochMillis();
+    registry.world.runFor(Duration.ofSeconds(8));
+
+    desk.readmit("17");
+
+    KeyId ending = List.copyOf(registry.holder(1).erasureEntries).getLast();
+    assertThat(ending.lo() >> 1).isBetween(signedUp - 5000, signedUp - 1);
   }
 
   @Test

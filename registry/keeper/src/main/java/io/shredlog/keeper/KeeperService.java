@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 public final class KeeperService {
   public static final GroupId LEDGER = GroupKind.LEDGER.group(0);
 
+  private static final Duration MOST_ERROR = Duration.ofSeconds(1);
   private static final Duration ALARM_LASTS = Duration.ofSeconds(5);
 
   private KeeperService() {}
@@ -59,6 +60,7 @@ public final class KeeperService {
                 node.settings().clusterId(),
                 node.settings().keyShards(),
                 node.memoryBytes(),
+                () -> ledgerTime(node),
                 () -> Releases.inUse(node.metadata().image()),
                 room::isWhole,
                 () -> intended(node.metadata().image()),
@@ -116,5 +118,15 @@ public final class KeeperService {
     public CompletableFuture<Boolean> mayRemove(List<NodeId> leaving) {
       return machine.canDoWithout(leaving);
     }
+  }
+
+  /**
+   * This keeper's clock, unless most nodes' say otherwise now. What is heard of theirs wavers by
+   * the network's delays, and could date a request's steps out of order.
+   */
+  private static long ledgerTime(NodeContext node) {
+    long own = node.env().clock().epochMillis();
+    long agreed = node.time().reached().isPresent() ? node.time().bestGuess() : own;
+    return Math.abs(own - agreed) <= MOST_ERROR.toMillis() ? own : agreed;
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
  * @param cluster the cluster that owns the registry, if this keeper comes to found it
  * @param intended the nodes that should be the keepers, as far as this node knows
  * @param names of any node, even a keeper that is being replaced
+ * @param time by which the leader dates commands, in milliseconds since the epoch
  * @param inUse the release to which the keepers' own cluster has switched
  */
 public record KeeperSetup(
@@ -30,6 +32,7 @@ public record KeeperSetup(
     String cluster,
     int shards,
     long memoryBytes,
+    LongSupplier time,
     Supplier<Release> inUse,
     BooleanSupplier hasSpareRoom,
     Supplier<List<NodeInfo>> intended,

@@ -122,7 +122,7 @@ final class KeyDestruction {
         || root.cuts() > state.cutsDestroyed()
         || state.roots().eras().getFirst().lastGeneration() < root.generation()) {
       recording = true;
-      long now = term.env().clock().epochMillis();
+      long now = term.setup().time().getAsLong();
       term.when(
           term.propose(new Command.Destroyed(passed, root.cuts(), root.generation(), now)),
           _ -> {

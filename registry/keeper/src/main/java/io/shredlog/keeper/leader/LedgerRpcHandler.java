@@ -208,7 +208,7 @@ final class LedgerRpcHandler {
     leadership.releases.requireFor(request);
     new LedgerCapacity(term.setup().memoryBytes())
         .require(state.erasures(), request, submission.mostErasureEntries());
-    long now = term.env().clock().epochMillis();
+    long now = term.setup().time().getAsLong();
     var outcome = term.propose(new Command.Asked(submission.cluster(), now, request));
     lists.add(submission, outcome);
     return outcome;
@@ -352,7 +352,7 @@ final class LedgerRpcHandler {
     return confirmed(
         () -> {
           Keeps keeps = state.erasures().keeps();
-          long now = Math.min(dates.reachedMillis(), term.env().clock().epochMillis());
+          long now = Math.min(dates.reachedMillis(), term.setup().time().getAsLong());
           return new LedgerQueries.Due(
               keeps.anyDue(now, dates.moves()), keeps.awaited(now, dates.moves()));
         });
