@@ -87,15 +87,18 @@ public interface Replica<R> {
   /**
    * The operator's way out when a majority is lost for good: makes this replica the only voter, and
    * the other members learners. Whatever it lacks is lost. It is a {@code CONFLICT} while the
-   * replica knows of a leader. Gives its machine's {@linkplain StateMachine#doubts doubts}.
+   * replica knows of a leader, unless its log has been given up. Gives its machine's {@linkplain
+   * StateMachine#doubts doubts}.
    *
+   * @param inForce a log whose last recovery has a lower number has been given up
    * @param numbering given how many recoveries this replica would count, gives at least as many
    */
-  CompletableFuture<List<String>> recoverAlone(LongFunction<CompletableFuture<Long>> numbering);
+  CompletableFuture<List<String>> recoverAlone(
+      long inForce, LongFunction<CompletableFuture<Long>> numbering);
 
   /** The same, for a group whose recoveries nobody else counts. */
   default CompletableFuture<List<String>> recoverAlone() {
-    return recoverAlone(CompletableFuture::completedFuture);
+    return recoverAlone(0, CompletableFuture::completedFuture);
   }
 
   /**

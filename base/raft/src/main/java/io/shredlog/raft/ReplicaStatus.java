@@ -1,7 +1,9 @@
 package io.shredlog.raft;
 
 import io.shredlog.env.NodeId;
+import io.shredlog.raft.core.Terms;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     StateMachine#becameFollower}; only {@link Replica#hasLeaderLease} shows that it still leads
  * @param membership the latest in the log, committed or not
  * @param lastTerm the term of the last entry; of two logs, the later term and then index is ahead
+ * @param lastRecovery the number of the last recovery that went on from this log, or 0
  * @param peers on a leader, every other member; elsewhere empty
  */
 public record ReplicaStatus(
@@ -25,7 +28,12 @@ public record ReplicaStatus(
     long lastTerm,
     long commitIndex,
     long appliedIndex,
+    Long lastRecovery,
     List<Peer> peers) {
+  /** Release 0.6.0 doesn't say, and is taken at its term's word. */
+  public ReplicaStatus {
+    lastRecovery = Objects.requireNonNullElse(lastRecovery, Terms.recoveries(lastTerm));
+  }
 
   /**
    * What a leader knows of another member.

@@ -45,7 +45,7 @@ class RaftCoreTest {
   private final Effects effects = new Held();
   private final NodeMemory memory = NodeMemory.usual();
   private final RaftLog log =
-      new RaftLog(store, effects, new SnapshotPoint(0, 0, MEMBERS, 0, 0), List.of(), memory);
+      new RaftLog(store, effects, new SnapshotPoint(0, 0, MEMBERS, 0, 0, null), List.of(), memory);
   private final RaftCore core =
       new RaftCore(
           env.self(),
@@ -123,7 +123,7 @@ class RaftCoreTest {
 
   @Test
   void resetHoldsEntriesBackButNotHeartbeats() {
-    core.install(new SnapshotPoint(10, 2, MEMBERS, 10, 2), () -> {});
+    core.install(new SnapshotPoint(10, 2, MEMBERS, 10, 2, null), () -> {});
     core.receive(LEADER, append(2, 10, 2, command(2, 11)));
 
     assertOnlyHeartbeatsAreAnswered();

@@ -9,19 +9,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Table;
 import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.cluster.recovery.RecoveryCount;
+import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.envsim.SimDisk;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.ReadmitHandler;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.partitions.Outcome;
+import io.shredlog.raft.GroupId;
 import io.shredlog.records.Event;
+import io.shredlog.transactions.Caller;
+import io.shredlog.transactions.coordinator.Transactions;
+import io.shredlog.transactions.coordinator.Verdict;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -127,11 +135,8 @@ class GivenUpDisksTest {
     site.sleep(ofSeconds(30));
     site.world.network().intercept((_, _, _, _) -> Duration.ZERO);
     start(site, 2, 3);
-    assertThatThrownBy(() -> site.call(PartitionRecovery.RECOVER, target))
-        .hasMessageContaining("partition-replaced");
-
-    recoverFrom(site, 1);
-    start(site, 2, 3);
+    assertThat(site.hasAlarm("partition-replaced")).isTrue();
+    site.call(PartitionRecovery.RECOVER, target);
 
     assertThat(eventsFrom(site.visit("ben"), 0)).map(Site::nameIn).containsExactly("ADA", "BEN");
   }
@@ -151,6 +156,113 @@ class GivenUpDisksTest {
     List<Event> events = eventsFrom(site.visit("cy"), 0);
     assertThat(events).map(Site::nameIn).containsExactly("ADA", "CY");
     assertThat(events.getLast().offset()).isGreaterThan(used);
+  }
+
+  @Test
+  void soMayOneWhoseThreeNodesAreTheControllerTooOnceEveryReplicaAnswers() {
+    Site site = Site.owner(3, POLICY).visit("ada");
+    var target = new PartitionRecovery.Target(Site.STREAM, 0);
+    site.sleep(ofSeconds(2));
+    giveUp(site, partitionOf(site));
+    site.cluster.machine(3).kill();
+    site.sleep(ofSeconds(10));
+    assertThatThrownBy(() -> site.call(PartitionRecovery.RECOVER, target))
+        .hasMessageContaining("may have the later one");
+    start(site, 3);
+
+    site.call(PartitionRecovery.RECOVER, target);
+
+    assertThat(eventsFrom(site.visit("ben"), 0)).map(Site::nameIn).containsExactly("ADA", "BEN");
+  }
+
+  @Test
+  void theyCoordinateNoTransaction() {
+    Site site = Site.withBareLogNodes(1, 3).withStream(POLICY).visit("ada");
+    new WholeTransactionsTest.Writer(site);
+    recoverFrom(site, 1);
+    site.sleep(ofSeconds(5));
+    site.cluster.machine(1).kill();
+    start(site, 2, 3);
+
+    assertThat(Stream.of(2, 3).map(node -> claimId(site, node)))
+        .containsOnly(Verdict.NOT_COORDINATOR);
+
+    site.cluster.machine(1).replaceDisk(new SimDisk());
+    start(site, 1);
+    site.call(PartitionRecovery.RECOVER_ALL, NOTHING);
+    site.sleep(ofSeconds(10));
+    assertThat(Stream.of(1, 2, 3).map(node -> claimId(site, node))).contains(Verdict.OK);
+    assertThat(site.hasAlarm("partition-replaced")).isFalse();
+  }
+
+  @Test
+  void aRecoveryFromBeforeTheyWereListedKeepsThemOutToo() {
+    Site site = Site.withBareLogNodes(1, 3).withStream(POLICY).visit("ada");
+    site.sleep(ofSeconds(2));
+    recoverFrom(site, 1);
+    site.world.await(
+        site.node().metadata().update(tx -> RecoveryCount.forget(tx, partitionOf(site))));
+    site.visit("ben").sleep(ofSeconds(3));
+    site.cluster.machine(1).kill();
+
+    start(site, 2, 3);
+
+    assertThat(site.tryVisit("doomed")).isEqualTo(Outcome.TRY_AGAIN);
+  }
+
+  @Test
+  void ifTheyAreOnlyCutOffTheyTakeNothingOnceTheRecoveryHasAnswered() {
+    Site site = Site.withBareLogNodes(1, 3).withStream(POLICY).visit("ada");
+    site.sleep(ofSeconds(2));
+    site.eventually("node 2 leads", () -> site.handOverTo(new NodeId(2)));
+    var cutOff = List.of(new NodeId(2), new NodeId(3));
+    site.world.network().partition(List.of(new NodeId(1)), cutOff);
+    site.sleep(ofSeconds(5));
+    var rest =
+        site.world.machines().stream()
+            .map(one -> one.id())
+            .filter(id -> !cutOff.contains(id))
+            .toList();
+    var recovered =
+        site.cluster
+            .context(1)
+            .admin()
+            .call(
+                "tester", PartitionRecovery.RECOVER, new PartitionRecovery.Target(Site.STREAM, 0));
+    site.world
+        .network()
+        .intercept(
+            (from, _, method, _) -> {
+              if (from.value() == 1 && method.equals("metadata.commit")) {
+                site.world.network().partition(rest, cutOff);
+              }
+              return Duration.ZERO;
+            });
+
+    site.world.await(recovered);
+
+    assertThat(site.cluster.context(2).metadata().isInformed()).isFalse();
+  }
+
+  private static GroupId partitionOf(Site site) {
+    return StreamInfo.require(site.rows(), Site.STREAM).group(0);
+  }
+
+  /** As a recovery does whose survivor is then lost. */
+  private static void giveUp(Site site, GroupId group) {
+    var counts = new Table<>("recovery-counts", RecoveryCount.class);
+    site.world.await(
+        site.node()
+            .metadata()
+            .update(tx -> tx.put(counts, group.name(), new RecoveryCount(1, List.of(1L)))));
+  }
+
+  private static Verdict claimId(Site site, int node) {
+    var claim = new Transactions.Claim("other", 60_000, null, 0);
+    var caller = new Caller(Caller.nextConnection(), true);
+    return site.world
+        .await(site.services(node).partitions().transactions().init(claim, caller))
+        .verdict();
   }
 
   @Test

@@ -182,7 +182,13 @@ public final class RaftLog {
   }
 
   SnapshotPoint pointAt(long index, long term) {
-    return new SnapshotPoint(index, term, membershipAt(index), baseIndex, baseTerm);
+    return new SnapshotPoint(
+        index, term, membershipAt(index), baseIndex, baseTerm, LastRecovery.upTo(this, index));
+  }
+
+  /** See {@link LastRecovery}. */
+  public long lastRecovery() {
+    return LastRecovery.upTo(this, lastIndex());
   }
 
   /** Whether the log has that entry, or had it before it was dropped. */

@@ -156,7 +156,7 @@ final class GroupFiles {
   /** Reads the files. Before anything damaged is dropped, the replica durably gives up its vote. */
   synchronized Found load(GroupSpec<?> spec, LogStore log, long diskEra) {
     foundedAlone = spec.founders().size() == 1;
-    var none = new SnapshotPoint(0, 0, new Membership(spec.founders(), List.of()), 0, 0);
+    var none = new SnapshotPoint(0, 0, new Membership(spec.founders(), List.of()), 0, 0, 0L);
     // A killed process may have left a rename that a power cut could still undo.
     if (disk.exists(id.folder())) {
       disk.syncFolder(id.folder());

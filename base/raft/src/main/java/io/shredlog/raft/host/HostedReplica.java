@@ -333,14 +333,16 @@ final class HostedReplica<R> implements Replica<R> {
 
   @Override
   public CompletableFuture<List<String>> recoverAlone(
-      LongFunction<CompletableFuture<Long>> numbering) {
+      long inForce, LongFunction<CompletableFuture<Long>> numbering) {
     return machine
         .successions()
         .thenCompose(
             successions ->
                 onLoop(() -> doubts(successions))
                     .thenCompose(
-                        doubts -> recover(false, successions, numbering).thenApply(_ -> doubts)));
+                        doubts ->
+                            recover(false, inForce, successions, numbering)
+                                .thenApply(_ -> doubts)));
   }
 
   private CompletableFuture<List<String>> doubts(List<Succession> successions) {
@@ -351,16 +353,17 @@ final class HostedReplica<R> implements Replica<R> {
 
   @Override
   public CompletableFuture<Void> recoverEmpty(LongFunction<CompletableFuture<Long>> numbering) {
-    return recover(true, List.of(), numbering);
+    return recover(true, 0, List.of(), numbering);
   }
 
   private CompletableFuture<Void> recover(
       boolean empty,
+      long inForce,
       List<Succession> successions,
       LongFunction<CompletableFuture<Long>> numbering) {
     return onLoop(
             () -> {
-              requireRecoverable(empty);
+              requireRecoverable(empty, inForce);
               long next = Terms.recoveries(core.term()) + 1;
               return numbering.apply(Math.max(next, oneOfMany ? leastRecoveries(successions) : 0));
             })
@@ -368,14 +371,14 @@ final class HostedReplica<R> implements Replica<R> {
             recoveries ->
                 onLoop(
                     () -> {
-                      requireRecoverable(empty);
+                      requireRecoverable(empty, inForce);
                       core.recoverAlone(recoveries, successions);
                       return Futures.done();
                     }));
   }
 
-  private void requireRecoverable(boolean empty) {
-    if (core.knownLeader() != null) {
+  private void requireRecoverable(boolean empty, long inForce) {
+    if (core.knownLeader() != null && log.lastRecovery() >= inForce) {
       throw Refusal.conflict("Group " + id() + " has a leader, so it needs no recovery.");
     }
     if ((log.lastIndex() == 0) != empty || log.lastIndex() < log.snapshot().index()) {
@@ -574,6 +577,7 @@ final class HostedReplica<R> implements Replica<R> {
             log.lastTerm(),
             log.commitIndex(),
             applier.appliedIndex(),
+            log.lastRecovery(),
             leader == null ? List.of() : leader.peers());
   }
 

@@ -55,6 +55,7 @@ public final class PartitionRecovery {
    * @param voters how many the group has, as far as this replica knows
    * @param votes it is one of them, by the best replica's log too
    * @param usable it has entries, and its log reaches its snapshot
+   * @param givenUp its log lacks the group's last recovery or restore
    */
   public record ReplicaView(
       NodeId id,
@@ -65,10 +66,11 @@ public final class PartitionRecovery {
       boolean votes,
       boolean usable,
       long lastTerm,
-      long lastIndex) {
+      long lastIndex,
+      boolean givenUp) {
     private ReplicaView removed() {
       return new ReplicaView(
-          id, node, standing, hasLeader, voters, false, usable, lastTerm, lastIndex);
+          id, node, standing, hasLeader, voters, false, usable, lastTerm, lastIndex, givenUp);
     }
   }
 
@@ -148,6 +150,10 @@ public final class PartitionRecovery {
 
   private static final int GROUPS_AT_ONCE = 256;
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+  /** A recovery may have to outlast the lease of a node that is silent. */
+  private static final Duration TO_RECOVER = Duration.ofSeconds(15);
+
   private static final Duration WAIT_FOR_STARTS = Duration.ofSeconds(10);
   private static final Duration BETWEEN_SURVEYS = Duration.ofMillis(500);
   private static final Method<GroupId, ReplicaStatus> STATUS =
@@ -168,6 +174,7 @@ public final class PartitionRecovery {
    * Serves the routes, and answers for this node's replicas, of which it had those at its start.
    */
   public static void serve(NodeContext context, Set<GroupId> stored) {
+    GivenUpLogs.watch(context);
     var recovery = new PartitionRecovery(context);
     var rpc = context.env().rpc();
     rpc.serve(
@@ -182,7 +189,14 @@ public final class PartitionRecovery {
         GO_ALONE,
         (_, group) ->
             recovery
-                .numbered(group, recovery.hosted(group)::recoverAlone)
+                .numbered(
+                    group,
+                    numbering ->
+                        recovery
+                            .hosted(group)
+                            .recoverAlone(
+                                RecoveryCount.inForce(context.metadata().image(), group),
+                                numbering))
                 .thenApply(Recovered::new));
     rpc.serve(
         GO_EMPTY,
@@ -306,7 +320,7 @@ public final class PartitionRecovery {
   }
 
   private CompletableFuture<Optional<Survey>> recoverIfLost(Survey survey) {
-    Optional<Survey> lost = Optional.of(survey).filter(PartitionRecovery::lostMajority);
+    Optional<Survey> lost = Optional.of(survey).filter(PartitionRecovery::needsRecovery);
     return lost.isPresent()
             && (survey.best() != null
                 || ownStreamOf(survey).isPresent()
@@ -354,6 +368,20 @@ public final class PartitionRecovery {
         && views.stream().noneMatch(ReplicaView::hasLeader);
   }
 
+  private static boolean needsRecovery(Survey survey) {
+    return lostMajority(survey) || (followsGivenUpLog(survey) && allAnswer(survey));
+  }
+
+  /** Whether the group has a leader, which serves nothing. */
+  private static boolean followsGivenUpLog(Survey survey) {
+    List<ReplicaView> led = survey.replicas().stream().filter(ReplicaView::hasLeader).toList();
+    return !led.isEmpty() && led.stream().allMatch(ReplicaView::givenUp);
+  }
+
+  private static boolean allAnswer(Survey survey) {
+    return survey.replicas().stream().allMatch(view -> view.standing() != null);
+  }
+
   private static boolean isAboutToLoseLeader(Survey survey) {
     List<ReplicaView> views = survey.replicas();
     return views.stream()
@@ -368,11 +396,13 @@ public final class PartitionRecovery {
     return views.stream().filter(view -> view.votes() && view.standing() == Standing.SOUND).count();
   }
 
-  /** Makes the best replica of a group that has lost its majority the only voter. */
+  /** Makes the best replica the only voter of a group that has no majority, or a given-up log. */
   public CompletableFuture<Survey> recover(Survey survey) {
-    if (!lostMajority(survey)) {
+    if (!needsRecovery(survey)) {
       throw Refusal.conflict(
-          "The partition has a leader or a sound majority, so it needs no recovery. If it is not serving, check the network between its nodes. If it raises `partition-replaced`, see docs/recovery.md.");
+          followsGivenUpLog(survey)
+              ? "The leader's log was given up, and a replica that doesn't answer may have the later one. Start its node, on an empty folder if its disk is lost, or remove it."
+              : "The partition has a leader or a sound majority, so it needs no recovery. If it is not serving, check the network between its nodes.");
     }
     StartingNodes.requireNone(survey.starting());
     return restart(survey);
@@ -407,7 +437,7 @@ public final class PartitionRecovery {
                 context
                     .env()
                     .rpc()
-                    .call(best, GO_ALONE, survey.group(), TIMEOUT)
+                    .call(best, GO_ALONE, survey.group(), TO_RECOVER)
                     .thenApply(Recovered::doubts))
         .thenApply(doubts -> new Survey(survey.group(), views, survey.best(), doubts));
   }
@@ -431,7 +461,7 @@ public final class PartitionRecovery {
             context
                 .env()
                 .rpc()
-                .call(first, GO_EMPTY, survey.group(), TIMEOUT)
+                .call(first, GO_EMPTY, survey.group(), TO_RECOVER)
                 .thenApply(_ -> List.of()));
   }
 
@@ -489,12 +519,13 @@ public final class PartitionRecovery {
                       status.membership().voters().contains(node),
                       usable,
                       status.lastTerm(),
-                      status.lastIndex());
+                      status.lastIndex(),
+                      status.lastRecovery() < RecoveryCount.inForce(rows, placement.group()));
               return new Answer(view, status.membership().voters(), false);
             })
         .exceptionallyCompose(
             failure -> {
-              var blank = new ReplicaView(node, name, null, false, 0, false, false, 0, 0);
+              var blank = new ReplicaView(node, name, null, false, 0, false, false, 0, 0, false);
               return StartingNodes.includes(context.env().rpc(), node, placement, failure)
                   .thenApply(starting -> new Answer(blank, List.of(), starting));
             });
@@ -512,7 +543,8 @@ public final class PartitionRecovery {
 
   /**
    * Its number gives up every other log before it takes effect, so that no crash leaves them free
-   * to serve. A replica that then refuses, having found a leader, takes that back.
+   * to serve, and no node that is only cut off. A replica that then refuses, having found a leader,
+   * takes that back.
    */
   private <T> CompletableFuture<T> numbered(
       GroupId group,
@@ -523,7 +555,14 @@ public final class PartitionRecovery {
         .apply(
             least ->
                 RecoveryCount.claim(metadata, group, least)
-                    .thenApply(number -> claimed.updateAndGet(_ -> number)))
+                    .thenCompose(
+                        number -> {
+                          claimed.set(number);
+                          return (RecoveryCount.isKeptFor(metadata.image(), group)
+                                  ? metadata.awaitEnforced()
+                                  : Futures.done())
+                              .thenApply(_ -> number);
+                        }))
         .exceptionallyCompose(
             error -> {
               long number = claimed.get();
@@ -547,7 +586,9 @@ public final class PartitionRecovery {
     return views.stream()
         .filter(ReplicaView::usable)
         .sorted(
-            Comparator.comparingLong(ReplicaView::lastTerm)
+            // A log that was given up may have heard of the later term, and gone further in it.
+            Comparator.comparing((ReplicaView view) -> !view.givenUp())
+                .thenComparingLong(ReplicaView::lastTerm)
                 .thenComparingLong(ReplicaView::lastIndex)
                 .reversed())
         .toList();

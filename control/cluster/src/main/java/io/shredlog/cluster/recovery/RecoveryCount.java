@@ -55,6 +55,16 @@ public record RecoveryCount(long highest, @Nullable List<Long> standing) {
     return placement != null && placement.kind().role() == Role.LOG;
   }
 
+  /** Lists a recovery that a log has been through, if it is from before they were listed. */
+  static void adopt(MetadataEdit tx, GroupId group, long number) {
+    if (isKeptFor(tx, group) && number > inForce(tx, group)) {
+      RecoveryCount before = rowOf(tx, group);
+      List<Long> standing = before.copyOfStanding();
+      standing.add(number);
+      tx.put(TABLE, group.name(), new RecoveryCount(Math.max(number, before.highest), standing));
+    }
+  }
+
   /** For a recovery that is known to have had no effect. */
   static void withdraw(MetadataEdit tx, GroupId group, long number) {
     RecoveryCount before = rowOf(tx, group);

@@ -223,12 +223,13 @@ class PartitionRecoveryTest {
   void learnersMakeNoMajority() {
     var voter =
         new PartitionRecovery.ReplicaView(
-            new NodeId(1), "a", Standing.SOUND, false, 3, true, true, 1, 9);
+            new NodeId(1), "a", Standing.SOUND, false, 3, true, true, 1, 9, false);
     var learner =
         new PartitionRecovery.ReplicaView(
-            new NodeId(2), "b", Standing.SOUND, false, 3, false, true, 1, 9);
+            new NodeId(2), "b", Standing.SOUND, false, 3, false, true, 1, 9, false);
     var lost =
-        new PartitionRecovery.ReplicaView(new NodeId(3), "c", null, false, 0, false, false, 0, 0);
+        new PartitionRecovery.ReplicaView(
+            new NodeId(3), "c", null, false, 0, false, false, 0, 0, false);
     var survey =
         new PartitionRecovery.Survey(
             GroupKind.KEY_SHARD.group(0),

@@ -131,7 +131,7 @@ public final class EmbeddedCoordinator implements AutoCloseable, Participant.Dir
         .register(
             GroupKind.GROUP_SHARD,
             (placement, founded) -> {
-              var shard = new GroupShard(new ShardOffice(placement.number()));
+              var shard = new GroupShard(new ShardOffice(placement.number()), node.metadata());
               Replica<?> replica =
                   node.groups()
                       .open(GroupSpec.of(placement.group(), placement.founders(), founded, shard));

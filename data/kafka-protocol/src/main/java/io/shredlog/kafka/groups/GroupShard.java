@@ -1,7 +1,10 @@
 package io.shredlog.kafka.groups;
 
+import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.recovery.GivenUpLogs;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
 import io.shredlog.kafka.groups.GroupRecords.Row;
 import io.shredlog.raft.Entry;
 import io.shredlog.raft.Replica;
@@ -57,6 +60,7 @@ final class GroupShard implements StateMachine<Nothing> {
   private static final int ROW_OVERHEAD_BYTES = 300;
 
   private final Office office;
+  private final Metadata metadata;
   private SequencedMap<ByteBuffer, Row> rows = new LinkedHashMap<>();
   private volatile Weight weight = Weight.NONE;
   private volatile PendingRows pending = new PendingRows();
@@ -64,8 +68,10 @@ final class GroupShard implements StateMachine<Nothing> {
   private @Nullable Replica<Nothing> replica;
   private @Nullable ShardTerm tenure;
 
-  GroupShard(Office office) {
+  /** Its log counts only while {@link GivenUpLogs#mayAnswer} by that metadata. */
+  GroupShard(Office office, Metadata metadata) {
     this.office = office;
+    this.metadata = metadata;
   }
 
   @Override
@@ -117,7 +123,8 @@ final class GroupShard implements StateMachine<Nothing> {
             term,
             List.copyOf(rows.values()),
             pending.saved().pending(),
-            this::renew);
+            this::renew,
+            this::mayAnswer);
     office.take(this, tenure);
   }
 
@@ -133,7 +140,19 @@ final class GroupShard implements StateMachine<Nothing> {
   /** Looks at the rows, on the shard's loop, once they hold every acknowledged write. */
   <T> CompletableFuture<T> read(Function<Collection<Row>, T> reader) {
     Replica<Nothing> own = Objects.requireNonNull(replica);
-    return own.confirmLeadership().thenApplyAsync(_ -> reader.apply(rows.values()), own.loop());
+    return own.confirmLeadership()
+        .thenApplyAsync(
+            _ -> {
+              if (!mayAnswer()) {
+                throw Refusal.notLeader(null);
+              }
+              return reader.apply(rows.values());
+            },
+            own.loop());
+  }
+
+  private boolean mayAnswer() {
+    return GivenUpLogs.mayAnswer(metadata, Objects.requireNonNull(replica));
   }
 
   PendingRows pending() {

@@ -164,7 +164,7 @@ final class ShardParticipant implements Participant {
     return turns.take(
         producerId,
         () -> {
-          if (tenure.hasEnded()) {
+          if (tenure.isOutOfOffice()) {
             throw Refusal.notLeader(null);
           }
           return step.get();

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import org.apache.kafka.common.errors.NotLeaderOrFollowerException;
 
@@ -33,6 +34,7 @@ final class ShardTerm {
   private final Replica<Nothing> replica;
   private final long term;
   private final LongConsumer renew;
+  private final BooleanSupplier mayAnswer;
 
   // The coordinator's threads use these, one at a time.
   private final List<Row> startingRows;
@@ -49,7 +51,9 @@ final class ShardTerm {
       long term,
       List<Row> startingRows,
       List<Pending> startingPending,
-      LongConsumer renew) {
+      LongConsumer renew,
+      BooleanSupplier mayAnswer) {
+    this.mayAnswer = mayAnswer;
     this.replica = replica;
     this.term = term;
     this.startingRows = startingRows;
@@ -60,7 +64,7 @@ final class ShardTerm {
 
   /** Whether no other node can have taken over, so that the coordinator's memory is current. */
   boolean current() {
-    return !ended && replica.hasLeaderLease();
+    return replica.hasLeaderLease() && !isOutOfOffice();
   }
 
   /**
@@ -84,8 +88,9 @@ final class ShardTerm {
     return Terms.recoveries(term);
   }
 
-  boolean hasEnded() {
-    return ended;
+  /** Whether it has ended, or its log may have been given up. */
+  boolean isOutOfOffice() {
+    return ended || !mayAnswer.getAsBoolean();
   }
 
   /** Succeeds if no other tenure had begun by the time of this call. */
@@ -94,7 +99,7 @@ final class ShardTerm {
         .confirmLeadership()
         .thenRun(
             () -> {
-              if (ended) {
+              if (isOutOfOffice()) {
                 throw Refusal.notLeader(null);
               }
             });

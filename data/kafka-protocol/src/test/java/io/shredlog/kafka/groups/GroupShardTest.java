@@ -8,8 +8,12 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.SimCluster;
+import io.shredlog.cluster.Table;
+import io.shredlog.cluster.recovery.PartitionRecovery;
+import io.shredlog.cluster.recovery.RecoveryCount;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.NodeMemory;
+import io.shredlog.env.Refusal;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.kafka.groups.GroupRecords.Row;
@@ -19,6 +23,7 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -76,6 +81,30 @@ class GroupShardTest {
     assertThat(told).isEmpty();
     assertThatThrownBy(() -> deposed.append(List.of(row("a", "later"))))
         .isInstanceOf(NotLeaderOrFollowerException.class);
+    assertThat(text(tenure(awaitLeader()).load())).containsExactly("a=1");
+  }
+
+  @Test
+  void aLogThatARecoveryGaveUpAnswersNothingUntilItIsRecoveredItself() {
+    int leader = awaitLeader();
+    commit(leader, row("a", "1"));
+    var counts = new Table<>("recovery-counts", RecoveryCount.class);
+    String name = GroupKind.GROUP_SHARD.group(0).name();
+    NodeContext node = cluster.context(leader);
+
+    world.await(
+        node.metadata().update(tx -> tx.put(counts, name, new RecoveryCount(1, List.of(1L)))));
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(leaders()).isEmpty();
+    assertThatThrownBy(() -> world.await(cluster.services(leader).shard.read(Collection::size)))
+        .isInstanceOf(Refusal.class);
+    assertThat(world.await(node.alarms().list()))
+        .anyMatch(one -> one.kind().equals("partition-replaced"));
+
+    world.await(
+        node.admin()
+            .call("tester", PartitionRecovery.RECOVER, new PartitionRecovery.Target(null, 0)));
     assertThat(text(tenure(awaitLeader()).load())).containsExactly("a=1");
   }
 
@@ -251,7 +280,7 @@ class GroupShardTest {
               GroupKind.GROUP_SHARD,
               (placement, founded) -> {
                 boolean watched = placement.number() == 0;
-                var machine = new GroupShard(watched ? this : new Seat());
+                var machine = new GroupShard(watched ? this : new Seat(), node.metadata());
                 Replica<?> opened =
                     node.groups()
                         .open(

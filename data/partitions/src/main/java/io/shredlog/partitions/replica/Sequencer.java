@@ -35,7 +35,7 @@ public final class Sequencer {
   private final Replica<PartitionState> replica;
   private final long term;
   private final long termStart;
-  private final long lastRecovery;
+
   private final Clock clock;
   private final long electedAtNanos;
   private final PartitionMachine machine;
@@ -66,7 +66,7 @@ public final class Sequencer {
     // The draft leaves transactions out: whatever must stop at them goes by what is applied.
     draft = machine.applied().state().openFrom(null);
     termStart = draft.appendedEnd();
-    lastRecovery = LastRecovery.of(partition.log());
+
     electedAtNanos = clock.nanos();
     hasClientEvents = machine.applied().hasClientEvents();
     recoveries = machine.applied().recoveriesBy(term);
@@ -228,7 +228,7 @@ public final class Sequencer {
 
   /** Whether this log was given up, for another replica or a backup. Any thread may ask. */
   boolean isReplaced() {
-    return lastRecovery < partition.orders().leastRecoveries();
+    return replica.status().lastRecovery() < partition.orders().leastRecoveries();
   }
 
   /** Where a log with no clients' events has yet to begin, or 0. A leader may have got half way. */

@@ -6,6 +6,7 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.recovery.GivenUpLogs;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Nothing;
@@ -568,8 +569,13 @@ final class Coordinator {
         });
   }
 
+  /** Whether it still leads, and on a log that has not been given up. Any thread may ask. */
+  boolean isInOffice() {
+    return equals(table.coordinator()) && GivenUpLogs.mayAnswer(host.node.metadata(), replica);
+  }
+
   private void requireInOffice() {
-    if (!equals(table.coordinator())) {
+    if (!isInOffice()) {
       throw Refusal.notLeader(null);
     }
   }

@@ -184,7 +184,7 @@ public final class Transactions {
   private Coordinator coordinator(int shard) {
     IdTable table = shards.get(shard);
     Coordinator coordinator = table == null ? null : table.coordinator();
-    if (coordinator == null) {
+    if (coordinator == null || !coordinator.isInOffice()) {
       throw Refusal.notLeader(null);
     }
     return coordinator;
