@@ -13,3 +13,11 @@ A takeover goes by that note, plus the slack. So it falls short only if a partit
 **Test.** `RestoredControllerTest.aStreamThatTheImagesLackGoesOnPastAllThatItMayHaveSkipped`.
 
 **Cost.** A few more unused offsets.
+
+## The takeover, in 0.7.0
+
+**Fix.** Recoveries, restorations and namesakes can all skip far, so the rule is at the append. One that would enter an era 16 or more past what its node has had the keepers note waits for that note, as a new leader's first append waits for its own. Having `partition recover` write the note was weighed, but would cover only one of the three.
+
+**Test.** `FarSkipTest`.
+
+**Cost.** One write among the keepers, for each node, before such an append.

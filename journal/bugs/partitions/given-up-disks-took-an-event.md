@@ -23,3 +23,23 @@
 The same reader showed that a lost reply to the record stops a sound partition as a crash does. Another recovery mends it, and the refusal now says where to look.
 
 **What it leaves.** Recoveries from before the switch to 0.6.0 are not listed. Nodes that are only cut off go on until they hear of the record, or for the 5 s of their lease. Shards of consumer groups and of transactions have no such guard, so the manual still forbids starting the old disks.
+
+## In 0.7.0: owned-1, owned-2, owned-20 and spanners-6
+
+The first three are the gaps above, which a model listed from this page. spanners-6 was found by the tester of the operator's tools (a model): on three nodes, the manual's cure stopped the controller that `partition recover` needs.
+
+| gap | fix | test |
+|---|---|---|
+| Shards of groups and transactions served on given-up disks | Each request asks `GivenUpLogs.mayAnswer`. | `GroupShardTest.aLogThatARecoveryGaveUp...`, `GivenUpDisksTest.theyCoordinateNoTransaction` |
+| Such a log passed for the later one once it had dropped its entries | A snapshot records its last recovery. Keeping a given-up shard from compacting was weighed, but it may compact before it has heard. | `LastRecoveryTest` |
+| Recoveries from before 0.6.0 were not listed | A leader lists the one that its log has been through. | `aRecoveryFromBeforeTheyWereListedKeepsThemOutToo` |
+| Nodes that were only cut off went on after the recovery | It waits out their leases on the metadata. | `ifTheyAreOnlyCutOff...` |
+| A recovery that failed as it began, or whose log was lost, needed two nodes stopped | `partition recover` takes a given-up leader, once every replica answers. | `aRecoveryWhoseNumberWasNeverHeard...`, `soMayOneWhoseThreeNodes...` |
+
+A recovery also prefers a log that is not given up to one that has gone further in the later term.
+
+**`recover-all` does it too,** against the first design. With every replica answering, it gives up only what no running disk has, which is what that command asks about. Shards of transactions have no other command, and after a restore from images each group that was recovered since would have needed its own.
+
+**A number is still never withdrawn on a guess.** After a lost reply the command fails, and running it again mends the partition.
+
+**Cost.** A recovery takes about 5 s more while a log node is silent. A node that reaches neither the controller nor the keepers now stops answering for groups and transactions, as it does for partitions.

@@ -201,6 +201,11 @@ public final class LogService implements Partitions {
   }
 
   @Override
+  public void recordSkipsIn(SkipRecord record) {
+    replicas.skips = record;
+  }
+
+  @Override
   public List<Partition> hosted() {
     return List.copyOf(replicas.all());
   }

@@ -85,6 +85,9 @@ public interface Partitions {
   /** From now on tells a timer, which must not block, each append request's nanoseconds. */
   void timeAppends(LongConsumer timer);
 
+  /** From now on no append makes a skip that this falls short of. */
+  void recordSkipsIn(SkipRecord record);
+
   /** This node's replica of a partition, whether or not it leads. */
   Optional<Partition> find(PartitionId partition);
 

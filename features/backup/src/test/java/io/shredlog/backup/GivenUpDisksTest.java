@@ -190,7 +190,7 @@ class GivenUpDisksTest {
     site.cluster.machine(1).replaceDisk(new SimDisk());
     start(site, 1);
     site.call(PartitionRecovery.RECOVER_ALL, NOTHING);
-    site.sleep(ofSeconds(10));
+    site.sleep(ofSeconds(35));
     assertThat(Stream.of(1, 2, 3).map(node -> claimId(site, node))).contains(Verdict.OK);
     assertThat(site.hasAlarm("partition-replaced")).isFalse();
   }

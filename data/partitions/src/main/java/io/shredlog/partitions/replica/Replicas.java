@@ -19,6 +19,7 @@ import io.shredlog.keyshards.Keys;
 import io.shredlog.partitions.LargeEvents;
 import io.shredlog.partitions.PartitionHistory;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.SkipRecord;
 import io.shredlog.partitions.compaction.CompactedBatches;
 import io.shredlog.partitions.compaction.PassMemory;
 import io.shredlog.partitions.compaction.PassRoom;
@@ -72,6 +73,8 @@ public final class Replicas {
   public final PassMemory passMemory;
   public final PassRoom passRoom;
   volatile Runnable onEvents = () -> {};
+
+  public volatile SkipRecord skips = SkipRecord.NONE;
 
   /** Is told of each transaction's end that a replica applies. */
   public volatile BiConsumer<GroupId, Ending> onEnd = (_, _) -> {};

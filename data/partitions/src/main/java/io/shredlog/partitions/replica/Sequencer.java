@@ -36,6 +36,9 @@ public final class Sequencer {
   private final long term;
   private final long termStart;
 
+  /** A log that began with a recovery replaces a forgotten one, which may have skipped too. */
+  private final boolean begunAgain;
+
   private final Clock clock;
   private final long electedAtNanos;
   private final PartitionMachine machine;
@@ -47,8 +50,8 @@ public final class Sequencer {
 
   private volatile PartitionState draft;
   private volatile boolean beginning;
-  private boolean hasClientEvents;
-  private long recoveries;
+  private volatile boolean hasClientEvents;
+  private volatile long recoveries;
   private CompletableFuture<PartitionState> lastProposal;
 
   Sequencer(
@@ -66,6 +69,8 @@ public final class Sequencer {
     // The draft leaves transactions out: whatever must stop at them goes by what is applied.
     draft = machine.applied().state().openFrom(null);
     termStart = draft.appendedEnd();
+    SegmentLog log = partition.log();
+    begunAgain = Terms.recoveries(log.term(Math.max(1, log.firstIndex() - 1))) > 0;
 
     electedAtNanos = clock.nanos();
     hasClientEvents = machine.applied().hasClientEvents();
@@ -128,6 +133,15 @@ public final class Sequencer {
     return skipsOwed() > 0 || draft.appendedEnd() / LostOffsets.SKIP > offset / LostOffsets.SKIP;
   }
 
+  /** The era that the next append would enter, or 0 if it follows on. Any thread may ask. */
+  long eraToEnter() {
+    if (hasClientEvents && recoveries <= 0) {
+      return 0;
+    }
+    long end = draft.appendedEnd();
+    return (end == 0 ? floor().start() : end) / LostOffsets.SKIP + skipsOwed();
+  }
+
   private long skipsOwed() {
     if (!hasClientEvents) {
       return recoveries + firstSkips();
@@ -138,10 +152,7 @@ public final class Sequencer {
         : recoveries;
   }
 
-  /** A log that began with a recovery replaces a forgotten one, which may have skipped too. */
   private long firstSkips() {
-    SegmentLog log = partition.log();
-    boolean begunAgain = Terms.recoveries(log.term(Math.max(1, log.firstIndex() - 1))) > 0;
     return Math.max(begunAgain ? LostOffsets.SLACK : 0, floor().skipsFrom(draft.appendedEnd()));
   }
 
