@@ -142,7 +142,7 @@ final class ShardParticipant implements Participant {
   }
 
   private CompletableFuture<Void> mark(Ending decided) {
-    if (tenure.hasEnded()) {
+    if (tenure.isOutOfOffice()) {
       throw Refusal.notLeader(null);
     }
     // The marker has no room for the transaction's number, so its coordinator epoch stands for it.
