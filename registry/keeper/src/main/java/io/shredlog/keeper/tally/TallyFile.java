@@ -3,6 +3,7 @@ package io.shredlog.keeper.tally;
 import io.shredlog.env.Codec;
 import io.shredlog.env.Disk;
 import io.shredlog.env.DiskFile;
+import io.shredlog.env.DiskFullException;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.ShardExtent;
 import java.nio.ByteBuffer;
@@ -17,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class TallyFile {
   static final String PATH = "tally";
+
+  /** An empty file that says that there was a tally, so that its absence is damage. */
+  private static final String TRACE = "had-tally";
 
   /** It holds 255 shards. */
   static final int COPY_BYTES = Disk.PAGE_BYTES;
@@ -41,8 +45,9 @@ final class TallyFile {
   /** The later of the intact copies. A keeper that has recorded nothing has an empty one. */
   Optional<Copy> read() {
     if (!disk.exists(PATH)) {
-      return Optional.of(new Copy(0, 0, Map.of()));
+      return disk.exists(TRACE) ? Optional.empty() : Optional.of(new Copy(0, 0, Map.of()));
     }
+    leaveTrace();
     Copy latest = null;
     try (DiskFile stored = disk.open(PATH)) {
       for (long position : new long[] {0, COPY_BYTES}) {
@@ -74,6 +79,7 @@ final class TallyFile {
     int position = (int) (copy.write % 2) * COPY_BYTES;
     if (written == 0) {
       disk.replace(PATH, put(copy, ByteBuffer.allocate(2 * COPY_BYTES).position(position)).array());
+      leaveTrace();
     } else {
       if (file == null) {
         file = disk.createDirect(PATH);
@@ -82,6 +88,17 @@ final class TallyFile {
       file.sync();
     }
     written++;
+  }
+
+  /** A full disk must not stop a start, and the next one tries again. */
+  private void leaveTrace() {
+    try {
+      if (!disk.exists(TRACE)) {
+        disk.replace(TRACE, new byte[0]);
+      }
+    } catch (DiskFullException _) {
+      // The tally itself is sound.
+    }
   }
 
   private static ByteBuffer put(Copy copy, ByteBuffer out) {

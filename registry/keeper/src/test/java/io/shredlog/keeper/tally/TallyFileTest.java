@@ -47,6 +47,15 @@ class TallyFileTest {
     assertThat(file.read().orElseThrow().extents()).isEqualTo(allShardsAt(5));
   }
 
+  @Test
+  void norIsOneThatHasBeenDeleted() {
+    file.write(7, allShardsAt(1));
+    machine.disk().remove(TallyFile.PATH);
+    restart();
+
+    assertThat(file.read()).isEmpty();
+  }
+
   private void tear(int copy) {
     machine.disk().flipBit(TallyFile.PATH, 8L * (copy * TallyFile.COPY_BYTES + 1000));
     restart();
