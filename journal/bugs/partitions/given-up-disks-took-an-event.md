@@ -38,7 +38,7 @@ The first three are the gaps above, which a model listed from this page. spanner
 
 A recovery also prefers a log that is not given up to one that has gone further in the later term.
 
-**`recover-all` does it too,** against the first design. With every replica answering, it gives up only what no running disk has, which is what that command asks about. Shards of transactions have no other command, and after a restore from images each group that was recovered since would have needed its own.
+**`recover-all` does it too,** against the first design. With every replica answering, it gives up only what no running disk has, which is what that command asks about. Shards of transactions have no other command, and after a restore from images each group that was recovered since would have needed its own. That covers the lead of a stream that was both made and recovered since the images.
 
 **A number is still never withdrawn on a guess.** After a lost reply the command fails, and running it again mends the partition.
 

@@ -53,6 +53,12 @@ public interface Replica<R> {
   boolean hasLeaderLease();
 
   /**
+   * When this leader won its election, which may be long before its machine has heard. Call it on
+   * the loop, from {@link StateMachine#becameLeader}.
+   */
+  long electedAtNanos();
+
+  /**
    * Starts sending the log to a node. Like the other changes of membership, it is for the leader,
    * succeeds when committed or already so, and is {@code UNAVAILABLE} during another change.
    */

@@ -89,6 +89,10 @@ public final class Leader implements ReplicaRole {
     return leaseEndNanos;
   }
 
+  public long electedNanos() {
+    return electedNanos;
+  }
+
   /** Whether proposals must wait, so that a successor can catch up. */
   public boolean isTransferring() {
     return successor != null;

@@ -29,6 +29,7 @@ import io.shredlog.raft.core.VoteRecord;
 import io.shredlog.raft.host.TermWaiters.Proposal;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SplittableRandom;
@@ -253,6 +254,11 @@ final class HostedReplica<R> implements Replica<R> {
   @Override
   public boolean hasLeaderLease() {
     return env.clock().nanos() < leaseEndNanos;
+  }
+
+  @Override
+  public long electedAtNanos() {
+    return Objects.requireNonNull(core.asLeader()).electedNanos();
   }
 
   @Override

@@ -79,7 +79,7 @@ final class Admission {
     this.machine = machine;
     this.sequencer = sequencer;
     order = new ProducerOrder(host, partition, machine, sequencer);
-    electedAtNanos = host.node.env().clock().nanos();
+    electedAtNanos = partition.replica().electedAtNanos();
   }
 
   /** See {@link LocalPartition#obstacle}. Any thread may ask. */
