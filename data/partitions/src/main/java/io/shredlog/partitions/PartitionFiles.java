@@ -15,9 +15,6 @@ public interface PartitionFiles {
   /** How far the entries that this replica has applied delete events. */
   Purge.Extent purged();
 
-  /** The number of the last recovery or restore that went on from this log, or 0. */
-  long lastRecovery();
-
   /**
    * Whether this disk is durably rid of the events that were deleted so far. Blocks on the disk.
    *

@@ -31,7 +31,7 @@ public final class Purges {
 
   /** What this replica must have deleted. */
   public static Purge.Extent dueFrom(Partition partition, Purge purge) {
-    return purge.of(partition.id().index(), partition.files().lastRecovery());
+    return purge.of(partition.id().index(), partition.replica().status().lastRecovery());
   }
 
   /**
@@ -40,7 +40,7 @@ public final class Purges {
    */
   public static CompletableFuture<Void> excuseIfEmpty(NodeContext node, Partition partition) {
     String id = partition.streamId();
-    long recovery = partition.files().lastRecovery();
+    long recovery = partition.replica().status().lastRecovery();
     if (recovery == 0 || partition.state().appendedEnd() > 0) {
       return Futures.done();
     }

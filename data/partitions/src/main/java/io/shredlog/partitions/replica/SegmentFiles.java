@@ -53,11 +53,6 @@ final class SegmentFiles implements PartitionFiles {
   }
 
   @Override
-  public long lastRecovery() {
-    return LastRecovery.of(log);
-  }
-
-  @Override
   public boolean isRidOf(Purge.Extent extent, int largestEventBytes) {
     Applied applied = machine.applied();
     if (applied.state().expiredOffset() < extent.expiredOffset()
