@@ -2,7 +2,16 @@ package io.shredlog.keyshards;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.Role;
+import io.shredlog.cluster.SimCluster;
+import io.shredlog.envsim.SimWorld;
+import io.shredlog.keeper.ErasureEntries;
+import io.shredlog.keeper.KeeperService;
+import io.shredlog.keeper.LeaseHolder;
+import io.shredlog.keyshards.ledger.LedgerView;
 import io.shredlog.sealing.KeyBatch;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -26,5 +35,47 @@ class EpochTest {
     assertThat(keys.cacheMisses()).isEqualTo(misses + 1);
     assertThat(ticket.check()).isEqualTo(ErasureGuard.State.STALE);
     assertThat(List.of(before.keysWereLost(), after.keysWereLost())).containsExactly(false, true);
+  }
+
+  /**
+   * A look-up on another thread could carry an old key from a cache that is full to an emptied one.
+   */
+  @Test
+  void aNodeServesNoKeyWhileItsCachesAreBeingEmptied() {
+    var world = new SimWorld(1);
+    var cluster =
+        new SimCluster<>(
+            world,
+            SimCluster.withoutConsumerGroups(3),
+            node -> {
+              if (node.self().has(Role.KEEPER)) {
+                KeeperService.start(node);
+              }
+              return node;
+            });
+    var view = new LedgerView(cluster.context(1));
+    var leasedMeanwhile = new ArrayList<Boolean>();
+    view.addKeyHolder(
+        new LeaseHolder.Sink() {
+          @Override
+          public void heardOfEpoch(int epoch) {
+            leasedMeanwhile.add(view.leased());
+          }
+
+          @Override
+          public void apply(ErasureEntries erasureEntries) {}
+
+          @Override
+          public void wipe() {}
+        });
+    view.start();
+    world.runFor(Duration.ofSeconds(5));
+    assertThat(view.leased()).isTrue();
+
+    world.await(view.ledger().recoverShards(0, List.of(0)));
+    world.runFor(Duration.ofSeconds(5));
+
+    assertThat(leasedMeanwhile).containsExactly(false);
+    assertThat(view.leased()).isTrue();
   }
 }

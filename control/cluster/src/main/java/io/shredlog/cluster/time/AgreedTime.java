@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The time by which things are dated and expire, in milliseconds since the epoch. It takes a
- * majority of this node's {@link ClockPanel}, whose silent members keep their seats. So neither one
- * zone nor a minority of clocks decides it, whichever nodes are down. Thread-safe.
+ * majority of this node's {@link ClockPanel}, whose silent members keep their seats, and where one
+ * zone has most nodes, a majority of all nodes must not dissent. So neither one zone nor a minority
+ * of clocks decides it, whichever nodes are down. Thread-safe.
  */
 public final class AgreedTime {
   /** Why a request must be sent again while no time is {@link #known}. */
@@ -42,15 +43,34 @@ public final class AgreedTime {
    * not passed the latest. So the true time lay between them, unless a majority was wrong.
    *
    * @param isWhole whether every seat was heard, so that no minority can have moved it
+   * @param mayDelete whether a majority of all nodes has been heard too
    */
-  private record Vote(long earliest, long median, long latest, boolean isWhole, long atNanos) {
+  private record Vote(
+      long earliest, long median, long latest, boolean isWhole, boolean mayDelete, long atNanos) {
+    /** This vote, with one of all nodes. If they differ, nobody can tell which is right. */
+    Vote and(@Nullable Vote all) {
+      return all == null
+          ? new Vote(earliest, median, latest, isWhole, false, atNanos)
+          : new Vote(
+              Math.min(earliest, all.earliest),
+              median,
+              Math.max(latest, all.latest),
+              isWhole && agreesWith(all),
+              true,
+              atNanos);
+    }
+
+    boolean agreesWith(Vote other) {
+      return Math.abs(median - other.median) <= MOST_SKEW.toMillis();
+    }
+
     boolean isSound() {
       return isWhole || latest - earliest <= MOST_SKEW.toMillis();
     }
 
     Vote at(long nanos) {
       long since = millisOf(nanos - atNanos);
-      return new Vote(earliest + since, median + since, latest + since, isWhole, nanos);
+      return new Vote(earliest + since, median + since, latest + since, isWhole, mayDelete, nanos);
     }
   }
 
@@ -61,7 +81,11 @@ public final class AgreedTime {
   private final HeardClocks heard;
   private volatile List<NodeId> contacts = List.of();
   private volatile List<NodeId> panel = List.of();
+  private volatile List<NodeId> everyone = List.of();
   private volatile @Nullable Vote lastSound;
+
+  /** The last vote of all nodes that agreed with a smaller panel's. */
+  private volatile @Nullable Vote lastAgreed;
 
   public AgreedTime(Env env, Metadata metadata, KeeperDirectory keepers, Alarms alarms) {
     this.keepers = keepers;
@@ -77,7 +101,7 @@ public final class AgreedTime {
   /** For deleting: a time that a majority has reached, or nothing while none is heard. */
   public OptionalLong reached() {
     Vote vote = voteSince(env.clock().nanos() - TRUSTED_NANOS);
-    return vote == null ? OptionalLong.empty() : OptionalLong.of(vote.earliest);
+    return vote == null || !vote.mayDelete ? OptionalLong.empty() : OptionalLong.of(vote.earliest);
   }
 
   /**
@@ -128,7 +152,7 @@ public final class AgreedTime {
 
   /** For deleting. As {@link #awaitKnown}, but the majority need not agree. */
   public CompletableFuture<Long> awaitReached() {
-    return await(_ -> true, USUAL_PATIENCE).thenApply(Vote::earliest);
+    return await(Vote::mayDelete, USUAL_PATIENCE).thenApply(Vote::earliest);
   }
 
   /** Where a wrong time does no harm: the {@link #known} time, or the median of those heard. */
@@ -138,7 +162,7 @@ public final class AgreedTime {
 
   private CompletableFuture<Vote> await(Predicate<Vote> suffices, Duration patience) {
     Vote vote = sound();
-    return vote != null && !isSkewed(vote.median)
+    return vote != null && suffices.test(vote) && !isSkewed(vote.median)
         ? CompletableFuture.completedFuture(vote)
         : awaitSince(suffices, env.clock().nanos(), patience.dividedBy(URGENTLY_ASK_EVERY));
   }
@@ -170,7 +194,26 @@ public final class AgreedTime {
   /** Null unless a majority has been heard since then. */
   private @Nullable Vote voteSince(long sinceNanos) {
     List<NodeId> seats = panel;
+    List<NodeId> all = everyone;
     long now = env.clock().nanos();
+    Vote vote = voteOf(seats, sinceNanos, now);
+    if (vote == null || all.size() <= seats.size()) {
+      return vote;
+    }
+    Vote ofAll = voteOf(all, sinceNanos, now);
+    Vote last = lastAgreed;
+    if (ofAll != null && ofAll.agreesWith(vote)) {
+      lastAgreed = ofAll;
+    } else if (last != null) {
+      // The largest zone is down, or it or the others have been set. What was last agreed tells
+      // which.
+      Vote before = last.at(now);
+      return (ofAll != null && ofAll.agreesWith(before) ? ofAll : vote).and(before);
+    }
+    return vote.and(ofAll);
+  }
+
+  private @Nullable Vote voteOf(List<NodeId> seats, long sinceNanos, long now) {
     long[] times = timesOf(seats, sinceNanos, now);
     int majority = seats.size() / 2 + 1;
     return times.length < majority
@@ -180,6 +223,7 @@ public final class AgreedTime {
             median(times),
             times[majority - 1],
             times.length == seats.size(),
+            true,
             now);
   }
 
@@ -223,7 +267,7 @@ public final class AgreedTime {
   /** Hearsay takes seconds, so each seat is asked itself. */
   private void askUrgently(long sinceNanos) {
     ask();
-    panel.stream()
+    everyone.stream()
         .filter(seat -> !contacts.contains(seat) && heard.since(seat, sinceNanos) == null)
         .forEach(seat -> heard.askTime(seat).thenRun(this::noteIfSound));
   }
@@ -244,6 +288,7 @@ public final class AgreedTime {
     // Metadata that lacks this node may lack most of the others too.
     if (nodes.containsKey(env.self())) {
       contacts = ClockPanel.of(env.self(), nodes.values(), MOST_CONTACTS);
+      everyone = List.copyOf(nodes.keySet());
       panel = ClockPanel.of(env.self(), nodes.values(), nodes.size());
     }
     heard.forgetAllBut(nodes.keySet());
@@ -253,7 +298,7 @@ public final class AgreedTime {
         heard.askTime(other).thenRun(this::noteIfSound);
       }
     }
-    if (panel.size() > contacts.size()) {
+    if (everyone.size() > contacts.size()) {
       // A zone's only node is everyone's contact, and would tell all of all.
       ClockPanel.drawnBy(env.self(), nodes.values()).stream()
           .limit(MOST_CONTACTS)

@@ -41,6 +41,21 @@ class AgreedTimeTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {100, -730})
+  void norDoTheFewNodesOutsideAZoneThatHasMost(int days) {
+    start(1, "aaaaabc", "abcd");
+    var others = new ArrayList<>(cluster.ids());
+    others.removeAll(inZone("a"));
+    jump(others, Duration.ofDays(days));
+    assertNoNodeIsMisledFor(40);
+    assertEveryNodeHasATime();
+
+    cluster.machine(1).kill();
+    cluster.startAll();
+    assertNoNodeIsMisledFor(20);
+  }
+
+  @ParameterizedTest
   @ValueSource(ints = {100, -100})
   void norWhileAnotherZoneIsDown(int days) {
     start(1, "abc", "abcd");

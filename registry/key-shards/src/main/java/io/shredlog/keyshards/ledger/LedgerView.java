@@ -55,6 +55,9 @@ public final class LedgerView {
   private volatile boolean fenced;
   private volatile int epoch;
 
+  /** Some caches may still have the last epoch's keys. */
+  private volatile boolean entering;
+
   private volatile @Nullable LeaseHolder lease;
   // Invariant: no cache or keyring on this node has a key whose erasure entry is at or before this.
   private volatile long position;
@@ -156,7 +159,7 @@ public final class LedgerView {
 
   public boolean leased() {
     LeaseHolder held = lease;
-    return held != null && held.valid();
+    return held != null && held.valid() && !entering;
   }
 
   public boolean fenced() {
@@ -240,10 +243,13 @@ public final class LedgerView {
   }
 
   // The epoch changes first, so that a cache refuses the keys that are on their way to it.
-  private void enter(int heard) {
+  // Whoever reads the new epoch, and then finds a lease, finds every cache emptied.
+  private synchronized void enter(int heard) {
     if (heard > epoch) {
+      entering = true;
       epoch = heard;
       keyHolders.forEach(holder -> holder.heardOfEpoch(heard));
+      entering = false;
     }
   }
 
