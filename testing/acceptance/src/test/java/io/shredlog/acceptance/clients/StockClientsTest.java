@@ -118,6 +118,7 @@ class StockClientsTest extends SharedCluster {
 
   @Test
   void kafkasAdminToolsManageTopicsAndGroups() {
+    cluster.shredlog().run("stream", "rule", "add", "tools", "--no-personal-data");
     tool("TopicCommand", "--create --topic tools --partitions 2 --config retention.ms=86400000");
     assertThat(tool("TopicCommand", "--describe --topic tools"))
         .contains("PartitionCount: 2", "ReplicationFactor: 3", "retention.ms=86400000");

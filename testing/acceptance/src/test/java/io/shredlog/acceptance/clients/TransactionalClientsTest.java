@@ -29,10 +29,16 @@ import org.apache.kafka.common.message.TxnOffsetCommitRequestData.TxnOffsetCommi
 import org.apache.kafka.common.protocol.Errors;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /** Stock clients' transactions, on real processes. */
 class TransactionalClientsTest extends SharedCluster {
+  @BeforeAll
+  static void sayWhatTheTopicsHold() {
+    cluster.shredlog().run("stream", "rule", "add", "*", "--no-personal-data");
+  }
+
   private static Account withTopics(String name, String... topics) throws Exception {
     Account account = Account.on(cluster, name);
     try (var admin = account.admin()) {

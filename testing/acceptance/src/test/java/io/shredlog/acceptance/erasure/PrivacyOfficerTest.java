@@ -87,10 +87,11 @@ class PrivacyOfficerTest {
   }
 
   @Test
-  void aStreamWithNoPolicyIsNamedInAnInterimReceiptOnceItHasAnEvent() {
+  void aStreamWithNoPolicyIsNamedInAnInterimReceiptEvenBeforeItHasAnEvent() {
     shredlog.run("stream", "create", "notes", "--plaintext");
     try (var producer = new Connection(cluster.bootstrap(), "notes").producer(Map.of())) {
-      shredlog.run("erase", "50", "--yes", "--timeout", 60);
+      assertThat(shredlog.attempt("erase", "50", "--yes", "--until", "key-destroyed").text())
+          .contains("Still readable in streams with no policy: notes");
       producer.send(new ProducerRecord<>("notes", "about 51".getBytes(UTF_8)));
       producer.flush();
 
@@ -105,6 +106,7 @@ class PrivacyOfficerTest {
     } finally {
       shredlog.run("stream", "delete", "notes", "--yes");
     }
+    awaitErased("50");
     awaitErased("51");
   }
 

@@ -67,7 +67,8 @@ public final class TableScenario {
 
   private void play() {
     world.runUntil("the nodes start", site::allStarted);
-    boolean sealed = world.random().nextBoolean();
+    // Any four seeds in a row have all four kinds, whatever a change does to the draws.
+    boolean sealed = (world.seed() & 1) != 0;
     new Terminal(site).call(StreamRoutes.CREATE, rows.newStream(sealed));
     if (sealed) {
       new Terminal(site)
@@ -76,7 +77,7 @@ public final class TableScenario {
               new ErasureRoutes.AddHold(List.of("" + TableClients.HELD), "CASE"));
       rows.setHeld(true);
     }
-    boolean backsUp = world.random().nextBoolean();
+    boolean backsUp = (world.seed() & 2) != 0;
     stormsBeforeLoss = 1 + world.random().nextInt(2 * Season.STORMS);
     rows.start();
     if (backsUp) {
