@@ -124,6 +124,18 @@ class ListExportTest {
   }
 
   @Test
+  void aLongListHasItsOtherFormsNamed() {
+    var quayside = sealed(71);
+    var ids = new ArrayList<>(IntStream.range(100, 20_100).mapToObj(String::valueOf).toList());
+    ids.add("007");
+
+    Found first = begin(quayside, ids);
+
+    assertThat(first.otherForms()).containsExactly("7");
+    assertThat(first.formsUnknown()).isNull();
+  }
+
+  @Test
   void aLeaderAsksForTheListOnceAndLaterForgetsIt() {
     var quayside = sealed(67);
     List<String> ids = List.of("1", "2");

@@ -8,20 +8,20 @@ import io.shredlog.sealing.ids.NormalForms;
 import io.shredlog.sealing.ids.PersonId;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.Set;
 import java.util.UUID;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -54,18 +54,20 @@ final class OtherForms {
 
   private OtherForms() {}
 
-  /** The id's other forms, with up to about {@code mostCases} that differ in letter case. */
-  static Set<String> of(String id, int mostCases) {
+  /**
+   * The id's other forms, with up to about {@code mostCases} that differ in letter case. Those are
+   * made as they are asked for, and may repeat the id or another form.
+   */
+  static Iterator<String> of(String id, int mostCases) {
     String kind = kindOf(id);
     String own = id.substring(kind.length());
     var forms = new LinkedHashSet<String>();
     forms.add(id.toLowerCase(Locale.ROOT));
     String lowerKind = kind.toLowerCase(Locale.ROOT);
     forms.add(lowerKind + own);
+    forms.remove(id);
+    int beforeCases = forms.size();
     boolean integer = isInteger(own);
-    if (!integer && (own.length() < UUID_DIGITS || !UUID_TEXT.matcher(own).matches())) {
-      cases(own, mostCases).forEach(other -> forms.add(lowerKind + other));
-    }
     if (!CaseFolding.isAscii(id)) {
       forms.add(NormalForms.composed(id));
       forms.add(NormalForms.decomposed(id));
@@ -91,7 +93,16 @@ final class OtherForms {
     forms.add(halved);
     forms.add(new PersonId(halved).withQuestionMarks().text());
     forms.remove(id);
-    return forms;
+    if (integer || (own.length() >= UUID_DIGITS && UUID_TEXT.matcher(own).matches())) {
+      return forms.iterator();
+    }
+    // Of the forms that share a key, the first is shown.
+    List<String> rest = List.copyOf(forms);
+    Stream<String> cases = cases(own, mostCases).map(other -> lowerKind + other);
+    return Stream.concat(
+            Stream.concat(rest.subList(0, beforeCases).stream(), cases),
+            rest.subList(beforeCases, rest.size()).stream())
+        .iterator();
   }
 
   private static String withHalvesUnescaped(String id) {
@@ -141,27 +152,34 @@ final class OtherForms {
   }
 
   /** Every mix of cases that there is room for: by letter, by word, or else of the whole. */
-  private static List<String> cases(String own, int most) {
+  private static Stream<String> cases(String own, int most) {
     for (Pattern unit : List.of(LETTER, WORD)) {
-      List<MatchResult> parts = unit.matcher(own).results().toList();
+      List<MatchResult> parts = unit.matcher(own).results().limit(Integer.SIZE).toList();
       if (Math.pow(unit == LETTER ? 2 : 3, parts.size()) <= most) {
         return mixes(own, parts);
       }
     }
-    return styles(own).toList();
+    return styles(own);
   }
 
-  private static List<String> mixes(String own, List<MatchResult> parts) {
-    List<String> mixes = List.of(own);
-    for (MatchResult part : parts.reversed()) {
-      var next = new ArrayList<String>();
-      for (String mix : mixes) {
-        styles(part.group())
-            .forEach(s -> next.add(mix.substring(0, part.start()) + s + mix.substring(part.end())));
-      }
-      mixes = next;
-    }
-    return mixes;
+  private static Stream<String> mixes(String own, List<MatchResult> parts) {
+    List<List<String>> styles = parts.stream().map(part -> styles(part.group()).toList()).toList();
+    int count = styles.stream().mapToInt(List::size).reduce(1, Math::multiplyExact);
+    return IntStream.range(0, count)
+        .mapToObj(
+            number -> {
+              var mix = new StringBuilder(own.length());
+              int left = number;
+              int end = 0;
+              for (int part = 0; part < parts.size(); part++) {
+                List<String> choice = styles.get(part);
+                mix.append(own, end, parts.get(part).start());
+                mix.append(choice.get(left % choice.size()));
+                left /= choice.size();
+                end = parts.get(part).end();
+              }
+              return mix.append(own, end, own.length()).toString();
+            });
   }
 
   private static Stream<String> styles(String text) {

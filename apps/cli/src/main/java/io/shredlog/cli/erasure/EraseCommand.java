@@ -18,7 +18,6 @@ import io.shredlog.erasureapi.ErasureRoutes.Reached;
 import io.shredlog.erasureapi.Kept;
 import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.keeper.ErasureState;
-import io.shredlog.migration.api.ExportRoutes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -148,8 +147,7 @@ final class EraseCommand extends ClusterCommand {
       throw Refusal.invalid("--people follows links, so it can't go with --links.");
     } else if (otherForms == OtherForms.INCLUDE) {
       throw Refusal.invalid(
-          "With --people, another form is erased only by its verdict, so leave out --other-forms include. The search lists the forms of up to %,d ids: split a longer list, or add --other-forms skip."
-              .formatted(ExportRoutes.MOST_IDS_WITH_FORMS));
+          "With --people, another form is erased only by its verdict, so leave out --other-forms include.");
     }
     links = ErasureRoutes.Links.LISTED;
     SearchPass.Cluster cluster = client()::callPatiently;
@@ -364,7 +362,7 @@ final class EraseCommand extends ClusterCommand {
           "Each form may be the same person or someone else, so nobody was erased. "
               + (whole == null
                   ? "Correct the list, or add --other-forms include or --other-forms skip."
-                  : "Search for those people in a short list of their own, or add --other-forms skip."));
+                  : "Search for those people in a list of their own, or add --other-forms skip."));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.shredlog.cli.search;
 
-import io.shredlog.migration.api.ExportRoutes;
 import io.shredlog.migration.api.ExportRoutes.Found;
 import java.util.List;
 import java.util.Objects;
@@ -75,10 +74,7 @@ public record Gaps(
     if (otherForms.size() > MOST_FORMS_SHOWN) {
       text.append("`--json` lists all %,d other forms.\n".formatted(otherForms.size()));
     }
-    if (formsUnknown && ids.size() > ExportRoutes.MOST_IDS_WITH_FORMS) {
-      text.append(
-          "Other forms of the ids are not looked for in so long a list. `shredlog erase --dry-run` names them.\n");
-    } else if (formsUnknown) {
+    if (formsUnknown) {
       text.append("A key shard is not answering, so other forms of the id go unnoticed.\n");
     }
     if (unattributed > 0) {

@@ -28,9 +28,6 @@ public final class ExportRoutes {
           Recheck.class,
           Erased.class);
 
-  /** The longest list whose ids' other forms are looked for. */
-  public static final int MOST_IDS_WITH_FORMS = 20_000;
-
   /**
    * Whom to look for, and where.
    *
@@ -110,7 +107,7 @@ public final class ExportRoutes {
    * @param lost events passed over that have values whose key is lost, and so may have named them
    * @param otherForms in the first answer, the ids' other forms that have keys, if any. They are
    *     not searched.
-   * @param formsUnknown true if a key shard could not be asked for those, or the list is too long
+   * @param formsUnknown true if a key shard could not be asked for those
    * @param pass in the first answer, once the cluster has switched to release 0.6.0
    * @param streams beside it, a mark for each stream. A saved place is good while that is the same.
    * @param people whose each event is, by their number in the list, from 0

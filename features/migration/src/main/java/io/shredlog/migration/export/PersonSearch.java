@@ -130,21 +130,23 @@ public final class PersonSearch {
   private CompletableFuture<Found> begin(Rows rows, String user, List<String> ids, boolean traces) {
     ids.forEach(PersonId::parse);
     String pass = Pass.begin(ids, node.time().bestGuess()).textFor(user, keys.hasher());
-    // That search is an operator's, and runs beside live work.
-    CompletableFuture<FormSearch.Forms> others =
-        ids.size() > ExportRoutes.MOST_IDS_WITH_FORMS
-            ? CompletableFuture.completedFuture(new FormSearch.Forms(List.of(), true))
-            : forms.otherForms(ids);
-    return others.thenApplyAsync(
-        found -> {
-          Found first = everyPlace(rows, found, pass);
-          return traces
-              ? first.with(
-                  new Traces(
-                      List.of(), List.of(), null, found.found(), readmitted(ids), importing(rows)))
-              : first;
-        },
-        bulk);
+    return forms
+        .otherForms(ids)
+        .thenApplyAsync(
+            found -> {
+              Found first = everyPlace(rows, found, pass);
+              return traces
+                  ? first.with(
+                      new Traces(
+                          List.of(),
+                          List.of(),
+                          null,
+                          found.found(),
+                          readmitted(ids),
+                          importing(rows)))
+                  : first;
+            },
+            bulk);
   }
 
   private List<String> importing(Rows rows) {
