@@ -188,14 +188,15 @@ final class LedgerRpcHandler {
         term.loop());
   }
 
-  // A repeat shares the outcome of a list that is still not applied once leadership is confirmed.
-  // Nobody has then been told of any later command, so the repeat may count as the very next.
+  // A repeat shares the outcome of a list that was not yet applied when it came, if this keeper
+  // still
+  // led then. Nobody had been told of any later command, so the repeat may count as the very next.
   CompletableFuture<Outcome> submit(LedgerCalls.Submission submission) {
     CompletableFuture<Outcome> applied =
-        lists.like(submission).isEmpty()
-            ? propose(submission)
-            : confirmed(() -> lists.like(submission).orElseGet(() -> propose(submission)))
-                .thenCompose(outcome -> outcome);
+        lists
+            .like(submission)
+            .map(first -> confirmed(() -> first).thenCompose(outcome -> outcome))
+            .orElseGet(() -> propose(submission));
     return applied.thenComposeAsync(outcome -> finish(submission.request(), outcome), term.loop());
   }
 
