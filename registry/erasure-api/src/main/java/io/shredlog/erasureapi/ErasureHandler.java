@@ -43,6 +43,7 @@ public final class ErasureHandler {
   private final People people;
   private final PeopleCommands commands;
   private final PurposeKeys keys;
+  private final FormSearch forms;
   private final Workers workers;
   private final ListJobs jobs;
   private final PersonAccounts accounts;
@@ -56,6 +57,7 @@ public final class ErasureHandler {
     this.commands = new PeopleCommands(node, ledger, people, notices);
     this.keys = new PurposeKeys(node, ledger, keys);
     this.accounts = new PersonAccounts(node, ledger, people, this.keys);
+    this.forms = new FormSearch(node, people, this.keys);
     this.jobs = new ListJobs(node.env());
     this.workers = node.env().threads().live();
   }
@@ -265,7 +267,7 @@ public final class ErasureHandler {
   }
 
   private Previews previews() {
-    return new Previews(node, people, keys, links.streamsIn(node.metadata().image()));
+    return new Previews(node, forms, keys, links.streamsIn(node.metadata().image()));
   }
 
   private CompletableFuture<ErasureRoutes.Listed> list(ErasureRoutes.Page page) {

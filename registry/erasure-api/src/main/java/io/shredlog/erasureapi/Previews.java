@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Says what erasing some people would do, and which of their ids may be misspelt. */
-record Previews(NodeContext node, People people, PurposeKeys keys, List<String> linksDeclaredIn) {
+record Previews(
+    NodeContext node, FormSearch search, PurposeKeys keys, List<String> linksDeclaredIn) {
 
   private record Counts(int known, int held, int erased, int unfinished) {}
 
@@ -35,7 +36,7 @@ record Previews(NodeContext node, People people, PurposeKeys keys, List<String> 
     boolean unsealed = historyIsUnsealed();
     var counts = new Counts(known, held, erased, unfinished);
     boolean unknown = shown.stream().anyMatch(person -> person.hasKey() == null);
-    return search()
+    return search
         .otherForms(shown.stream().map(Person::id).toList())
         .thenCombine(
             keys.kept(),
@@ -52,10 +53,6 @@ record Previews(NodeContext node, People people, PurposeKeys keys, List<String> 
                     unknown || others.partial(),
                     kept.isEmpty() ? null : kept.stream().map(PurposeHandler::rowOf).toList(),
                     linksDeclaredIn.isEmpty() ? null : linksDeclaredIn));
-  }
-
-  FormSearch search() {
-    return new FormSearch(node, people, keys);
   }
 
   /** Whether some ids may have no key yet, so that a search can't find them. */
