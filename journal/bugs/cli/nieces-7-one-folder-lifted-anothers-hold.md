@@ -12,4 +12,4 @@
 
 **Tests.** `PeopleFolderTest.anIdThatTwoFoldersHoldForOneMatterIsFreeOnlyAfterBothReleases`, and `WholePeopleTest.twoFoldersOfOneMatterEachHoldASharedId`.
 
-**Cost.** One more question for each 20,000 ids, and a row in `hold list`. Neither the ledger nor a folder shows that 0.6.0 held an id twice, so the changelog has a step for that. Two folders that are held in the same instant can still both take an id for their own, and a hold by hand after a folder's is the same hold.
+**Cost.** One more question for each 20,000 ids, and a row in `hold list`. Nothing shows that 0.6.0 held an id twice. So the release of its holds leaves an id while the matter holds a known rival, and the changelog has a step for the rest. Two folders that are held in the same instant can still both take an id for their own, and a hold by hand after a folder's is the same hold.

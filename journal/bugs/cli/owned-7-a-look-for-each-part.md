@@ -6,7 +6,7 @@
 
 **Cause.** The evidence was saved and reviewed, and the whole list committed, after one look.
 
-**Fix.** The list goes in parts of about 5,000 ids, and people who share an id are in one part. Before each, a glance reads just the log's end for just those ids. It judges nothing: whoever has any event, claim or new life waits for a full look, and goes last if still due. So the evidence of every erased link is saved, and the rules for doubts exist once.
+**Fix.** The list goes in parts of about 5,000 ids, and people who share an id are in one part. Before each, a glance reads just the log's end for just those ids. It judges nothing: whoever has any event, claim, hold or new life waits for a full look, and goes last if still due. So the evidence of every erased link is saved, and the rules for doubts exist once.
 
 **Weighed.** A full look for each part costs the square of the list. Repeating a part until it is quiet might never end.
 

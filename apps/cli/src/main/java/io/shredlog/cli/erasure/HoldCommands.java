@@ -175,6 +175,11 @@ final class HoldCommands {
             "%,d ids are not released, since their person's own row says no."
                 .formatted(release.staying()));
       }
+      if (release.shared() > 0) {
+        say(
+            "%,d ids are not released, since this matter still holds someone else who claims them. Run this again after that person's release."
+                .formatted(release.shared()));
+      }
       release(release.byRef());
     }
 

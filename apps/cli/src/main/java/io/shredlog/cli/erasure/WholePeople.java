@@ -73,8 +73,8 @@ final class WholePeople {
   }
 
   /**
-   * Sends whole people, and glances at the log before each part. Those of whom it has news come
-   * last, after a full look. Returns the ids that were sent.
+   * Sends whole people, and glances at the holds and the log before each part. Those of whom there
+   * is news come last, after a full look. Returns the ids that were sent.
    */
   List<String> sendInParts(Consumer<List<String>> send, Consumer<String> say) throws IOException {
     var sent = new HashSet<String>();
@@ -87,8 +87,9 @@ final class WholePeople {
         };
     try {
       for (Selection part : chosen.inParts(IDS_A_PART)) {
-        Set<String> stirred = part.withWhoeverSharesAnId(look.stirred(part));
-        sendAll.accept(part.only(person -> !stirred.contains(person)));
+        Selection free = part.withoutTheHeld(cluster);
+        Set<String> stirred = free.withWhoeverSharesAnId(look.stirred(free));
+        sendAll.accept(free.only(person -> !stirred.contains(person)));
       }
       if (sent.size() < chosen.people().size()) {
         lookAgain(sent, say);

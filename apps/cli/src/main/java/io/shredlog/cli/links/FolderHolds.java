@@ -44,12 +44,36 @@ record FolderHolds(Map<String, Set<String>> ids, @Nullable Map<String, String> o
     Set<String> noted = of(matter);
     List<String> more = wanted.stream().filter(id -> !noted.contains(id)).toList();
     Set<String> taken = heldAlready(matter, more, cluster);
-    ids.computeIfAbsent(matter, _ -> new HashSet<>());
+    if (!knows(matter)) {
+      ids.put(matter, new HashSet<>());
+      ownRef(matter);
+    }
     for (String id : more) {
       String ref = taken.contains(id) ? ownRef(matter) : matter;
       ids.computeIfAbsent(ref, _ -> new HashSet<>()).add(id);
     }
     return byRef(matter, Set.copyOf(wanted)::contains);
+  }
+
+  /**
+   * Release 0.6.0 let two folders take one hold for their own. So of its holds, these are the ids
+   * that someone else claims whom the matter still holds.
+   */
+  Set<String> maybeAnothers(String matter, Evidence evidence, SearchPass.Cluster cluster) {
+    if (Objects.requireNonNull(ownRefs).containsKey(matter)) {
+      return Set.of();
+    }
+    Set<String> noted = of(matter);
+    List<String> rivals =
+        noted.stream()
+            .flatMap(id -> evidence.claimantsOf(id).stream())
+            .filter(rival -> !rival.equals(Evidence.SOMEONE) && !noted.contains(rival))
+            .distinct()
+            .toList();
+    Set<String> held = heldAlready(matter, rivals, cluster);
+    return noted.stream()
+        .filter(id -> evidence.claimantsOf(id).stream().anyMatch(held::contains))
+        .collect(toSet());
   }
 
   /** It may also give some that only another matter holds. */

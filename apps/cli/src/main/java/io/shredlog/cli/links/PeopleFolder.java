@@ -79,8 +79,9 @@ public final class PeopleFolder {
    *
    * @param byRef by the reference that they are held under
    * @param staying how many were held and are not among them, for a no on their person's own row
+   * @param shared how many more stay, since another folder may hold them too
    */
-  public record Release(Map<String, List<String>> byRef, int staying) {}
+  public record Release(Map<String, List<String>> byRef, int staying, int shared) {}
 
   private final Files files;
   private final LinkSearch.Host host;
@@ -170,7 +171,7 @@ public final class PeopleFolder {
   }
 
   /** Those that this folder holds for a matter, but for the people who are left out. */
-  public Release toRelease(String matter) throws IOException {
+  public Release toRelease(String matter, SearchPass.Cluster cluster) throws IOException {
     FolderHolds holds = holds();
     if (!holds.knows(matter)) {
       throw Refusal.conflict(
@@ -178,11 +179,16 @@ public final class PeopleFolder {
               .formatted(files));
     }
     Set<String> held = holds.of(matter);
-    Set<String> staying = review(finished()).toLeaveHeld(held);
+    LinkSearch search = finished();
+    Set<String> staying = review(search).toLeaveHeld(held);
     if (!held.isEmpty() && staying.containsAll(held)) {
       throw Selection.nobody();
     }
-    return new Release(holds.byRef(matter, id -> !staying.contains(id)), staying.size());
+    Set<String> shared = holds.maybeAnothers(matter, search.state.evidence(), cluster);
+    return new Release(
+        holds.byRef(matter, id -> !staying.contains(id) && !shared.contains(id)),
+        staying.size(),
+        (int) shared.stream().filter(id -> !staying.contains(id)).count());
   }
 
   /** Notes that the cluster has done it. */

@@ -52,7 +52,7 @@ public final class PeopleOptions {
       throws IOException {
     try (var files = open()) {
       PeopleFolder search = files.search(cluster, null, null, _ -> {});
-      PeopleFolder.Release release = search.toRelease(ref);
+      PeopleFolder.Release release = search.toRelease(ref, cluster);
       action.accept(release);
       search.released(release);
     }

@@ -50,6 +50,17 @@ class ErasureInPartsTest {
   }
 
   @Test
+  void aLateHoldOnOneIdKeepsAllOfHers() throws IOException {
+    WholePeople people = sweepOf(2, Doubts.REFUSE);
+    log.holdsOn("2@x").add("C");
+
+    assertThat(people.sendInParts(sent::add, _ -> {})).containsExactly("1", "1@x");
+
+    assertThat(sent).containsExactly(List.of("1@x", "1"));
+    assertThat(people.chosen().held()).containsExactly("2");
+  }
+
+  @Test
   void aLateDoubtSaysWhatWasSent() throws IOException {
     WholePeople people = sweepOf(3, Doubts.REFUSE);
     log.write("rival", LONG_AGO, "3@x");

@@ -167,7 +167,7 @@ class PeopleFolderTest {
         PeopleFile.NAME,
         "person,id,verdict,doubt\nada@x,ada@x,yes,\nada@x,gone,yes,\nada@x,17,yes,chain\n");
     desk.write(PeopleFolder.HOLDS, "{\"ids\":{\"C\":[\"ada@x\"]}}");
-    assertThat(desk.open().toRelease("C").byRef().get("C")).containsExactly("ada@x");
+    assertThat(desk.open().toRelease("C", log).byRef().get("C")).containsExactly("ada@x");
     assertThat(desk.open().toHold("D", SKIP, log).byRef().get("D")).hasSize(3);
 
     assertThatThrownBy(() -> desk.select(REFUSE)).hasMessageContaining("'phone'");
@@ -245,6 +245,21 @@ class PeopleFolderTest {
     }
   }
 
+  @Test
+  void soIsOneThatTheLastReleaseHeldForBoth() throws IOException {
+    log.link("17", "tablet").link("18", "tablet");
+    var other = new Desk(log).find("18");
+    desk.find("17").write(PeopleFolder.HOLDS, "{\"ids\":{\"C\":[\"17\",\"tablet\"]}}");
+    other.write(PeopleFolder.HOLDS, "{\"ids\":{\"C\":[\"18\",\"tablet\"]}}");
+    List.of("17", "18", "tablet").forEach(id -> log.holdsOn(id).add("C"));
+
+    release(desk);
+    assertThat(log.holdsOn("17")).isEmpty();
+    assertThat(log.holdsOn("tablet")).containsExactly("C");
+    release(other);
+    assertThat(log.holdsOn("tablet")).isEmpty();
+  }
+
   private void hold(Desk from) throws IOException {
     from.open()
         .toHold("C", TAKE, log)
@@ -253,7 +268,7 @@ class PeopleFolderTest {
   }
 
   private void release(Desk from) throws IOException {
-    PeopleFolder.Release release = from.open().toRelease("C");
+    PeopleFolder.Release release = from.open().toRelease("C", log);
     release.byRef().forEach((ref, ids) -> ids.forEach(id -> log.holdsOn(id).remove(ref)));
     from.open().released(release);
   }
