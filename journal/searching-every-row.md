@@ -37,6 +37,10 @@ An erasure destroys the links that its id makes. So **every row's claims are row
 
 **What went wrong.** The first fix took an id for a stand-in by the way in which the walk first reached it. A later claim then took rows away, and the reviewer's file was refused. The model found that at once. And the model at first sorted every file with its header, which on 0.6.0 lost all verdicts and so hid four of the nine.
 
+## Files as people save them
+
+Of 54 variants of `people.csv`, 50 were read rightly. The rest were refused, being empty, not text, or having an id in another Unicode form. Of 53 of a list, 36 gave the same result, 11 were refused with their cause, and 6 had a changed id.
+
 ## Leads
 
 | lead | outcome |

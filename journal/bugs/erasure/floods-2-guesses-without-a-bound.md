@@ -12,7 +12,7 @@
 
 **Fix.** Guesses are made in turns of 16,384 or a million characters, and only hits are kept. All erasures on a node share a few turns fairly, as do all exports. A long export's search is a job that goes on when it is asked for again.
 
-**Weighed.** Fewer guesses for a long id would miss forms in silence. Asking for forms in parts from the command would have given one pass several audit records.
+**Weighed.** We first kept every guess, since fewer may miss a form. No node stopped then, but the dry run had not ended after 150 s. So an id of over 16,000 characters may now be tried word by word, as any id with over 12 letters is. A refusal would have left such an id with no way to be erased by the command. Asking for forms in parts from the command would have given one pass several audit records.
 
 **Tests.** `FormSearchTest`, and `ListExportTest.aLongListHasItsOtherFormsNamed`.
 

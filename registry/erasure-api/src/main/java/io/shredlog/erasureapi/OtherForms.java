@@ -49,6 +49,9 @@ final class OtherForms {
   /** Nor are the widths of a column tried with less than this. */
   private static final int ROOM_FOR_WIDTHS = 200;
 
+  /** Mixes of letter case with more text than this could not be hashed in a request's time. */
+  private static final int MOST_CHARS_OF_CASES = 1 << 26;
+
   private static final int UUID_DIGITS = 32;
   private static final int MOST_DIGITS_OF_LONG = 19;
 
@@ -98,7 +101,9 @@ final class OtherForms {
     }
     // Of the forms that share a key, the first is shown.
     List<String> rest = List.copyOf(forms);
-    Stream<String> cases = cases(own, mostCases).map(other -> lowerKind + other);
+    Stream<String> cases =
+        cases(own, Math.min(mostCases, MOST_CHARS_OF_CASES / id.length()))
+            .map(other -> lowerKind + other);
     return Stream.concat(
             Stream.concat(rest.subList(0, beforeCases).stream(), cases),
             rest.subList(beforeCases, rest.size()).stream())

@@ -45,6 +45,21 @@ class FormSearchTest {
   }
 
   @Test
+  void aHugeIdIsTriedWordByWordAsOneWithManyLettersIs() {
+    String digits = "1234567890".repeat(40_000);
+    var asked = new ArrayList<KeyId>();
+    KeyInspector shards =
+        ids -> {
+          asked.addAll(ids.toList());
+          return CompletableFuture.completedFuture(new byte[ids.size()]);
+        };
+
+    registry.world.await(FormSearch.of(node, shards).otherForms(List.of("subscription-" + digits)));
+
+    assertThat(asked).contains(registry.idOf("Subscription-" + digits)).hasSizeLessThan(100);
+  }
+
+  @Test
   void requestsTakeTurnsAndEachAnswersToItsOwnSender() {
     var gate = new CompletableFuture<Void>();
     var asked = new ArrayList<Integer>();
