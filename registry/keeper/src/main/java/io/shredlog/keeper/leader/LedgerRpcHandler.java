@@ -188,9 +188,8 @@ final class LedgerRpcHandler {
         term.loop());
   }
 
-  // A repeat shares the outcome of a list that was not yet applied when it came, if this keeper
-  // still
-  // led then. Nobody had been told of any later command, so the repeat may count as the very next.
+  // A repeat shares the outcome of a list that was not yet applied when it came, if this keeper led
+  // then. Nobody had been told of any later command, so the repeat may count as the very next.
   CompletableFuture<Outcome> submit(LedgerCalls.Submission submission) {
     CompletableFuture<Outcome> applied =
         lists
