@@ -3,6 +3,7 @@ package io.shredlog.migration;
 import static io.shredlog.keeper.ErasureState.ERASED;
 import static io.shredlog.keeper.ErasureState.HELD;
 import static io.shredlog.keeper.ErasureState.KEY_DESTROYED;
+import static io.shredlog.keeper.ErasureState.NONE;
 import static io.shredlog.migration.AmendmentTest.BUYERS;
 import static io.shredlog.migration.AmendmentTest.COURIERS;
 import static io.shredlog.migration.AmendmentTest.delivered;
@@ -18,6 +19,7 @@ import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.migration.api.MigrationRoutes;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,7 +73,21 @@ class ReassignedValuesTest {
   }
 
   @Test
-  void soDoesAnErasureThatAHoldKeeps() {
+  void aLongListIsRefusedWholeAndByTheHoldersPlaceInIt() {
+    site = new Quayside(117, 1).readers(BUYERS).writers();
+    site.append(0, List.of(delivered(1, 2)));
+    site.amend(COURIERS);
+    String[] ids =
+        IntStream.rangeClosed(1, 6000)
+            .mapToObj(n -> n < 6000 ? "x" + n : "1")
+            .toArray(String[]::new);
+
+    assertThat(refusalOf(ids)).contains("id number 6000,");
+    assertThat(site.erasure("x1").state()).isEqualTo(NONE);
+  }
+
+  @Test
+  void anErasureThatAHoldKeepsWaitsToo() {
     site = new Quayside(111, 1).readers(BUYERS).writers();
     site.append(0, List.of(delivered(1, 2)));
     site.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("1"), "CASE"));

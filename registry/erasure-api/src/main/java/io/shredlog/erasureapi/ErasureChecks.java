@@ -142,7 +142,7 @@ record ErasureChecks(
                     .thenCompose(
                         view ->
                             new MoveGuard(people, view)
-                                .checkErasure(named, asker.purpose())
+                                .checkErasure(named, part.first(), asker.purpose())
                                 .thenCompose(_ -> checkTables(part, named, view))
                                 .thenApply(_ -> new Checked(named, view))));
   }

@@ -59,10 +59,15 @@ record MoveGuard(People people, PurposeView purposes) {
     }
   }
 
-  /** For a request that erases one purpose, or with null the people. */
-  CompletableFuture<Void> checkErasure(People.Named named, @Nullable String only) {
+  /**
+   * For a request that erases one purpose, or with null the people.
+   *
+   * @param before how many of its ids come before these
+   */
+  CompletableFuture<Void> checkErasure(People.Named named, int before, @Nullable String only) {
     return check(
         named,
+        before,
         "nobody was erased",
         (entries, id, key) ->
             only != null
@@ -74,6 +79,7 @@ record MoveGuard(People people, PurposeView purposes) {
   CompletableFuture<Void> checkRelease(People.Named named) {
     return check(
         named,
+        0,
         "no hold was released, since an erasure waits for it",
         (entries, id, key) ->
             entries.waitsForRelease(id, key)
@@ -86,7 +92,8 @@ record MoveGuard(People people, PurposeView purposes) {
     return kept == null ? purposes.keeps(key) : kept.contains(key);
   }
 
-  private CompletableFuture<Void> check(People.Named named, String outcome, Request request) {
+  private CompletableFuture<Void> check(
+      People.Named named, int before, String outcome, Request request) {
     List<Pending> pending = purposes.moves();
     List<OthersValues.Pending> others = MovingValues.pendingForOthers(purposes.rows());
     if (pending.isEmpty() && others.isEmpty()) {
@@ -109,7 +116,7 @@ record MoveGuard(People people, PurposeView purposes) {
               for (OthersValues.Pending one : others) {
                 int holder = firstHolder(named, one.holders(), entries, request);
                 if (holder >= 0) {
-                  throw refusal(one, holder, outcome);
+                  throw refusal(one, before + holder, outcome);
                 }
               }
             });
