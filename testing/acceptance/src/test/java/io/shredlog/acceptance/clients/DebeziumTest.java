@@ -31,6 +31,7 @@ class DebeziumTest extends SharedCluster {
     Path policy = Tables.file(cluster, POLICY);
     Tables.run(cluster, "stream rule add connect-* --no-personal-data");
     Tables.run(cluster, "stream rule add cdc.public.addresses --policy " + policy);
+    Tables.run(cluster, "stream create cdc.public.customers --plaintext --compact --partitions 2");
     try (var postgres = new Postgres(cluster.scratch())) {
       database = postgres;
       change("create table %s (id int primary key, name text)");
