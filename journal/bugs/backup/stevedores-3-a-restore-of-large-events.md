@@ -13,3 +13,5 @@
 **Test.** `LargeChunkTest.aRestoreSendsLargeChunksInTurn`. The script that showed the bug passed on nodes of 1,024 MB.
 
 **Cost.** Events of over 8 MiB are restored one at a time. The nodes still don't protect themselves from another caller of the route.
+
+**That part is still open,** and no test shows it. Proposed: `Bodies` charges a chunk's true length, and a leader with no room refuses it for a retry.

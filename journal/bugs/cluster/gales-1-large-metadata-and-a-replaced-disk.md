@@ -24,3 +24,5 @@ Staging a restart's pieces as ordinary rows was unsafe: a leader that failed bet
 The tester's script now has the alarm, and the cluster is healthy 17 s after the replacement, with no append failed.
 
 **Cost.** A round trip for each 2 MiB. Until the switch to 0.6.0, images still go whole. A takeover still commits what it inherits in one command.
+
+**The takeover's part is still open,** and no test shows it. Proposed: send its rows by `ImageTransfer` too.

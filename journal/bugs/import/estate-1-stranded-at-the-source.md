@@ -20,3 +20,5 @@ The second reads only the groups' shards, so it outlives the import. Every group
 **Cost.** A cluster with a promoted stream decodes its groups' rows every 5 s. A dead group raises the alarm until it is deleted. `import-status` asks the source after promotion too, so it takes 8 s while that is down.
 
 **Limits.** A consumer that neither joins nor commits leaves no trace at the source. Receipts lack the groups of an import that had ended before 0.4.0.
+
+**Still open:** a declared consumer that has never read here raises no alarm either, since `Standings` skips it. Proposed: raise `consumer-stranded` for it once a promoted stream has grown. `testing/bugs/import/estate-1.py` is expected to fail.

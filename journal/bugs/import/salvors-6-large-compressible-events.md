@@ -17,3 +17,5 @@ This was first tried for 0.5.0, and left out for want of testing. It then copied
 **Test.** `SourceTopicTest.veryLargeOnesAreReadOneAtATimeAndNoneIsSkipped`, for a large key, value and header.
 
 **Cost.** Large events of one source are copied and compared one at a time on each node. Sources don't share their turns, so several such sources at once still need more memory.
+
+**That part is still open,** and no test shows it. Proposed: one turn for the whole node.

@@ -13,3 +13,5 @@
 **Test.** `EarlierGroupsTest` and `GroupPlacesTest.oneThatBeganAtUnknownEndsIsNewToNoPartition`.
 
 **Cost.** Such a group also waits, with no loss at all, if it first asks after the upgrade for a partition from before it. Setting its offset there ends the wait.
+
+**That wait is still open,** and no test shows it. Proposed: wait only if a recovery has happened.

@@ -1,0 +1,11 @@
+# latches-8, latches-7: one odd Kafka request from a user with no grant harms other clients
+
+**Found by** the tester of rights and bad input (a model).
+
+**How it shows.** An OffsetForLeaderEpoch that names one topic 240,000 times holds the node's fetches, commits and logins for over 90 s. So does an OffsetDelete of 400,000 partitions, for commits (latches-8). After a refused JoinGroup whose protocol type is 12,000 bytes of bad UTF-8, every ListGroups that would show the group has its connection closed (latches-7).
+
+**Cause.** Kafka's keyed lists probe linearly, and `Messages.BoundedReader` allows 500,000 fields. Each bad byte becomes three, so the text no longer fits a Kafka string.
+
+**The bug is still open.** Proposed: allow 10,000 entries a list, and 50,000 in all, in requests that have keyed lists. Refuse a string that would pass 32,767 bytes when encoded again. Refusing all bad UTF-8 would break clients that commit binary notes.
+
+**Test.** `testing/bugs/kafka-protocol/latches-8.py` and `testing/bugs/kafka-protocol/latches-7.py` are expected to fail.

@@ -1,0 +1,11 @@
+# anvils-1: a disk that fails the writes of range files doesn't stop its node
+
+**Found by** the tester of replication, files and keys (a model).
+
+**How it shows.** The node runs on, and retirement waits for it without end, so the plaintext stays. `missing-range` advises starting the other replicas. 0.5.0 stopped the node, as the manual says.
+
+**Cause.** `BulkFiles.Writer` writes past the cache, so the device's error comes from the write. Only a failed sync halts.
+
+**The bug is still open.** Proposed: `FolderDisk` halts on every failed write or truncation, but for lack of room or a closed channel.
+
+**Test.** `testing/bugs/migration/anvils-1.py` is expected to fail.

@@ -1,0 +1,11 @@
+# heaths-5: renewed `client_tls` files with an unchanged time of modification are never read
+
+**Found by** the tester of files as people save them (a model).
+
+**How it shows.** With files from a store that gives fixed times, clients still get the old certificate after 30 s, with no alarm.
+
+**Cause.** `CompanyCertificate.stamp` and `NodeTls.stamp` are made of that time alone.
+
+**The bug is still open.** Proposed: compare the files' bytes.
+
+**Test.** `testing/bugs/node/heaths-5.py` is expected to fail.
