@@ -16,6 +16,6 @@
 | Groups' positions, transactions and the audit trail | They get the verdict that an image gets. Transactions wait for a recovery. The other two go on unanimously if only the keepers know, as the manual says of images. |
 | After a power cut, a node on an earlier disk counted as having stopped with the witness | Real by reading. It now counts only on the disk that the witness last heard. |
 
-**Tests.** `ReplacedDiskTest`. The `recovery` seeds now also put replaced disks back, and images after nine empty starts (`EarlierDisks`).
+**Tests.** `ReplacedDiskTest`. The `recovery` seeds now also put replaced disks back, and images after nine empty starts (`EarlierDisks`). With the fix taken out, 3 of seeds 0 to 27 lost events.
 
 **Cost.** Three members in a report, two in an answer, and one each in `disk-count` and `witnessed-disks`. A node whose empty folder had caught up, and which then returns on its own disk, is behind until it has caught up again. Offsets that 0.6.0 gave twice can't be mended.
