@@ -6,7 +6,7 @@
 
 **Cause.** `erasure/show` gave the highest position of any life, and each reader guessed at the rest.
 
-**Fix.** `People.Named.byLife` sorts a person's ids into lives, by when each was erased. `PersonAccounts` gives each life's state, position, dates and purposes, and the commands and the console loop over those.
+**Fix.** `People.Named.byLife` sorts a person's ids into lives, by when each was erased. `PersonAccounts` gives each life's state, position, dates and purposes, and the commands and the console loop over those. `erasure receipts ID` also has the requests that asked again, as the console does.
 
 **Test.** `ReturnedPeopleTest`, and `ConsolePurposesTest.eachLifeHasItsOwnRequestsAndStanding`.
 

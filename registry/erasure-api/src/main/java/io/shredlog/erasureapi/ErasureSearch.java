@@ -30,6 +30,12 @@ public final class ErasureSearch {
           Query.class,
           Matches.class);
 
+  /** How many positions a query may have in {@code repeating}. */
+  public static final int MOST_REPEATING = 1000;
+
+  /** How many repeats an answer has at most. */
+  public static final int MOST_REPEATS = LedgerQueries.MOST_REPEATS;
+
   private static final int PAGE_SIZE = 20;
 
   /** How many positions are read from the ledger at once. */
@@ -108,8 +114,8 @@ public final class ErasureSearch {
   }
 
   private CompletableFuture<List<Match>> repeatsOf(List<Long> positions) {
-    if (positions.size() > WINDOW || positions.stream().anyMatch(Objects::isNull)) {
-      throw Refusal.invalid("Give up to %d positions in `repeating`.".formatted(WINDOW));
+    if (positions.size() > MOST_REPEATING || positions.stream().anyMatch(Objects::isNull)) {
+      throw Refusal.invalid("Give up to %d positions in `repeating`.".formatted(MOST_REPEATING));
     }
     return ledger
         .call(LedgerQueries.REPEATS_OF, positions.stream().mapToLong(Long::longValue).toArray())

@@ -5,6 +5,7 @@ import io.shredlog.cli.Text;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.erasureapi.ErasureSearch;
 import io.shredlog.erasureapi.Kept;
 import io.shredlog.erasureapi.Receipt;
 import io.shredlog.erasureapi.ReceiptHandler;
@@ -20,6 +21,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -116,6 +118,12 @@ final class ReceiptCommands {
           unfinished += (own.isEmpty() || waitsForHold) ? 1 : 0;
         }
       }
+      positions.stream()
+          .gather(Gatherers.windowFixed(ErasureSearch.MOST_REPEATING))
+          .flatMap(this::repeatsOf)
+          .distinct()
+          .filter(repeat -> ref == null || ref.equals(repeat.ref()))
+          .forEach(this::fetchRepeat);
       // A position at which a date ran out is no request's.
       while (!positions.isEmpty()) {
         var page =
@@ -127,6 +135,36 @@ final class ReceiptCommands {
         }
         positions.headSet(Objects.requireNonNullElse(page.next(), Long.MAX_VALUE), true).clear();
       }
+    }
+
+    /** A full answer may have left some out. */
+    private Stream<ErasureRoutes.Request> repeatsOf(List<Long> positions) {
+      var found =
+          client()
+              .call(ErasureSearch.SEARCH, new ErasureSearch.Query(null, 1L, positions))
+              .repeats();
+      int half = positions.size() / 2;
+      return found.size() < ErasureSearch.MOST_REPEATS || half == 0
+          ? found.stream().map(ErasureSearch.Match::request)
+          : Stream.of(positions.subList(0, half), positions.subList(half, positions.size()))
+              .flatMap(this::repeatsOf);
+    }
+
+    private void fetchRepeat(ErasureRoutes.Request repeat) {
+      var page =
+          client()
+              .call(
+                  ReceiptHandler.RECEIPTS,
+                  new ReceiptHandler.Wanted(null, null, repeat.ref(), interim));
+      page.receipts().stream()
+          .limit(repeatsIn(page))
+          .filter(receipt -> Objects.equals(receipt.statement().purpose(), repeat.purpose()))
+          .findAny()
+          .ifPresentOrElse(repeats::add, () -> unfinished++);
+    }
+
+    private static int repeatsIn(ReceiptHandler.Issued page) {
+      return Objects.requireNonNullElse(page.repeats(), page.repeat() ? 1 : 0);
     }
 
     /** Those of each life, and of each life's purposes. */
@@ -150,7 +188,7 @@ final class ReceiptCommands {
                 .call(
                     ReceiptHandler.RECEIPTS,
                     new ReceiptHandler.Wanted(after, through, ref, interim));
-        int repeated = Objects.requireNonNullElse(page.repeats(), page.repeat() ? 1 : 0);
+        int repeated = repeatsIn(page);
         repeats.addAll(page.receipts().subList(0, repeated));
         page.receipts().stream()
             .skip(repeated)

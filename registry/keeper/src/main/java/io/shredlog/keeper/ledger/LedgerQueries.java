@@ -21,6 +21,9 @@ import org.jspecify.annotations.Nullable;
 
 /** What operators' commands ask the ledger's leader. Every answer is as of the call or later. */
 public final class LedgerQueries {
+  /** How many references {@link #REPEATS} and {@link #REPEATS_OF} give at most. */
+  public static final int MOST_REPEATS = 20;
+
   public static final Method<Awaited, Progress> PROGRESS =
       Method.of("ledger.progress", CONTROL, Awaited.class, Progress.class);
   public static final Method<Ids, Found> FIND =

@@ -23,7 +23,6 @@ import org.jspecify.annotations.Nullable;
 final class Repeats {
   private static final int REF_BYTES = 300;
   private static final int POSITION_BYTES = 64;
-  private static final int MOST_FOUND = 20;
 
   /**
    * Who last added to a reference, and when. The positions rise.
@@ -130,7 +129,7 @@ final class Repeats {
     return byRef.entrySet().stream()
         .filter(wanted)
         .sorted(Comparator.comparingLong(entry -> -entry.getValue().atMillis))
-        .limit(MOST_FOUND)
+        .limit(LedgerQueries.MOST_REPEATS)
         .map(Repeats::repeatOf);
   }
 

@@ -175,7 +175,7 @@ class ConsolePurposesTest {
     http.post("hold/release", Map.of("ids", List.of("15")));
     erase("LIFE-2", null, "15");
     assertThat(cluster.shredlog().run("erasure", "receipts", "15").out())
-        .containsSubsequence("CONSENT-L", "LIFE-1", "LIFE-2");
+        .containsSubsequence("CONSENT-L", "LIFE-1", "LIFE-2", "ONCE-MORE");
   }
 
   private void erase(String ref, String purpose, String... ids) {
