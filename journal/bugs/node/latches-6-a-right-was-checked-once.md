@@ -10,6 +10,6 @@
 
 That limit alone would keep a part of a long list from ever crossing a slow link. So a change gets a second more for each 64 KiB, and the ledger, which has every revocation's note, refuses a request about people that was checked before one of those. The sender then checks again.
 
-**Test.** `LongListJobTest.aListStopsOnceItsSenderHasLostTheRight`, `aChangeThatArrivesAfterTheRightMayHaveEndedIsDropped` and `aPartThatARevocationOvertakesIsNotCommitted`.
+**Test.** `LongListJobTest.aListStopsOnceItsSenderHasLostTheRight`, `aChangeThatArrivesAfterTheRightMayHaveEndedIsDropped` and `aPartThatARevocationOvertakesIsNotCommitted`, and `RevokedRequestTest`.
 
 **Cost.** On a secure cluster a small change has under 5 s to arrive, and is otherwise sent again. A change of over 64 KiB that is not the ledger's can still arrive that much later than a revocation.
