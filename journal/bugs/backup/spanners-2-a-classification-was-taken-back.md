@@ -10,6 +10,6 @@
 
 **What 0.6.0 stored.** Its note counts as number 1 whatever it says, and its backups have 0, so all of them are listed. If a takeover has come since one of them, the stream is made `plaintext` once. People who were declared `erased` meanwhile stay so: revoking the listed backups makes that true.
 
-**Test.** `ReclassifiedTest`.
+**Test.** `ReclassifiedTest`. The script of wedges-1 now stops at its last step: it gives a false start for the new backup, which [a restore refuses](spanners-3-a-restore-opened-short.md). Before that it shows that the backup shares nothing.
 
 **Cost.** `stream classify --no-personal-data` is refused while the keepers are away, where it took effect and timed out. The first backup after it copies that stream afresh. Reading the catalogue takes one more call, beside an existing one.

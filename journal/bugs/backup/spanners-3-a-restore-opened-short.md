@@ -14,8 +14,8 @@ The design compared each log's end with the backup's. That needs every leader at
 
 - A run that skipped a stream opened it while another run was loading it.
 - A late `restore/begin-partition` closed a partition that had been opened since its survey.
-- `--give-up` reported success for a partition that was lost again.
-- An import's later loads could begin an emptied log. Nobody had made that happen.
+- `--give-up` reported success for a partition that was lost again, and left it with no leader. It now restarts it empty.
+- An import's later loads could begin an emptied log. Nobody has made that happen, so it has no test of its own.
 
 **What 0.6.0 stored.** Its drills kept no numbers, so any recovered stream is loaded again. A restore that ended short shows only against its backup: compare `stream stats` with a drill's.
 

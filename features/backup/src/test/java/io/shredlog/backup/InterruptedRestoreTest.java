@@ -7,6 +7,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.backup.api.PartitionRestoreRoutes;
 import io.shredlog.backup.api.PartitionRestoreRoutes.Target;
 import io.shredlog.backup.client.AdminCalls;
 import io.shredlog.backup.client.PartitionRestoreJob;
@@ -20,7 +21,12 @@ import io.shredlog.cluster.recovery.PartitionRecovery;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.Step;
+import io.shredlog.partitions.Outcome;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,6 +127,55 @@ class InterruptedRestoreTest {
 
     second.finish();
     assertThat(site.names()).isEqualTo(EVERYONE);
+  }
+
+  @Test
+  void aBeginningThatAnotherRunOvertakesClosesNothing() {
+    Site site = backedUp(Site.withBareLogNodes(1, 3).withStream(POLICY));
+    PartitionRestoreTest.loseEveryReplica(site);
+    var late = new ArrayList<CompletableFuture<?>>();
+    var slow = new AtomicBoolean(true);
+    site.world
+        .network()
+        .intercept(
+            (_, _, method, reply) ->
+                reply && slow.get() && method.equals("recovery.status")
+                    ? Duration.ofMillis(2500)
+                    : Duration.ZERO);
+    AdminCalls twice =
+        new AdminCalls() {
+          @Override
+          public <Q, R> R call(Route<Q, R> route, Q request) {
+            if (route.equals(PartitionRestoreRoutes.BEGIN)) {
+              late.add(site.node().admin().call("tester", route, request));
+              site.sleep(Duration.ofMillis(200));
+              slow.set(false);
+            }
+            return site.call(route, request);
+          }
+        };
+    PartitionRestoreJob job = inPlace(site, twice);
+    job.begin();
+    job.finish();
+    assertThat(late.getFirst()).isNotDone();
+
+    site.sleep(ofSeconds(5));
+
+    assertThat(site.tryVisit("di")).isEqualTo(Outcome.OK);
+  }
+
+  @Test
+  void givingUpAPartitionThatIsLostAgainLeavesItServing() {
+    Site site = backedUp(Site.withBareLogNodes(1, 3).withStream(POLICY));
+    PartitionRestoreTest.loseEveryReplica(site);
+    PartitionRestoreTest.restore(site, store, 0);
+    PartitionRestoreTest.loseEveryReplica(site);
+
+    site.call(PartitionRestoreRoutes.GIVE_UP, new Target(STREAM, 0));
+
+    assertThat(PartitionRestoreTest.eventsFrom(site.visit("di"), 0))
+        .map(Site::nameIn)
+        .containsExactly("DI");
   }
 
   /** Loads a drill, one of whose replicas gets only the first chunk. */
