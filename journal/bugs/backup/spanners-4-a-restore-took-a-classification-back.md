@@ -13,6 +13,8 @@
 | Clear the partition's extent, as the report proposed | A disk that was given up can be found and recovered, with the deleted plaintext: a false `erased`. |
 | Mark the log as restored, and excuse any marked log, as the design proposed | The mark outlives its reason. The restored log can take personal data, be cleaned and be classified again. It is also a new replicated format. |
 
+**A second bug,** which its test found. A recovered log could run a pass of its own, and so count as many as the classification had, although it had lost the row that replaced someone's name. The stream then served that as `no-personal-data`. So passes now count only in the log that had them, by its number of recovery.
+
 **Test.** `ClassifiedRestoreTest`.
 
-**Cost.** A later `partition recover` of the restored log makes the stream `plaintext` until it is classified again.
+**Cost.** A later `partition recover` of a table that was compacted before its classification, restored or not, makes the stream `plaintext` until it is classified again.

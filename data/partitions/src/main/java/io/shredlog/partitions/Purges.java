@@ -26,7 +26,12 @@ public final class Purges {
   /** The partition's present extent. It fails unless this replica leads. */
   public static CompletableFuture<Purge.Extent> confirmedBy(Partition partition) {
     Replica<?> replica = partition.replica();
-    return replica.confirmLeadership().thenApply(_ -> partition.files().purged());
+    return replica.confirmLeadership().thenApply(_ -> doneBy(partition));
+  }
+
+  /** What this replica has deleted. */
+  public static Purge.Extent doneBy(Partition partition) {
+    return partition.files().purged().after(partition.replica().status().lastRecovery());
   }
 
   /** What this replica must have deleted. */

@@ -32,12 +32,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ClassifiedRestoreTest {
   private final MemoryStore store = new MemoryStore();
   private final Site site = Site.withBareLogNodes(1, 3).withStream(null);
+  private List<SimDisk> withHerName = List.of();
 
   @BeforeEach
   void writeOverSomeonesName() {
     var settings = Map.of("cleanup.policy", "compact");
     site.call(StreamRoutes.ALTER, new Streams.Alteration(STREAM, null, null, null, settings, null));
     put("ADA");
+    site.sleep(ofSeconds(2));
+    withHerName = site.images();
     put("TEA");
   }
 
@@ -81,8 +84,6 @@ class ClassifiedRestoreTest {
 
   @Test
   void aDiskFromBeforeTheCompactionThatIsFoundAndRecoveredTakesTheWordBack() {
-    site.sleep(ofSeconds(2));
-    List<SimDisk> found = site.images();
     compactAndClassify();
     site.backUp(store);
     loseEveryReplica(site);
@@ -90,12 +91,13 @@ class ClassifiedRestoreTest {
     restore(site, store, 1);
     assertThat(contents()).isEqualTo(NO_PERSONAL_DATA);
 
-    site.putBack(found);
+    site.putBack(withHerName);
     site.cluster.awaitJoined();
     site.sleep(ofSeconds(15));
     site.call(PartitionRecovery.RECOVER_ALL, NOTHING);
 
     site.eventually("it is plaintext", () -> contents() == PLAINTEXT);
+    assertThat(names()).containsExactly("ADA");
   }
 
   @Test

@@ -33,12 +33,24 @@ public record Purge(List<Extent> partitions, @Nullable Map<Integer, Long> restar
    *
    * @param expiredOffset trims and retention have deleted the events below it
    * @param passes the passes of compaction that have begun
+   * @param recovery the log's last, if it has had passes. One that has been recovered since may
+   *     count as many, and lack the events that superseded others. Releases before 0.7.0 stored 0.
    */
-  public record Extent(long expiredOffset, long passes) {
+  public record Extent(long expiredOffset, long passes, long recovery) {
+    public Extent(long expiredOffset, long passes) {
+      this(expiredOffset, passes, 0);
+    }
+
     public static final Extent NONE = new Extent(0, 0);
 
     public boolean covers(Extent other) {
-      return expiredOffset >= other.expiredOffset && passes >= other.passes;
+      return expiredOffset >= other.expiredOffset
+          && passes >= other.passes
+          && (other.passes == 0 || recovery == other.recovery);
+    }
+
+    public Extent after(long lastRecovery) {
+      return new Extent(expiredOffset, passes, passes == 0 ? 0 : lastRecovery);
     }
   }
 

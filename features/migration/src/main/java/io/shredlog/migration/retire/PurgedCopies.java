@@ -61,7 +61,7 @@ public final class PurgedCopies {
     List<Partition> partitions = copy.replicas().stream().map(History::partition).toList();
     for (Partition partition : partitions) {
       Purge.Extent due = Purges.dueFrom(partition, purge);
-      if (partition.replica().status().leading() && !partition.files().purged().covers(due)) {
+      if (partition.replica().status().leading() && !Purges.doneBy(partition).covers(due)) {
         return Purges.confirmedBy(partition)
             .thenCompose(
                 now ->
