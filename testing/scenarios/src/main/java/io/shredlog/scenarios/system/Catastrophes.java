@@ -147,6 +147,7 @@ final class Catastrophes {
     List<SimMachine> machines = allButKeepers();
     var earlier = new EarlierDisks(site, machines);
     List<Long> ends = ends();
+    Set<Integer> withKey = peopleWithKeys();
     earlier.setAside();
     trims.trim().forEach(this::note);
     goOnUntil(at, AMPLE);
@@ -159,7 +160,14 @@ final class Catastrophes {
       runbook.recoverControllerIfLost();
     }
     runbook.recoverPartitions();
-    runbook.recoverKeyShards(_ -> {});
+    runbook.recoverKeyShards(
+        _ -> {
+          // They are of different moments, so a partition's may have an event whose key its shard's
+          // lack.
+          if (earlier.wereReplaced()) {
+            mayLoseKeysBut(withKey);
+          }
+        });
   }
 
   /** Two log nodes, or two controllers. Half of the time the third has been cut off. */
@@ -171,10 +179,7 @@ final class Catastrophes {
     List<NodeInfo> lost = nodes.subList(0, 2);
     boolean cutOff = random.nextInt(3) > 0;
     timeline.restBefore(cutOff ? from : at, AMPLE);
-    Map<KeyId, Integer> people = peopleByKey();
-    Set<Integer> withKey =
-        new KeyRows(site)
-            .living().stream().map(key -> people.get(key.id())).collect(Collectors.toSet());
+    Set<Integer> withKey = peopleWithKeys();
     // Every replica then has those keys.
     world.runFor(Duration.ofSeconds(1));
     timeline.advanceTo(cutOff ? from : at, AMPLE);
@@ -193,16 +198,22 @@ final class Catastrophes {
     world.network().heal();
     site.shun(null);
     runbook.restartOnEmptyFolders(lost);
-    runbook.recoverKeyShards(
-        _ -> {
-          boolean retired = timeline.mayHaveRetired();
-          business
-              .losses()
-              .mayLoseKeys(
-                  one -> !withKey.contains(one), event -> !retired && truth.isHistory(event));
-          business.migrator().expectLostKeys();
-        });
+    runbook.recoverKeyShards(_ -> mayLoseKeysBut(withKey));
     runbook.recoverPartitions();
+  }
+
+  private Set<Integer> peopleWithKeys() {
+    Map<KeyId, Integer> people = peopleByKey();
+    return new KeyRows(site)
+        .living().stream().map(key -> people.get(key.id())).collect(Collectors.toSet());
+  }
+
+  private void mayLoseKeysBut(Set<Integer> withKey) {
+    boolean retired = timeline.mayHaveRetired();
+    business
+        .losses()
+        .mayLoseKeys(one -> !withKey.contains(one), event -> !retired && truth.isHistory(event));
+    business.migrator().expectLostKeys();
   }
 
   /** A partition that has lost two replicas must keep all that the third had committed. */
