@@ -14,7 +14,7 @@
 
 **A second migration goes by its policies alone.** The old generation takes events until `writers`, and a search of all of it would last as long as the backfill. So it refuses everyone, but only if some place changes its person.
 
-**A wrong guess.** We took every stored key that its event no longer names for a stranger's. Someone who is named like a day of the erasure topic has old values under that day's key, and their own erasure was refused. They are exempt.
+**A wrong guess.** We took every stored key that its event no longer names for a stranger's. Someone who is named like a day of the erasure topic has old values under that day's key, and their own erasure was refused. They are exempt. A long list was also first refused only at the holder's part, after the others were erased, since its trial run asked only about purposes' moves. A test whose list fitted in one part had passed.
 
 **The override is for a stream,** not for a request. A list is erased in parts, and a waiting request runs at a release, so an option would have had to be stored in the ledger. Writing the copy off is no override: those from 0.6.0 were made without that meaning, and a second migration has no such copy.
 

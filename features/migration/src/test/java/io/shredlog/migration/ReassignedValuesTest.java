@@ -15,6 +15,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
+import io.shredlog.erasureapi.IdParts;
 import io.shredlog.erasureapi.PurposeHandler;
 import io.shredlog.migration.api.MigrationRoutes;
 import java.time.Duration;
@@ -77,12 +78,13 @@ class ReassignedValuesTest {
     site = new Quayside(117, 1).readers(BUYERS).writers();
     site.append(0, List.of(delivered(1, 2)));
     site.amend(COURIERS);
+    int last = IdParts.A_COMMAND + 1;
     String[] ids =
-        IntStream.rangeClosed(1, 6000)
-            .mapToObj(n -> n < 6000 ? "x" + n : "1")
+        IntStream.rangeClosed(1, last)
+            .mapToObj(n -> n < last ? "x" + n : "1")
             .toArray(String[]::new);
 
-    assertThat(refusalOf(ids)).contains("id number 6000,");
+    assertThat(refusalOf(ids)).contains("id number " + last + ",");
     assertThat(site.erasure("x1").state()).isEqualTo(NONE);
   }
 

@@ -45,7 +45,7 @@ record ErasureChecks(
         .thenCombine(
             people.anyLives(),
             (view, anyLives) ->
-                (anyLives || !view.moves().isEmpty() || asker.terms() != null)
+                (anyLives || view.anyValuesAreMoving() || asker.terms() != null)
                     ? CompletableFuture.completedFuture(true)
                     : mayLackRoom(parts, view.settings().size()))
         .thenCompose(inDoubt -> inDoubt)

@@ -47,6 +47,11 @@ record PurposeView(List<Purposes.Setting> settings, Rows rows) {
     return settings.stream().anyMatch(one -> one.isKept() && one.name().equals(purpose));
   }
 
+  /** Whether {@link MoveGuard} has anything to guard. */
+  boolean anyValuesAreMoving() {
+    return !moves().isEmpty() || !MovingValues.pendingForOthers(rows).isEmpty();
+  }
+
   List<MovingValues.Pending> moves() {
     return settings.isEmpty() ? List.of() : MovingValues.pending(rows);
   }
