@@ -11,19 +11,27 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 
 /**
  * A wrapper that is a program. It gets {@code wrap} or {@code unwrap} as its last argument and
  * bytes on standard input, and answers on standard output.
  *
+ * @param settings as they were at the keeper's start
+ * @param latest the keeper's wrappers as they are now, so that one can be mended with no restart
  * @param folder where it runs
  */
-record CommandWrapper(NodeConfig.ShareWrap settings, Path folder, Duration limit)
+record CommandWrapper(
+    NodeConfig.ShareWrap settings,
+    Supplier<List<NodeConfig.ShareWrap>> latest,
+    Path folder,
+    Duration limit)
     implements KeyWrapper {
   static final Duration USUAL_LIMIT = Duration.ofSeconds(30);
 
@@ -81,8 +89,21 @@ record CommandWrapper(NodeConfig.ShareWrap settings, Path folder, Duration limit
     return answer.resultNow();
   }
 
+  /** A file that is being edited, or has lost the name, leaves the command as it began. */
+  private List<String> command() {
+    try {
+      return latest.get().stream()
+          .filter(one -> one.name().equals(name()))
+          .findAny()
+          .orElse(settings)
+          .command();
+    } catch (Refusal _) {
+      return settings.command();
+    }
+  }
+
   private Process start(String verb) {
-    var command = new ArrayList<>(settings.command());
+    var command = new ArrayList<>(command());
     command.add(verb);
     try {
       return new ProcessBuilder(command).directory(folder.toFile()).start();

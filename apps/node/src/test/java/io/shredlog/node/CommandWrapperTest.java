@@ -48,8 +48,18 @@ class CommandWrapperTest {
         .hasMessageContaining("did not wrap within 1 s");
   }
 
+  @Test
+  void aMendedCommandIsUsedWithNoRestart() {
+    var broken = new NodeConfig.ShareWrap("w", List.of("false"), false);
+    var mended = new NodeConfig.ShareWrap("w", List.of("sh", "-c", "cat"), false);
+    var wrapper =
+        new CommandWrapper(broken, () -> List.of(mended), folder, CommandWrapper.USUAL_LIMIT);
+
+    assertThat(wrapper.wrap(KEY).join()).isEqualTo(KEY);
+  }
+
   private CommandWrapper wrapper(Duration limit, String... command) {
     return new CommandWrapper(
-        new NodeConfig.ShareWrap("w", List.of(command), false), folder, limit);
+        new NodeConfig.ShareWrap("w", List.of(command), false), List::of, folder, limit);
   }
 }
