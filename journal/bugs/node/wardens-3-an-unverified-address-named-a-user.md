@@ -4,7 +4,7 @@
 
 **How it showed.** An issuer was added with `--admin-api --user-claim email` and no groups. A token with a user's address and `email_verified: false` got that user's `erase` grant. Many issuers let anyone type such an address.
 
-**Cause and fix.** Only tokens with groups were checked. Now all of the admin API's are. Kafka's logins are as before, since an upgrade must not stop applications whose accounts were never verified.
+**Cause and fix.** Only tokens with groups were checked. Now all of the admin API's are. Kafka's logins followed [in 0.7.0](charters-8-tokens-were-trusted-too-widely.md).
 
 **Test.** `OperatorTokensTest.anAddressThatIsNotVerifiedNamesNoUser`.
 

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.cluster.access.SignOn;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Sha256;
+import io.shredlog.envos.SystemEntropy;
 import io.shredlog.node.Documents;
 import java.io.IOException;
 import java.net.URI;
@@ -13,6 +15,9 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.security.GeneralSecurityException;
 import java.time.Duration;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -33,8 +38,23 @@ record IssuerClient(SignOn issuer) {
           "%s offers no sign-in for devices (RFC 8628). Turn that on, and add the issuer again."
               .formatted(issuer.issuer()));
     }
+    // Keycloak demands PKCE here too, of a client that is set to use it. Others ignore it.
+    String verifier = new SystemEntropy().hex(32);
+    String challenge =
+        Base64.getUrlEncoder()
+            .withoutPadding()
+            .encodeToString(HexFormat.of().parseHex(Sha256.hex(verifier.getBytes(UTF_8))));
     JsonNode code =
-        granted(post(issuer.deviceUrl(), Map.of("scope", String.join(" ", issuer.scopes()))));
+        granted(
+            post(
+                issuer.deviceUrl(),
+                Map.of(
+                    "scope",
+                    scope(),
+                    "code_challenge",
+                    challenge,
+                    "code_challenge_method",
+                    "S256")));
     String page =
         code.path("verification_uri_complete").asString(code.path("verification_uri").asString(""));
     tell.accept(
@@ -50,7 +70,9 @@ record IssuerClient(SignOn issuer) {
                   "grant_type",
                   "urn:ietf:params:oauth:grant-type:device_code",
                   "device_code",
-                  code.path("device_code").asString("")));
+                  code.path("device_code").asString(""),
+                  "code_verifier",
+                  verifier));
       switch (answer.path("error").asString("")) {
         case "authorization_pending" -> {}
         case "slow_down" -> pause += PAUSE_SECONDS;
@@ -62,11 +84,21 @@ record IssuerClient(SignOn issuer) {
     throw Refusal.denied("The code has expired. Run `shredlog login` again.");
   }
 
+  /** Some issuers renew only the scopes that are named. One that granted fewer refuses them all. */
   JsonNode refresh(String refreshToken) {
-    return granted(
-        post(
-            issuer.tokenUrl(),
-            Map.of("grant_type", "refresh_token", "refresh_token", refreshToken)));
+    var fields =
+        new HashMap<>(
+            Map.of("grant_type", "refresh_token", "refresh_token", refreshToken, "scope", scope()));
+    JsonNode answer = post(issuer.tokenUrl(), fields);
+    if (answer.path("error").asString("").equals("invalid_scope")) {
+      fields.remove("scope");
+      answer = post(issuer.tokenUrl(), fields);
+    }
+    return granted(answer);
+  }
+
+  private String scope() {
+    return String.join(" ", issuer.scopes());
   }
 
   private JsonNode granted(JsonNode answer) {

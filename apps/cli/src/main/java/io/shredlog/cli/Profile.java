@@ -68,13 +68,16 @@ public record Profile(
 
   /** A sign-in that has ended is refused, so that nobody goes on as another without knowing. */
   String bearer() {
-    if (login != null) {
-      return SavedLogin.tokenIn(login);
-    }
-    if (token == null) {
+    String given = login != null ? SavedLogin.tokenIn(login) : token;
+    if (given == null) {
       throw Refusal.denied("This profile has no token. Run `shredlog login`.");
     }
-    return token;
+    // The HTTP client's own complaint would show it.
+    if (!given.strip().matches("[!-~]*")) {
+      throw Refusal.invalid(
+          "The token has a line break, a space or another character that no token has. Copy it again, on one line.");
+    }
+    return given.strip();
   }
 
   @Override

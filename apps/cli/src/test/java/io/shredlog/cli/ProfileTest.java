@@ -32,4 +32,16 @@ class ProfileTest {
     Files.writeString(file, VERSION_ONE + "format: 2\n");
     assertThatThrownBy(() -> Profile.read(file)).hasMessageContaining("`format`");
   }
+
+  @Test
+  void aTokenLosesItsLineBreakAndABrokenOneIsNotShown(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("profile.yaml");
+    Files.writeString(file, VERSION_ONE.replace("token: t", "token: |\n  secret"));
+    assertThat(Profile.read(file).bearer()).isEqualTo("secret");
+
+    Files.writeString(file, VERSION_ONE.replace("token: t", "token: |\n  secret\n  more"));
+    assertThatThrownBy(() -> Profile.read(file).bearer())
+        .hasMessageContaining("on one line")
+        .hasMessageNotContaining("secret");
+  }
 }

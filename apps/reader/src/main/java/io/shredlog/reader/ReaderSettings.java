@@ -47,6 +47,12 @@ public record ReaderSettings(
     if (admin.isEmpty() || cachedKeys < 1) {
       throw new IllegalArgumentException("A reader needs an admin URL, and room for a key.");
     }
+    token = token.strip();
+    // The HTTP client's own complaint would show it.
+    if (!token.matches("[!-~]*")) {
+      throw new IllegalArgumentException(
+          "The token has a character that no token has. Copy it again, on one line.");
+    }
   }
 
   /** Reads a user's profile. The reader waits 30 s, and holds 250,000 keys. */

@@ -3,6 +3,7 @@ package io.shredlog.reader;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.sealing.lending.Lending.Renewal;
 import java.net.InetAddress;
@@ -15,6 +16,17 @@ import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class HttpLenderTest {
+  @Test
+  void aTokenLosesItsLineBreakAndABrokenOneIsNotShown() {
+    List<String> admin = List.of("https://127.0.0.1:1");
+
+    assertThat(new ReaderSettings(admin, "secret\n", null, Duration.ZERO, 1).token())
+        .isEqualTo("secret");
+    assertThatThrownBy(() -> new ReaderSettings(admin, "secret\nmore", null, Duration.ZERO, 1))
+        .hasMessageContaining("on one line")
+        .hasMessageNotContaining("secret");
+  }
+
   @Test
   void aNodeThatFallsSilentInTheMiddleOfAnAnswerIsGivenUp() throws Exception {
     try (var node = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));

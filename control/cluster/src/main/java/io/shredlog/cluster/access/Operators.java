@@ -5,6 +5,7 @@ import io.shredlog.env.Refusal;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * People who sign in through an issuer, and have the grants of their groups. The cluster stores
@@ -27,18 +28,24 @@ public final class Operators {
    * @param mayName whether the issuer may speak for a group
    */
   public static String principalOf(
-      Rows rows, String person, Collection<String> groups, Predicate<String> mayName) {
+      Rows rows, String person, Collection<String> groups, Predicate<User> mayName) {
     if (!UserNames.isValid(person)) {
       throw Refusal.denied(
           "The token's name for you is none that a user could have. Add the issuer again, with another --user-claim.");
     }
-    List<String> granted =
+    List<User> known =
         groups.stream()
-            .map(group -> GROUP + group)
-            .filter(name -> mayName.test(name) && Users.isGroup(rows, name))
             .distinct()
             .sorted()
+            .flatMap(group -> Stream.ofNullable(rows.get(User.TABLE, GROUP + group)))
+            .filter(User::isGroup)
             .toList();
+    List<String> granted = known.stream().filter(mayName).map(User::name).toList();
+    if (granted.isEmpty() && !known.isEmpty()) {
+      throw Refusal.denied(
+          "The issuer may not name %s. Add it again with --user, which must name a group of administrators in full."
+              .formatted(known.getFirst().name()));
+    }
     if (granted.isEmpty()) {
       throw Refusal.denied(
           groups.isEmpty()

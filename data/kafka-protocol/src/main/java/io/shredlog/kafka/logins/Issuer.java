@@ -19,12 +19,14 @@ sealed interface Issuer permits CertificateIssuer, TokenIssuer {
 
   /** Whoever can get a name from an issuer must not thereby become an administrator. */
   default boolean mayName(User user) {
-    return !user.isGroup()
-        && (user.has(Grant.ADMIN, null) ? users().contains(user.name()) : covers(user.name()));
+    return !user.isGroup() && maySpeakFor(user);
   }
 
-  default boolean covers(String name) {
-    return users().stream().anyMatch(pattern -> Right.matches(pattern, name));
+  /** The same, for a user or a group. */
+  default boolean maySpeakFor(User row) {
+    return row.has(Grant.ADMIN, null)
+        ? users().contains(row.name())
+        : users().stream().anyMatch(pattern -> Right.matches(pattern, row.name()));
   }
 
   default IssuerRoutes.Shown shown() {

@@ -137,7 +137,8 @@ record IssuerAdmin(NodeContext node, SigningKeys keys) {
                               asked.keysUrl(),
                               keySet != null,
                               byClient,
-                              withGroupsOf(before, adminApi));
+                              withGroupsOf(before, adminApi),
+                              null);
                       requireOnePort(tx, issuer);
                       issuer.saveIn(tx);
                       return issuer.shown();

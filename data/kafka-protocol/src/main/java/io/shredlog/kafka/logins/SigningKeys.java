@@ -7,11 +7,13 @@ import com.nimbusds.jose.util.DefaultResourceRetriever;
 import com.nimbusds.jose.util.JSONObjectUtils;
 import io.netty.util.NetUtil;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.access.SignOn;
 import io.shredlog.cluster.health.LogDuty;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import io.shredlog.kafka.wire.Issuers;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -32,6 +34,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
@@ -42,7 +45,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the issuers' public keys in the metadata up to date: one node asks every minute, and any
- * asks when none of them has signed a token. Thread-safe.
+ * asks when none of them has signed a token. A node that has been shown an issuer's tokens asks
+ * every minute too, and goes by its own answer until that is stored, which takes the controller.
+ * Thread-safe.
  */
 final class SigningKeys {
   private static final Duration PERIOD = Duration.ofMinutes(1);
@@ -60,6 +65,9 @@ final class SigningKeys {
   private static final Pattern CERTIFICATE =
       Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
 
+  /** Keys that were fetched, and the issuer's row at that time. */
+  private record Unstored(TokenIssuer row, SortedMap<String, String> keys) {}
+
   private final NodeContext node;
   private final Loop loop;
 
@@ -72,8 +80,11 @@ final class SigningKeys {
   /** The issuers whose latest fetch failed. */
   private final Set<String> failing = new HashSet<>();
 
-  /** By issuer: when the latest fetch that was stored began. */
-  private final Map<String, Long> storedFromNanos = new HashMap<>();
+  /** By issuer. Each request of a client reads it. */
+  private final Map<String, Unstored> unstored = new ConcurrentHashMap<>();
+
+  /** By issuer: when the latest fetch that was answered began. */
+  private final Map<String, Long> answeredFromNanos = new HashMap<>();
 
   /** By issuer: the outcome of the next fetch to begin, if any login waits for it. */
   private final Map<String, CompletableFuture<Void>> wanted = new HashMap<>();
@@ -91,7 +102,21 @@ final class SigningKeys {
           refreshEach(_ -> true);
           return loop.every(PERIOD, () -> refreshEach(_ -> true));
         });
-    LogDuty.start(node, loop, () -> loop.every(RETRY, () -> refreshEach(failing::contains)));
+    loop.every(PERIOD, () -> refreshEach(firstTries::containsKey));
+    loop.every(RETRY, () -> refreshEach(failing::contains));
+  }
+
+  /** An issuer's row, with the latest keys that this node knows of. */
+  TokenIssuer latest(TokenIssuer row) {
+    Unstored own = unstored.get(row.name());
+    if (own == null) {
+      return row;
+    }
+    if (!row.hasKeysOf(own.row)) {
+      unstored.remove(row.name(), own);
+      return row;
+    }
+    return row.with(own.keys, row.unreachableSinceMillis());
   }
 
   /**
@@ -101,7 +126,7 @@ final class SigningKeys {
   synchronized void requireAskedFor(List<TokenIssuer> issuers, long cameAtNanos) {
     var awaited = new ArrayList<CompletableFuture<Void>>();
     for (TokenIssuer issuer : issuers) {
-      Long asked = storedFromNanos.get(issuer.name());
+      Long asked = answeredFromNanos.get(issuer.name());
       if (asked == null || asked - cameAtNanos < 0) {
         awaited.add(wanted.computeIfAbsent(issuer.name(), _ -> new CompletableFuture<>()));
         refresh(issuer);
@@ -132,19 +157,30 @@ final class SigningKeys {
         .forEach(this::refresh);
   }
 
-  private synchronized void refresh(TokenIssuer issuer) {
-    String name = issuer.name();
+  private synchronized void refresh(TokenIssuer known) {
+    String name = known.name();
+    TokenIssuer issuer =
+        Objects.requireNonNullElse(node.metadata().image().get(TokenIssuer.TABLE, name), known);
     if (!fetches.getOrDefault(name, Futures.done()).isDone()) {
       return;
     }
     long beganNanos = System.nanoTime();
     CompletableFuture<Void> promised = wanted.remove(name);
-    CompletableFuture<Void> stored =
+    CompletableFuture<SortedMap<String, String>> answered =
         (issuer.keysGiven()
                 ? CompletableFuture.completedFuture(issuer.keys())
-                : fetch(issuer.url(), issuer.keysUrl(), issuer.ca()))
+                : fetch(issuer.url(), issuer.keysUrl(), issuer.ca())
+                    .whenComplete(
+                        (keys, _) -> {
+                          if (keys == null) {
+                            noteUnreachable(issuer);
+                          }
+                        }))
+            .thenApply(keys -> take(issuer, keys, beganNanos));
+    CompletableFuture<Void> stored =
+        answered
             .thenCompose(keys -> store(issuer, keys))
-            .whenComplete((_, failure) -> settle(name, beganNanos, failure));
+            .whenComplete((_, failure) -> settle(name, failure));
     var rested =
         node.alarms()
             .watch("fetch the keys of " + issuer.url(), stored)
@@ -152,25 +188,52 @@ final class SigningKeys {
             .thenCompose(rest -> rest);
     fetches.put(name, rested);
     firstTries.computeIfAbsent(
-        name, _ -> loop.within(REST, stored, "The issuer is slow.").handle((_, _) -> null));
+        name, _ -> loop.within(REST, answered, "The issuer is slow.").handle((_, _) -> null));
     var _ = rested.thenRun(() -> refreshEach(wanted::containsKey));
     if (promised != null) {
-      Futures.forward(stored, promised);
+      Futures.forward(answered.thenAccept(_ -> {}), promised);
     }
   }
 
-  private synchronized void settle(String issuer, long beganNanos, @Nullable Throwable failure) {
+  private synchronized SortedMap<String, String> take(
+      TokenIssuer asked, SortedMap<String, String> keys, long beganNanos) {
+    answeredFromNanos.put(asked.name(), beganNanos);
+    if (keys.equals(asked.keys())) {
+      unstored.remove(asked.name());
+    } else {
+      unstored.put(asked.name(), new Unstored(asked, keys));
+    }
+    return keys;
+  }
+
+  private synchronized void settle(String issuer, @Nullable Throwable failure) {
     if (failure == null) {
       failing.remove(issuer);
-      storedFromNanos.put(issuer, beganNanos);
+      unstored.remove(issuer);
     } else {
       failing.add(issuer);
     }
   }
 
+  /** It is stored, so that no restart gives the keys another day. The next failure tries again. */
+  private void noteUnreachable(TokenIssuer asked) {
+    if (asked.unreachableSinceMillis() == null
+        && Releases.allows(node.metadata().image(), Release.V0_7)) {
+      TokenIssuer marked = asked.unreachableSince(node.time().bestGuess());
+      var _ =
+          node.metadata()
+              .update(
+                  tx -> {
+                    if (asked.equals(tx.get(TokenIssuer.TABLE, asked.name()))) {
+                      marked.saveIn(tx);
+                    }
+                  });
+    }
+  }
+
   /** Another node's fetch, if it was stored meanwhile, may be the later one. */
   private CompletableFuture<Void> store(TokenIssuer asked, SortedMap<String, String> keys) {
-    if (keys.equals(asked.keys())) {
+    if (asked.withKeys(keys).equals(asked)) {
       return Futures.done();
     }
     return node.metadata()

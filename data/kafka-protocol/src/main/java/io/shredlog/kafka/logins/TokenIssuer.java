@@ -1,5 +1,6 @@
 package io.shredlog.kafka.logins;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
@@ -17,17 +18,19 @@ import com.nimbusds.jwt.proc.BadJWTException;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import io.shredlog.cluster.MetadataEdit;
-import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.access.SignOn;
 import io.shredlog.kafka.wire.Peer;
 import java.text.ParseException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -43,6 +46,7 @@ import org.jspecify.annotations.Nullable;
  * @param keysGiven whether an operator gave them, so that they are never fetched
  * @param byClient whether its tokens have no audience, and {@code audience} is their client's id
  * @param adminApi present if its tokens are for the admin API, and so not for Kafka
+ * @param unreachableSinceMillis present while its keys can't be fetched, from release 0.7.0
  */
 record TokenIssuer(
     String name,
@@ -55,8 +59,12 @@ record TokenIssuer(
     @Nullable String keysUrl,
     boolean keysGiven,
     boolean byClient,
-    @Nullable AdminApi adminApi)
+    @Nullable AdminApi adminApi,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long unreachableSinceMillis)
     implements Issuer {
+  /** How long keys are trusted that can't be fetched again, and so may have been withdrawn. */
+  static final Duration KEYS_LAST = Duration.ofDays(1);
+
   /** By name. */
   static final Table<TokenIssuer> TABLE = Table.lasting("token-issuers", TokenIssuer.class);
 
@@ -101,21 +109,48 @@ record TokenIssuer(
   }
 
   /** A login rests on the key that signed its token, and on the claim that named its user. */
-  private boolean upholds(Rows rows, String key) {
-    TokenIssuer now = rows.get(TABLE, name);
+  private boolean upholds(@Nullable TokenIssuer now, String key) {
     return now != null && now.keys.containsKey(key) && now.userClaim.equals(userClaim);
   }
 
+  /** Its bearer could have typed a colleague's address. */
+  boolean isUnverified(JWTClaimsSet claims) {
+    return userClaim.equals("email")
+        && "false".equalsIgnoreCase(String.valueOf(claims.getClaim("email_verified")));
+  }
+
+  boolean keysHaveLapsed(LongSupplier nowMillis) {
+    return unreachableSinceMillis != null
+        && nowMillis.getAsLong() - unreachableSinceMillis >= KEYS_LAST.toMillis();
+  }
+
   TokenIssuer withKeys(SortedMap<String, String> latest) {
+    return with(latest, null);
+  }
+
+  TokenIssuer unreachableSince(long millis) {
+    return with(keys, millis);
+  }
+
+  /** Whether it has the same keys, from the same place. */
+  boolean hasKeysOf(TokenIssuer other) {
+    return keys.equals(other.keys)
+        && keysGiven == other.keysGiven
+        && Objects.equals(keysUrl, other.keysUrl);
+  }
+
+  TokenIssuer with(SortedMap<String, String> latest, @Nullable Long since) {
     return new TokenIssuer(
-        name, url, audience, userClaim, ca, users, latest, keysUrl, keysGiven, byClient, adminApi);
+        name, url, audience, userClaim, ca, users, latest, keysUrl, keysGiven, byClient, adminApi,
+        since);
   }
 
   /**
    * For a token that it {@link #isAudienceOf}. Gives nothing if none of its keys signed that, and
    * throws if one did but it is not valid.
    */
-  Optional<Peer.Vouched> vouch(SignedJWT token, long nowMillis, Supplier<Rows> latest)
+  Optional<Peer.Vouched> vouch(
+      SignedJWT token, long nowMillis, Supplier<@Nullable TokenIssuer> latest)
       throws ParseException, BadJWTException {
     var processor = new DefaultJWTProcessor<SecurityContext>();
     processor.setJWSTypeVerifier(

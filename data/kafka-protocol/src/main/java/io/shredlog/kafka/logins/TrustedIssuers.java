@@ -84,7 +84,17 @@ public final class TrustedIssuers implements Issuers {
 
   @Override
   public Optional<Peer.Login> byToken(String text, long cameAtNanos) {
-    return bearerOf(text, cameAtNanos, false, this::userOf);
+    return bearerOf(
+        text,
+        cameAtNanos,
+        false,
+        (issuer, token, proof) -> {
+          if (issuer.isUnverified(token.getJWTClaimsSet())) {
+            logFailure("its token's `email` is unverified");
+            return Optional.empty();
+          }
+          return userOf(issuer, token.getJWTClaimsSet(), proof);
+        });
   }
 
   /**
@@ -96,9 +106,13 @@ public final class TrustedIssuers implements Issuers {
         text,
         cameAtNanos,
         true,
-        (issuer, claims, proof) -> {
+        (issuer, token, proof) -> {
+          JWTClaimsSet claims = token.getJWTClaimsSet();
           String groupsClaim = Objects.requireNonNull(issuer.adminApi()).groupsClaim();
-          requireVerified(issuer, claims);
+          if (issuer.isUnverified(claims)) {
+            throw Refusal.denied("The token's `email` is unverified. Confirm it at the issuer.");
+          }
+          TokenClients.requireOwn(issuer, token, groupsClaim != null);
           if (groupsClaim == null) {
             return userOf(issuer, claims, proof).map(Peer.Login::user);
           }
@@ -121,14 +135,6 @@ public final class TrustedIssuers implements Issuers {
     return logIn(claims.getStringClaim(issuer.userClaim()), List.of(proof));
   }
 
-  /** Its bearer could otherwise act as a colleague, or have the audit trail name one. */
-  private static void requireVerified(TokenIssuer issuer, JWTClaimsSet claims) {
-    if (issuer.userClaim().equals("email")
-        && "false".equals(String.valueOf(claims.getClaim("email_verified")))) {
-      throw Refusal.denied("The token's `email` is unverified. Confirm it at the issuer.");
-    }
-  }
-
   private String personOf(TokenIssuer issuer, JWTClaimsSet claims, String groupsClaim)
       throws ParseException {
     String person = claims.getStringClaim(issuer.userClaim());
@@ -137,26 +143,18 @@ public final class TrustedIssuers implements Issuers {
           "The token has no `%s`. Check the issuer's --user-claim and --scope."
               .formatted(issuer.userClaim()));
     }
-    // An issuer may list this audience in the tokens that it gives to other applications.
-    Object client = claims.getClaim("azp");
-    if (client != null && !client.equals(issuer.audience())) {
-      throw Refusal.denied(
-          "The token was given to another client than '%s'. Sign in with that one."
-              .formatted(issuer.audience()));
-    }
     List<String> groups =
         switch (claims.getClaim(groupsClaim)) {
           case String one -> List.of(one);
           case List<?> several -> several.stream().map(String::valueOf).toList();
           case null, default -> List.of();
         };
-    return Operators.principalOf(node.metadata().image(), person, groups, issuer::covers);
+    return Operators.principalOf(node.metadata().image(), person, groups, issuer::maySpeakFor);
   }
 
   /** Says whom a token logs in, once its issuer has vouched for it. */
   private interface Naming<T> {
-    Optional<T> of(TokenIssuer issuer, JWTClaimsSet claims, Peer.Vouched proof)
-        throws ParseException;
+    Optional<T> of(TokenIssuer issuer, SignedJWT token, Peer.Vouched proof) throws ParseException;
   }
 
   private <T> Optional<T> bearerOf(
@@ -165,16 +163,17 @@ public final class TrustedIssuers implements Issuers {
       SignedJWT token = parse(text);
       JWTClaimsSet claims = token.getJWTClaimsSet();
       var unsigned = new ArrayList<TokenIssuer>();
-      for (TokenIssuer issuer : node.metadata().image().all(TokenIssuer.TABLE)) {
+      for (TokenIssuer row : node.metadata().image().all(TokenIssuer.TABLE)) {
+        TokenIssuer issuer = keys.latest(row);
         if ((issuer.adminApi() != null) == forAdminApi && issuer.isAudienceOf(claims)) {
           Optional<Peer.Vouched> proof =
-              issuer.vouch(token, node.time().bestGuess(), node.metadata()::image);
-          if (proof.isEmpty()) {
+              issuer.vouch(token, node.time().bestGuess(), () -> latest(row.name()));
+          if (proof.isEmpty() || hasLapsed(issuer)) {
             unsigned.add(issuer);
             continue;
           }
           keys.requireTried(issuer);
-          Optional<T> login = naming.of(issuer, claims, proof.get());
+          Optional<T> login = naming.of(issuer, token, proof.get());
           if (login.isPresent()) {
             return login;
           }
@@ -218,7 +217,7 @@ public final class TrustedIssuers implements Issuers {
    * connection: its client may come back with a newer proof, and a denial would stop it for good.
    */
   public boolean stillHolds(Peer.Vouched proof, User user) {
-    if (!node.metadata().isInformed() || hasExpired(proof)) {
+    if (!node.metadata().isInformed() || hasExpired(proof) || hasLapsed(latest(proof.issuer()))) {
       throw Refusal.unavailable("The client's certificate or token may no longer hold.");
     }
     return isUpheld(proof, user);
@@ -231,6 +230,15 @@ public final class TrustedIssuers implements Issuers {
 
   private boolean hasExpired(Peer.Vouched proof) {
     return millisLeft(proof) <= 0;
+  }
+
+  private @Nullable TokenIssuer latest(String issuer) {
+    TokenIssuer row = node.metadata().image().get(TokenIssuer.TABLE, issuer);
+    return row == null ? null : keys.latest(row);
+  }
+
+  private boolean hasLapsed(@Nullable TokenIssuer issuer) {
+    return issuer != null && issuer.keysHaveLapsed(node.time()::bestGuess);
   }
 
   private boolean isUpheld(Peer.Vouched proof, User user) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.nimbusds.jose.JOSEException;
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
@@ -14,6 +15,7 @@ import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
+import com.sun.net.httpserver.HttpServer;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.NodeContext;
@@ -26,6 +28,10 @@ import io.shredlog.cluster.admin.Route;
 import io.shredlog.env.Futures;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.kafka.wire.Issuers;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
@@ -34,6 +40,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -50,6 +57,8 @@ class OperatorTokensTest {
           node -> new TrustedIssuers(node, () -> true));
   private final NodeContext node = cluster.context(1);
   private final ECKey key = new ECKeyGenerator(Curve.P_256).generate();
+  private volatile ECKey published = key;
+  private HttpServer web;
 
   OperatorTokensTest() throws JOSEException {
     UserAdmin.serve(node.admin(), node, _ -> Futures.done());
@@ -58,7 +67,8 @@ class OperatorTokensTest {
     call(UserRoutes.GRANT, new UserRoutes.Change("group:ops", List.of(Grant.ADMIN), null, null));
     call(UserRoutes.GRANT, new UserRoutes.Change("group:dpo", List.of(Grant.ERASE), null, null));
     trust("kafka", null, "*");
-    trust("people", new TokenIssuer.AdminApi("groups", null), "*");
+    trust("people", new TokenIssuer.AdminApi("groups", null), "*", "group:ops");
+    trust("anyone", new TokenIssuer.AdminApi("groups", null), "*", "group:o*");
     trust("officers", new TokenIssuer.AdminApi("groups", null), "group:dpo");
     trust("robots", new TokenIssuer.AdminApi(null, null), "*");
   }
@@ -132,6 +142,113 @@ class OperatorTokensTest {
         .hasMessageContaining("another client");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"azp", "client_id", "cid", "appid"})
+  void anotherClientsTokenIsRefusedWhereverItNamesThatClient(String claim) throws JOSEException {
+    for (String audience : List.of("people", "robots")) {
+      var claims = claims(audience, "billing", "ops");
+
+      assertThat(operator(signed(claims.claim(claim, audience)))).isPresent();
+      assertThatThrownBy(() -> operator(signed(claims.claim(claim, "wiki"))))
+          .hasMessageContaining("another client");
+    }
+    assertThat(operator(signed(claims("robots", "billing", null).claim(claim, "billing"))))
+        .contains("billing");
+    assertThat(isKafkaLogin(signed(claims("kafka", "billing", null).claim(claim, "wiki"))))
+        .isTrue();
+  }
+
+  @Test
+  void aPersonsTokenThatCouldBeAnyClientsIsRefused() throws JOSEException {
+    var header = new JWSHeader.Builder(JWSAlgorithm.ES256).type(new JOSEObjectType("at+jwt"));
+    var forAccess = new SignedJWT(header.build(), claims("people", "ada", "ops").build());
+    forAccess.sign(new ECDSASigner(key));
+    String shared = signed(claims("people", "ada", "ops").audience(List.of("wiki", "people")));
+
+    for (String token : List.of(forAccess.serialize(), shared)) {
+      assertThatThrownBy(() -> operator(token)).hasMessageContaining("Send the ID token");
+    }
+  }
+
+  @Test
+  void anAddressThatIsNotVerifiedNamesNoKafkaUserEither() throws JOSEException {
+    cluster.services(1).start();
+    add("clients", "email", false);
+    var claims = claims("clients", "eve", null).claim("email", "billing");
+
+    assertThat(isKafkaLogin(signed(claims))).isTrue();
+    assertThat(isKafkaLogin(signed(claims.claim("email_verified", false)))).isFalse();
+  }
+
+  @Test
+  void aGroupOfAdministratorsMustBeNamedInFull() throws JOSEException {
+    assertThat(operator(token("anyone", "ada", List.of("ops", "dpo")))).contains("ada · group:dpo");
+    assertThatThrownBy(() -> operator(token("anyone", "ada", "ops")))
+        .hasMessageContaining("may not name group:ops");
+  }
+
+  @Test
+  void keysThatCouldNotBeFetchedForADayNameNobodyUntilTheyAre() throws Exception {
+    String name = addPublished();
+    published = null;
+    world.runFor(Duration.ofSeconds(70));
+    String token = token("jobs", "billing", null);
+    assertThat(isKafkaLogin(token)).isTrue();
+
+    TokenIssuer failing = node.metadata().image().get(TokenIssuer.TABLE, name);
+    long dayBefore = failing.unreachableSinceMillis() - TokenIssuer.KEYS_LAST.toMillis();
+    world.await(node.metadata().update(failing.unreachableSince(dayBefore)::saveIn));
+    assertThatThrownBy(() -> isKafkaLogin(token)).hasMessageContaining("can't get the keys");
+
+    published = key;
+    world.runFor(Duration.ofSeconds(15));
+    assertThat(isKafkaLogin(token)).isTrue();
+  }
+
+  @Test
+  void withNoControllerANodeGoesByTheKeysThatItHasFetched() throws Exception {
+    addPublished();
+    assertThat(isKafkaLogin(token("jobs", "billing", null))).isTrue();
+    List.of(2, 3).forEach(id -> cluster.machine(id).kill());
+    published = new ECKeyGenerator(Curve.P_256).generate();
+    world.runFor(Duration.ofSeconds(70));
+
+    String withdrawn = token("jobs", "billing", null);
+    var fresh =
+        new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims("jobs", "billing", null).build());
+    fresh.sign(new ECDSASigner(published));
+    assertThat(isKafkaLogin(fresh.serialize())).isTrue();
+    assertThat(isKafkaLogin(withdrawn)).isFalse();
+  }
+
+  /** Trusts an issuer that serves {@link #published}, and fails while there is none. */
+  private String addPublished() throws IOException {
+    web = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    web.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            ECKey now = published;
+            exchange.sendResponseHeaders(now == null ? 503 : 200, 0);
+            String keys = now == null ? "" : new JWKSet(now.toPublicJWK()).toString();
+            exchange.getResponseBody().write(keys.getBytes(StandardCharsets.UTF_8));
+          }
+        });
+    web.start();
+    List.of(1, 2, 3).forEach(id -> cluster.services(id).start());
+    String url = "http://127.0.0.1:" + web.getAddress().getPort();
+    var asked =
+        new IssuerRoutes.Oidc(ISSUER, "jobs", null, null, null, url, null, null, null, null, null);
+    return world.await(node.admin().call("admin", IssuerRoutes.ADD_OIDC, asked)).name();
+  }
+
+  @AfterEach
+  void stopTheIssuer() {
+    if (web != null) {
+      web.stop(0);
+    }
+  }
+
   @Test
   void aTokenWhoseHeaderIsNullIsNobodys() {
     String token = Base64URL.encode("null") + ".e30.AA";
@@ -190,7 +307,7 @@ class OperatorTokensTest {
     world.await(node.admin().call("admin", route, request));
   }
 
-  private void trust(String audience, TokenIssuer.AdminApi adminApi, String users) {
+  private void trust(String audience, TokenIssuer.AdminApi adminApi, String... users) {
     var keys = new TreeMap<>(Map.of("key", key.toPublicJWK().toJSONString()));
     var issuer =
         new TokenIssuer(
@@ -204,7 +321,8 @@ class OperatorTokensTest {
             null,
             true,
             false,
-            adminApi);
+            adminApi,
+            null);
     world.await(node.metadata().update(tx -> tx.put(TokenIssuer.TABLE, audience, issuer)));
   }
 

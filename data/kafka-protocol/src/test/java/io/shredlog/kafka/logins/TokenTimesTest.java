@@ -35,7 +35,18 @@ class TokenTimesTest {
     var keys = new TreeMap<>(Map.of("key", key.toPublicJWK().toJSONString()));
     var issuer =
         new TokenIssuer(
-            "sso", ISSUER, "kafka", "sub", null, List.of("admin"), keys, null, false, false, null);
+            "sso",
+            ISSUER,
+            "kafka",
+            "sub",
+            null,
+            List.of("admin"),
+            keys,
+            null,
+            false,
+            false,
+            null,
+            null);
     world.await(
         cluster.context(1).metadata().update(tx -> tx.put(TokenIssuer.TABLE, "sso", issuer)));
     cluster.machine(1).jumpWallClock(Duration.ofDays(days));

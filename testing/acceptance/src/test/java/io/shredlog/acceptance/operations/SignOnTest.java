@@ -92,7 +92,7 @@ class SignOnTest {
 
   private static Shredlog.Result trust(Shredlog admin, String url, String... more) {
     String words =
-        "auth add oidc --json --admin-api --audience shredlog --user-claim email --groups-claim groups --issuer ";
+        "auth add oidc --json --admin-api --audience shredlog --user-claim email --groups-claim groups --user * --user group:ops --issuer ";
     return admin.attempt(
         Stream.concat(Stream.of((words + url).split(" ")), Stream.of(more)).toArray());
   }
