@@ -30,6 +30,8 @@ public enum RefusalReason {
   STOPPED_PART_WAY(" What was done before that stands."),
   /** A user has lost a right since the sender last read the metadata. */
   OLDER_RIGHTS("Someone's rights have changed since this request was checked. Send it again."),
+  /** A node that has been removed had the id, and its certificate and disk would fit. */
+  USED_ID(" had that id, and ids are never used again. Choose a higher one."),
   /** The caller has said how large an answer it has room for. */
   LARGER_ANSWER(" is larger than the node that asks has made room for.");
 

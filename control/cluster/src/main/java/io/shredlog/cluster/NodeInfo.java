@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.Release;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Objects;
@@ -21,6 +22,7 @@ import org.jspecify.annotations.Nullable;
  * @param advertise the {@code HOST} or {@code HOST:PORT} that Kafka clients are given, if not its
  *     own
  * @param leads false for a store, and otherwise absent
+ * @param givenUp true if it was down when it was drained, and has been since; from release 0.7.0
  */
 public record NodeInfo(
     NodeId id,
@@ -34,7 +36,8 @@ public record NodeInfo(
     @Nullable DiskId disk,
     boolean draining,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String advertise,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean leads) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean leads,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Boolean givenUp) {
   private static final Pattern ADDRESS =
       Pattern.compile(
           "(?:([A-Za-z0-9][\\w.-]{0,252})|\\[([\\p{XDigit}:.]+)])(?::([1-9]\\d{0,4}))?");
@@ -44,6 +47,7 @@ public record NodeInfo(
 
   public NodeInfo {
     leads = (leads == null || leads) ? null : leads;
+    givenUp = (draining && Boolean.TRUE.equals(givenUp)) ? givenUp : null;
   }
 
   /** A node that leads, and that clients reach at its own address. */
@@ -58,7 +62,9 @@ public record NodeInfo(
       int adminPort,
       @Nullable DiskId disk,
       boolean draining) {
-    this(id, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, draining, null, null);
+    this(
+        id, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, draining, null, null,
+        null);
   }
 
   /** The node with that id, if any. */
@@ -76,6 +82,16 @@ public record NodeInfo(
   public static boolean isStore(Rows rows, NodeId id) {
     NodeInfo node = find(rows, id);
     return node != null && node.isStore();
+  }
+
+  /**
+   * For a node that is silent: whether the operator has said, by draining it then, that it is lost.
+   * Until the switch nothing records when it was drained.
+   */
+  public static boolean isGivenUp(Rows rows, NodeId id) {
+    NodeInfo node = find(rows, id);
+    return node == null
+        || (node.draining && (node.givenUp != null || !Releases.allows(rows, Release.V0_7)));
   }
 
   /** The nodes that have a role. */
@@ -112,14 +128,14 @@ public record NodeInfo(
 
   public NodeInfo advertising(@Nullable String address) {
     return new NodeInfo(
-        id, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, draining, address,
-        leads);
+        id, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, draining, address, leads,
+        givenUp);
   }
 
   public NodeInfo asStore(boolean store) {
     return new NodeInfo(
         id, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, draining, advertise,
-        !store);
+        !store, givenUp);
   }
 
   NodeInfo withRole(Role only) {
@@ -135,24 +151,32 @@ public record NodeInfo(
         disk,
         draining,
         advertise,
-        leads);
+        leads,
+        givenUp);
   }
 
   NodeInfo withId(NodeId newId) {
     return new NodeInfo(
         newId, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, draining, advertise,
-        leads);
+        leads, givenUp);
   }
 
   public NodeInfo withDisk(DiskId newDisk) {
     return new NodeInfo(
         id, name, roles, zone, host, peerPort, kafkaPort, adminPort, newDisk, draining, advertise,
-        leads);
+        leads, givenUp);
   }
 
   public NodeInfo withDraining(boolean drain) {
     return new NodeInfo(
-        id, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, drain, advertise, leads);
+        id, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, drain, advertise, leads,
+        givenUp);
+  }
+
+  public NodeInfo withGivenUp(boolean word) {
+    return new NodeInfo(
+        id, name, roles, zone, host, peerPort, kafkaPort, adminPort, disk, draining, advertise,
+        leads, word);
   }
 
   public void saveIn(MetadataEdit tx) {

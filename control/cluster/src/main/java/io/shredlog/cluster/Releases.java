@@ -136,9 +136,14 @@ public final class Releases {
     tx.put(NODES, node.toString(), new Started(Release.CURRENT, disk));
   }
 
-  /** Forgets a node that has been removed. */
+  /** Forgets all but the id of a node that has been removed. */
   public static void forget(MetadataEdit tx, NodeId node) {
-    tx.delete(NODES, node.toString());
+    tx.put(NODES, node.toString(), new Started(Release.PREVIOUS, DiskId.NONE));
+  }
+
+  /** Whether a node has started or been removed under this id. */
+  public static boolean hasKnown(Rows rows, NodeId node) {
+    return rows.get(NODES, node.toString()) != null;
   }
 
   /** Whether every node has recorded this build's release, and the cluster hasn't switched. */

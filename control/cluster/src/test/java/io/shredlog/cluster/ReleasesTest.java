@@ -110,7 +110,7 @@ class ReleasesTest {
     Rpc rpc = cluster.machine(KEEPER).boot().rpc();
     var call = Method.of("health.report", Method.Lane.LIVE, Report.class, Nothing.class);
     var ofOlderRelease =
-        new Report(List.of(), 1, 1, 0, List.of(), List.of(), 0, null, List.of(), null);
+        new Report(List.of(), 1, 1, 0, List.of(), List.of(), 0, null, List.of(), null, List.of());
     for (int second = 0; second < 5; second++) {
       List.of(1, 2, 3).forEach(id -> rpc.call(new NodeId(id), call, ofOlderRelease, ofSeconds(1)));
       world.runFor(ofSeconds(1));

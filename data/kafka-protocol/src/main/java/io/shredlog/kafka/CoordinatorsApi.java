@@ -35,9 +35,7 @@ record CoordinatorsApi(NodeContext node, Guard guard, ToIntFunction<String> shar
     List<String> keys = batched ? data.coordinatorKeys() : List.of(data.key());
     boolean needsShards =
         isForTransactions(request) && keys.stream().anyMatch(key -> refusal(request, key) == null);
-    return (needsShards
-            ? TransactionShards.place(node.metadata()).exceptionally(_ -> null)
-            : Futures.done())
+    return (needsShards ? TransactionShards.place(node).exceptionally(_ -> null) : Futures.done())
         .thenCompose(
             _ ->
                 node.leaders()

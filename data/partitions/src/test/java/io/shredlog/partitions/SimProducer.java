@@ -61,7 +61,7 @@ final class SimProducer {
   }
 
   static Wire direct(LogWorld log) {
-    log.world.await(TransactionShards.place(log.cluster.context(log.leader()).metadata()));
+    log.world.await(TransactionShards.place(log.cluster.context(log.leader())));
     return new Wire() {
       @Override
       public <T> Optional<T> carry(Line line, Function<Line, CompletableFuture<T>> request) {

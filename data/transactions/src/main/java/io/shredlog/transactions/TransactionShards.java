@@ -1,11 +1,13 @@
 package io.shredlog.transactions;
 
 import io.shredlog.cluster.GroupKind;
-import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
+import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Rows;
-import io.shredlog.cluster.placement.Founding;
+import io.shredlog.cluster.health.HealthCalls;
+import io.shredlog.cluster.placement.Placements;
+import io.shredlog.cluster.placement.Planner;
 import io.shredlog.env.Futures;
 import io.shredlog.raft.GroupId;
 import java.util.List;
@@ -42,15 +44,19 @@ public final class TransactionShards {
     return Placement.find(rows, GroupKind.TRANSACTION_SHARD.group(0)) != null;
   }
 
-  /** Places them, unless they exist. */
-  public static CompletableFuture<Void> place(Metadata metadata) {
-    return exist(metadata.image()) ? Futures.done() : metadata.update(TransactionShards::placeIn);
+  /** Places them on nodes that run and have room, unless they exist. */
+  public static CompletableFuture<Void> place(NodeContext node) {
+    return exist(node.metadata().image())
+        ? Futures.done()
+        : HealthCalls.overview(node.leaders())
+            .thenCompose(health -> node.metadata().update(tx -> placeIn(tx, health)));
   }
 
-  private static void placeIn(MetadataEdit tx) {
-
+  private static void placeIn(MetadataEdit tx, HealthCalls.Overview health) {
     if (!exist(tx)) {
-      Founding.placeShards(tx, GroupKind.TRANSACTION_SHARD, COUNT);
+      Planner.informed(tx, GroupKind.TRANSACTION_SHARD, health.nodes())
+          .place(null, COUNT)
+          .forEach(shard -> Placements.put(tx, shard));
     }
   }
 }

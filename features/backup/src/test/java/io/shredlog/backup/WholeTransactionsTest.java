@@ -67,7 +67,7 @@ class WholeTransactionsTest {
     Writer(Site site, String id) {
       this.id = id;
       this.site = site;
-      site.world.await(TransactionShards.place(site.node().metadata()));
+      site.world.await(TransactionShards.place(site.node()));
       site.sleep(ofSeconds(3));
       caller = new Caller(Caller.nextConnection(), true);
       for (int node : site.logNodes()) {

@@ -33,8 +33,9 @@ final class TableTransaction {
   TableTransaction(Quayside site, String id) {
     this.site = site;
     this.id = id;
-    var metadata = site.cluster.context(site.leader(0)).metadata();
-    site.world.await(TransactionShards.place(metadata));
+    var node = site.cluster.context(site.leader(0));
+    var metadata = node.metadata();
+    site.world.await(TransactionShards.place(node));
     ask(
         shards ->
             shards

@@ -65,7 +65,8 @@ record Inventory(long people, @Nullable String data, @Nullable String homeZone, 
               null,
               false,
               advertise,
-              leads);
+              leads,
+              null);
       LayoutRules.checkReadyPort(node, readyPort);
       if (clientTls != null && !log) {
         throw Refusal.invalid(name + " serves no clients, so it takes no `client_tls`.");

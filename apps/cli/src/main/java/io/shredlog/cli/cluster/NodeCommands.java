@@ -13,15 +13,20 @@ import io.shredlog.cluster.Role;
 import io.shredlog.cluster.placement.NodeRoutes;
 import io.shredlog.cluster.placement.NodeRoutes.Named;
 import io.shredlog.cluster.placement.NodeRoutes.Remaining;
+import io.shredlog.cluster.placement.Places;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
+import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.node.Documents;
 import io.shredlog.node.LayoutRules;
 import io.shredlog.node.Server;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -121,34 +126,49 @@ final class NodeCommands {
       var folder = new ClusterFolder(target);
       Founding founding = folder.founding();
       var client = new AdminClient(Profile.read(folder.profileFile()));
-      List<NodeInfo> members = List.of(client.call(NodeRoutes.LIST, Nothing.NOTHING));
+      List<NodeInfo> listed = List.of(client.call(NodeRoutes.LIST, Nothing.NOTHING));
+      // An add that was cut short has listed the node, and written none of its files.
+      Optional<NodeInfo> begun =
+          listed.stream()
+              .filter(node -> node.name().equals(name) && node.disk() == null)
+              .filter(_ -> !Files.exists(folder.configFile(name)))
+              .findAny();
+      List<NodeInfo> members =
+          listed.stream().filter(node -> !begun.equals(Optional.of(node))).toList();
       // Ids are never reused, so removed nodes, whose files stay, count too.
       List<NodeInfo> ever = Stream.concat(folder.everyNode().stream(), members.stream()).toList();
-      var id = new NodeId(ever.stream().mapToInt(node -> node.id().value()).max().orElse(0) + 1);
+      int highest = ever.stream().mapToInt(node -> node.id().value()).max().orElse(0);
+      NodeId id = begun.map(NodeInfo::id).orElse(new NodeId(highest + 1));
       boolean local = folder.isLocal();
       int first = port == 0 && local ? LocalCluster.nextPort(ever) : port;
       String usualData =
           local || data != null ? ".." : folder.usualData(roles.contains(Role.KEEPER));
-      Machine machine =
+      var entry =
           new Inventory.Entry(
-                  name,
-                  host,
-                  zone == null ? name : zone,
-                  roles,
-                  first,
-                  memoryMb,
-                  0,
-                  data,
-                  advertise,
-                  readyPort,
-                  !store,
-                  roles.contains(Role.KEEPER) ? folder.usualShareWrap() : List.of(),
-                  roles.contains(Role.LOG) ? folder.usualClientTls() : null)
-              .machine(id, usualData);
+              name,
+              host,
+              zone == null ? name : zone,
+              roles,
+              first,
+              memoryMb,
+              0,
+              data,
+              advertise,
+              readyPort,
+              !store,
+              roles.contains(Role.KEEPER) ? folder.usualShareWrap() : List.of(),
+              roles.contains(Role.LOG) ? folder.usualClientTls() : null);
+      Machine machine = entry.machine(id, usualData);
       LayoutRules.checkNode(founding.settings(), machine.node());
-      LayoutRules.checkDistinct(
-          Stream.concat(members.stream(), Stream.of(machine.node())).toList());
-      NodeInfo added = client.callPatiently(NodeRoutes.ADD, machine.node());
+      List<NodeInfo> all = Stream.concat(members.stream(), Stream.of(machine.node())).toList();
+      LayoutRules.checkDistinct(all);
+      Places.requireFit(machine.node(), members, HostAddresses.of(all));
+      // Another copy of the folder may have added nodes that have been removed since.
+      while (!isAdded(client, machine.node())) {
+        machine = entry.machine(new NodeId(machine.node().id().value() + 1), usualData);
+      }
+      NodeInfo added = machine.node();
+      String dataFolder = machine.data();
       if (local && data == null) {
         folder.setAsideDataOfNamesake(added);
       }
@@ -166,7 +186,19 @@ final class NodeCommands {
               local
                   ? "Start it with: shredlog local start " + folder.path()
                   : "Its data will be in %s. Copy its files from %s, and there run: shredlog node run --config %s.yaml"
-                      .formatted(machine.data(), folder.path().resolve("config"), name));
+                      .formatted(dataFolder, folder.path().resolve("config"), name));
+    }
+
+    private static boolean isAdded(AdminClient client, NodeInfo node) {
+      try {
+        client.callPatiently(NodeRoutes.ADD, node);
+        return true;
+      } catch (Refusal refusal) {
+        if (RefusalReason.USED_ID.explains(refusal)) {
+          return false;
+        }
+        throw refusal;
+      }
     }
   }
 

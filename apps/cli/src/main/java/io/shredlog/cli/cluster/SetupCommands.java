@@ -5,6 +5,7 @@ import io.shredlog.cli.cluster.ClusterFolder.Founding;
 import io.shredlog.cli.cluster.ClusterFolder.Machine;
 import io.shredlog.cluster.ClusterSettings;
 import io.shredlog.cluster.NodeInfo;
+import io.shredlog.cluster.placement.Places;
 import io.shredlog.cluster.topology.ZoneLoss;
 import io.shredlog.env.Refusal;
 import io.shredlog.envos.SystemEntropy;
@@ -67,6 +68,7 @@ final class SetupCommands {
               machines.stream().map(Machine::node).toList(),
               lender == null ? List.of() : lender.keepers(),
               inventory.homeZone());
+      Places.requireDistinct(settings.founders(), HostAddresses.of(settings.founders()));
       var folder = new ClusterFolder(target);
       folder.found(settings, machines, lender);
       Written written = Written.of(folder, settings.founders());

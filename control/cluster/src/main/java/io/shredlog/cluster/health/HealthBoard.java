@@ -31,7 +31,7 @@ public final class HealthBoard {
   private static final Duration GATHERING = Duration.ofSeconds(3);
 
   private static final Report NO_REPORT =
-      new Report(List.of(), 0, 0, 0, List.of(), List.of(), 0, null, List.of(), null);
+      new Report(List.of(), 0, 0, 0, List.of(), List.of(), 0, null, List.of(), null, List.of());
 
   private record Heard(Report report, long atNanos) {}
 

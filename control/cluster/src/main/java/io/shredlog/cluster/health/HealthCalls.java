@@ -1,14 +1,18 @@
 package io.shredlog.cluster.health;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.Leaders;
 import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Release;
 import io.shredlog.raft.GroupId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What nodes tell the controller's leader about themselves, and what it says of them all. */
@@ -20,6 +24,7 @@ public final class HealthCalls {
    * @param release the one that it runs. Those before 0.3.0 name none.
    * @param lags the members of its groups that are not in sync, from 0.3.0
    * @param memory for each kind of shard whose size is limited by memory, from 0.5.0
+   * @param voters of the groups that it leads whose voters are not yet their replicas, from 0.7.0
    */
   public record Report(
       List<Alarm> alarms,
@@ -31,9 +36,11 @@ public final class HealthCalls {
       int partitionCapacity,
       @Nullable Release release,
       List<LaggingReplicas.Lag> lags,
-      @Nullable List<MemoryUse> memory) {
+      @Nullable List<MemoryUse> memory,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Voters> voters) {
     public Report {
       lags = Objects.requireNonNullElse(lags, List.of());
+      voters = Objects.requireNonNullElse(voters, List.of());
     }
 
     Report withAlarms(List<Alarm> now) {
@@ -47,9 +54,13 @@ public final class HealthCalls {
           partitionCapacity,
           release,
           lags,
-          memory);
+          memory,
+          voters);
     }
   }
+
+  /** The members of a group that have a vote. */
+  public record Voters(GroupId group, List<NodeId> nodes) {}
 
   /** A node's claim to lead a group. */
   public record Lead(GroupId group, NodeId node, long term) {}
@@ -82,5 +93,13 @@ public final class HealthCalls {
   static final Method<Nothing, Boolean> IS_WHOLE =
       Method.of("health.whole", Method.Lane.LIVE, Nothing.class, Boolean.class);
 
+  private static final Duration OVERVIEW_TRY = Duration.ofSeconds(4);
+
   private HealthCalls() {}
+
+  /** What the controller knows of every node. */
+  public static CompletableFuture<Overview> overview(Leaders leaders) {
+    return leaders.call(
+        GroupKind.CONTROLLER.group(0), OVERVIEW, Nothing.NOTHING, OVERVIEW_TRY, OVERVIEW_TRY);
+  }
 }

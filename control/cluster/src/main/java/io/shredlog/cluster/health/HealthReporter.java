@@ -10,6 +10,7 @@ import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
+import io.shredlog.cluster.Releases;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.health.HealthCalls.Lead;
@@ -50,7 +51,7 @@ import org.slf4j.LoggerFactory;
 public final class HealthReporter implements Alarms {
   private static final Logger LOG = LoggerFactory.getLogger(HealthReporter.class);
   private static final Duration PERIOD = Duration.ofSeconds(1);
-  private static final Duration OVERVIEW_TRY = Duration.ofSeconds(4);
+
   private static final long PAUSE_NANOS = Duration.ofSeconds(3).toNanos();
   private static final int MOST_OF_A_KIND = 1000;
   private static final Alarm NO_CONTROLLER =
@@ -171,7 +172,7 @@ public final class HealthReporter implements Alarms {
 
   /** What the controller knows of every node. */
   public CompletableFuture<Overview> overview() {
-    return leaders.call(GROUP, HealthCalls.OVERVIEW, Nothing.NOTHING, OVERVIEW_TRY, OVERVIEW_TRY);
+    return HealthCalls.overview(leaders);
   }
 
   /** The nodes that report, or else answer: one that has just started has yet to report. */
@@ -306,9 +307,22 @@ public final class HealthReporter implements Alarms {
             partitionCapacity,
             Release.CURRENT,
             groups.replicas().stream().flatMap(HealthReporter::lagsOf).toList(),
-            memory.get());
+            memory.get(),
+            groups.replicas().stream().flatMap(this::unsettledVotersOf).toList());
     leaders.call(GROUP, HealthCalls.REPORT, report, PERIOD, PERIOD);
     past.save(raised);
+  }
+
+  private Stream<HealthCalls.Voters> unsettledVotersOf(Replica<?> replica) {
+    ReplicaStatus status = replica.status();
+    Image image = metadata.image();
+    Placement placed = status.leading() ? Placement.find(image, replica.id()) : null;
+    List<NodeId> voters = status.membership().voters();
+    return placed == null
+            || (voters.size() == placed.replicas().size() && voters.containsAll(placed.replicas()))
+            || !Releases.allows(image, Release.V0_7)
+        ? Stream.empty()
+        : Stream.of(new HealthCalls.Voters(replica.id(), voters));
   }
 
   private long lagging() {

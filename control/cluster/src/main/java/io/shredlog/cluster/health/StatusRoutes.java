@@ -13,7 +13,6 @@ import io.shredlog.cluster.Role;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.admin.Route;
 import io.shredlog.cluster.health.HealthCalls.NodeHealth;
-import io.shredlog.cluster.keepers.KeeperDirectory;
 import io.shredlog.cluster.topology.HomeZone;
 import io.shredlog.cluster.topology.ZoneLoss;
 import io.shredlog.env.NodeId;
@@ -23,9 +22,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The admin operations that show how the cluster is. They answer with no controller too. */
@@ -65,8 +62,8 @@ public final class StatusRoutes {
   /**
    * It is {@code ready} when every group has a leader, and {@code healthy} when also every node is
    * up, every replica in sync and whole, and the root on every keeper. Its {@code version} is the
-   * release whose formats it writes. Its {@code zones} count the nodes that are down as lost too,
-   * and are absent before release 0.6.0.
+   * release whose formats it writes. Its {@code zones} count the replicas that are down or behind
+   * as lost too, and are absent while no controller answers.
    */
   public record ClusterStatus(
       String clusterId,
@@ -129,19 +126,10 @@ public final class StatusRoutes {
                     nodes(image, reports, leaders),
                     groups(image, leaders),
                     HomeZone.of(image).zone(),
-                    zones(image, context.leaders().keepers(), reports)));
-  }
-
-  private static List<ZoneLoss> zones(
-      Image image, KeeperDirectory keepers, List<NodeHealth> reports) {
-    List<NodeId> hosts = keepers.hosts();
-    Set<NodeId> down =
-        reports.stream()
-            .filter(report -> !report.up())
-            .map(NodeHealth::node)
-            .collect(Collectors.toSet());
-    return ZoneLoss.in(
-        image, keepers.all().stream().filter(keeper -> hosts.contains(keeper.id())).toList(), down);
+                    reports.isEmpty()
+                        ? null
+                        : Quorums.of(image, context.leaders().keepers(), reports, leaders.keySet())
+                            .losses()));
   }
 
   private static List<NodeView> nodes(

@@ -88,6 +88,15 @@ public final class KeeperDirectory {
     return placement != null ? placement.hosts() : borrowed.hosts;
   }
 
+  /** The borrowed keepers that don't answer this node. A cluster's own report to its controller. */
+  public List<NodeId> silentBorrowed() {
+    return areOwn() ? List.of() : all().stream().map(NodeInfo::id).filter(this::isSilent).toList();
+  }
+
+  private boolean isSilent(NodeId keeper) {
+    return callsMissed.getOrDefault(keeper, 0) > 1;
+  }
+
   /** One keeper's answer. */
   public CompletableFuture<Roll> ask(NodeId keeper) {
     return env.rpc().call(keeper, ROLL, Nothing.NOTHING, TIMEOUT);
@@ -141,7 +150,7 @@ public final class KeeperDirectory {
           "%s does not answer %s. Start it, or check the network between them."
               .formatted(keeper.name(), NodeInfo.nameOf(image.get(), env.self()));
       Alarm alarm = Alarm.of("node-down", message).about(keeper.name());
-      if (callsMissed.getOrDefault(keeper.id(), 0) > 1) {
+      if (isSilent(keeper.id())) {
         alarms.raise(alarm, ALARM_LASTS);
       } else {
         alarms.clear(alarm);

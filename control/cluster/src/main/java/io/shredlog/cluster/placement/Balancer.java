@@ -3,11 +3,14 @@ package io.shredlog.cluster.placement;
 import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.Alarms;
 import io.shredlog.cluster.GroupKind;
+import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Leaders;
 import io.shredlog.cluster.Metadata;
+import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.health.HealthBoard;
+import io.shredlog.cluster.health.LaggingReplicas;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
 import io.shredlog.env.NodeId;
@@ -80,34 +83,72 @@ public final class Balancer {
     Set<NodeId> silent = health.silentFor(HealthBoard.DOWN_AFTER);
     Set<NodeId> lost = health.silentFor(LOST_AFTER);
     Room room = Room.of(health.reports());
-    return moves(metadata.image(), silent, lost, leaderless, room).isEmpty()
+    Set<GroupId> stalled = stalled(silent);
+    Image image = metadata.image();
+    return moves(image, silent, lost, leaderless, stalled, room).isEmpty()
+            && returned(image, silent).isEmpty()
         ? Futures.done()
         : metadata.update(
-            tx ->
-                moves(tx, silent, lost, leaderless, room)
-                    .forEach(move -> Placements.put(tx, move)));
+            tx -> {
+              // A node that was given up since that image may have gone down since, too.
+              for (NodeInfo node : returned(image, silent)) {
+                if (node.equals(NodeInfo.find(tx, node.id()))) {
+                  node.withGivenUp(false).saveIn(tx);
+                }
+              }
+              moves(tx, silent, lost, leaderless, stalled, room)
+                  .forEach(move -> Placements.put(tx, move));
+            });
+  }
+
+  /** The operator's word was about one outage, and doesn't cover the next. */
+  private static List<NodeInfo> returned(Rows rows, Set<NodeId> silent) {
+    return rows.all(NodeInfo.TABLE).stream()
+        .filter(node -> node.givenUp() != null && !silent.contains(node.id()))
+        .toList();
+  }
+
+  /** The moving groups that have a silent replica, and no running one that is catching up. */
+  private Set<GroupId> stalled(Set<NodeId> silent) {
+    Set<GroupId> copying =
+        health.reports().entrySet().stream()
+            .filter(report -> !silent.contains(report.getKey()))
+            .flatMap(report -> report.getValue().lags().stream())
+            .filter(lag -> !silent.contains(lag.node()))
+            .map(LaggingReplicas.Lag::group)
+            .collect(Collectors.toSet());
+    return metadata.image().all(Placement.TABLE).stream()
+        .filter(p -> !p.leaving().isEmpty() && p.replicas().stream().anyMatch(silent::contains))
+        .map(Placement::group)
+        .filter(group -> !copying.contains(group))
+        .collect(Collectors.toSet());
   }
 
   private void sayStuck(String name) {
     String message =
-        "No running node in a zone that suits has the disk space or memory for a replica of %s. Start or add one, or cancel the drain."
+        "No running node in a zone that suits has the disk space or memory for a replica of %s. Start or add one, or cancel the drain. If it has been lost since, drain it again to let another zone hold a majority."
             .formatted(name);
     alarms.raise(Alarm.of("drain-stuck", message).about(name), HealthBoard.DOWN_AFTER);
   }
 
   private void sayAwaited(String zone) {
     String message =
-        "Replicas that were lost in zone %s are not rebuilt, since another zone would then hold a majority. Bring its nodes back, or add some there or in a new zone. To accept that majority, run `shredlog node drain` on each lost node."
+        "Replicas that were lost in zone %s are not rebuilt, since no running node has room for them there, or in a zone that has no other replica. Bring its nodes back, or add some there or in a new zone. To let another zone hold a majority instead, see that it has a spare node, and run `shredlog node drain` on each lost node."
             .formatted(zone);
     alarms.raise(Alarm.of("rebuild-waiting", message).about(zone), HealthBoard.DOWN_AFTER);
   }
 
   /** The placements to change now. */
   private List<Placement> moves(
-      Rows rows, Set<NodeId> silent, Set<NodeId> lost, Set<GroupId> leaderless, Room room) {
+      Rows rows,
+      Set<NodeId> silent,
+      Set<NodeId> lost,
+      Set<GroupId> leaderless,
+      Set<GroupId> stalled,
+      Room room) {
     var moves = new ArrayList<Placement>();
     for (GroupKind kind : KINDS) {
-      var planner = new Planner(rows, kind, silent, room, leaderless);
+      var planner = new Planner(rows, kind, silent, room, leaderless, stalled);
       var streams = new TreeMap<String, List<Placement>>();
       for (Placement placement : rows.all(Placement.TABLE)) {
         if (placement.kind() == kind) {

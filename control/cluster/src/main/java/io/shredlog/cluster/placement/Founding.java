@@ -91,8 +91,8 @@ public final class Founding {
     placeShards(tx, GroupKind.GROUP_SHARD, settings.groupShards());
   }
 
-  /** Places the shards of a kind that has none yet. */
-  public static void placeShards(MetadataEdit tx, GroupKind kind, int count) {
+  /** Every founder has just enrolled, and none holds anything. */
+  private static void placeShards(MetadataEdit tx, GroupKind kind, int count) {
     new Planner(tx, kind, Set.of(), Room.ANY)
         .place(null, count)
         .forEach(shard -> Placements.put(tx, shard));

@@ -18,10 +18,14 @@ import io.shredlog.env.DiskId;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.RefusalReason;
+import io.shredlog.env.Release;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * The admin operations that add nodes, take them away, and choose where leaders are. Each may be
@@ -109,6 +113,11 @@ public final class NodeRoutes {
       throw Refusal.conflict(same.name() + " has that name or id already. Choose another.");
     }
     if (same == null) {
+      // Of the nodes that releases before 0.7.0 removed, only groups' founders are remembered.
+      if (Releases.hasKnown(tx, node.id())
+          || tx.all(Placement.TABLE).stream().anyMatch(p -> p.founders().contains(node.id()))) {
+        throw Refusal.because(Refusal.Kind.CONFLICT, "A removed node", RefusalReason.USED_ID);
+      }
       Places.requireFit(node, tx.all(NodeInfo.TABLE));
     }
     node.saveIn(tx);
@@ -126,7 +135,8 @@ public final class NodeRoutes {
     if (!drain.cancel()) {
       requireRoomElsewhere(tx, node, running);
     }
-    node.withDraining(!drain.cancel()).saveIn(tx);
+    boolean givenUp = !running.contains(node.id()) && Releases.allows(tx, Release.V0_7);
+    node.withDraining(!drain.cancel()).withGivenUp(givenUp).saveIn(tx);
     return new Remaining(node.name(), hostedBy(tx, node).size(), 0, false);
   }
 
@@ -163,19 +173,20 @@ public final class NodeRoutes {
           "Too few other nodes could take the replicas of %s. First cancel any drain, or use `shredlog node add`, and start the new node."
               .formatted(node.name()));
     }
-    List<String> zones =
-        others.stream()
-            .filter(other -> !other.zone().equals(node.zone()) || running.contains(other.id()))
-            .map(NodeInfo::zone)
-            .distinct()
-            .toList();
+    Set<String> runningZones = zonesOf(others, other -> running.contains(other.id()));
     if (running.contains(node.id())
-        && !zones.contains(node.zone())
-        && zones.size() == Planner.REPLICAS - 1) {
+        && !runningZones.contains(node.zone())
+        && runningZones.size() < Planner.REPLICAS
+        && zonesOf(others, other -> !other.zone().equals(node.zone())).size()
+            >= Planner.REPLICAS - 1) {
       throw Refusal.conflict(
           "%s is the last of its kind that runs in zone %s, and without it one zone would hold most replicas. First use `shredlog node add`, and start the new node."
               .formatted(node.name(), node.zone()));
     }
+  }
+
+  private static Set<String> zonesOf(List<NodeInfo> nodes, Predicate<NodeInfo> counted) {
+    return nodes.stream().filter(counted).map(NodeInfo::zone).collect(Collectors.toSet());
   }
 
   private static Remaining remove(

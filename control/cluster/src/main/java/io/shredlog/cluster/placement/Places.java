@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -23,23 +24,39 @@ import java.util.stream.Stream;
  */
 public final class Places {
   private static final Duration PERIOD = Duration.ofSeconds(10);
+  private static final String LOOPBACK = "localhost";
 
   private final Map<String, NodeInfo> byZone = new HashMap<>();
   private final Map<String, NodeInfo> byHost = new HashMap<>();
+  private final Function<String, List<InetAddress>> addresses;
   private final boolean onOneMachine;
 
-  private Places(Stream<NodeInfo> all) {
-    onOneMachine = all.map(node -> machineOf(node.host())).distinct().count() == 1;
+  private Places(List<NodeInfo> all, Function<String, List<InetAddress>> addresses) {
+    this.addresses = addresses;
+    onOneMachine =
+        all.stream().map(node -> spellingOf(node.host())).distinct().count() == 1
+            || all.stream().allMatch(node -> machinesOf(node.host()).contains(LOOPBACK));
   }
 
-  /** Checks a new cluster's nodes. */
+  /** Checks a new cluster's nodes, by how their hosts are spelt. */
   public static void requireDistinct(List<NodeInfo> nodes) {
-    refuse(flawIn(nodes));
+    requireDistinct(nodes, _ -> List.of());
+  }
+
+  /** The same, and by the addresses that their names have. */
+  public static void requireDistinct(
+      List<NodeInfo> nodes, Function<String, List<InetAddress>> addresses) {
+    refuse(flawIn(nodes, addresses));
+  }
+
+  static void requireFit(NodeInfo added, Collection<NodeInfo> members) {
+    requireFit(added, members, _ -> List.of());
   }
 
   /** Checks a new node. What its cluster was once allowed doesn't keep it out. */
-  static void requireFit(NodeInfo added, Collection<NodeInfo> members) {
-    var places = new Places(Stream.concat(members.stream(), Stream.of(added)));
+  public static void requireFit(
+      NodeInfo added, Collection<NodeInfo> members, Function<String, List<InetAddress>> addresses) {
+    var places = new Places(Stream.concat(members.stream(), Stream.of(added)).toList(), addresses);
     members.forEach(places::add);
     refuse(places.add(added));
   }
@@ -52,7 +69,7 @@ public final class Places {
             loop.every(
                 PERIOD,
                 () ->
-                    flawIn(metadata.image().all(NodeInfo.TABLE))
+                    flawIn(metadata.image().all(NodeInfo.TABLE), _ -> List.of())
                         .map(
                             flaw ->
                                 flaw
@@ -66,8 +83,9 @@ public final class Places {
     }
   }
 
-  private static Optional<String> flawIn(Collection<NodeInfo> nodes) {
-    var places = new Places(nodes.stream());
+  private static Optional<String> flawIn(
+      List<NodeInfo> nodes, Function<String, List<InetAddress>> addresses) {
+    var places = new Places(nodes, addresses);
     return nodes.stream().flatMap(node -> places.add(node).stream()).findFirst();
   }
 
@@ -76,15 +94,21 @@ public final class Places {
     if (looks.isEmpty()) {
       return Optional.of(node.name() + " has no zone.");
     }
-    String machine = machineOf(node.host());
+
     NodeInfo alike = byZone.computeIfAbsent(looks, _ -> node);
-    NodeInfo beside = byHost.computeIfAbsent(machine, _ -> node);
+    List<NodeInfo> beside =
+        machinesOf(node.host()).stream()
+            .map(machine -> byHost.computeIfAbsent(machine, _ -> node))
+            .toList();
     if (!alike.zone().equals(node.zone())) {
       return Optional.of(zonesOf(alike, node) + ", which look like one.");
     }
-    return onOneMachine || machine.equals("localhost") || beside.zone().equals(node.zone())
+    return onOneMachine || spellingOf(node.host()).equals(LOOPBACK)
         ? Optional.empty()
-        : Optional.of(zonesOf(beside, node) + ", but share the host " + node.host() + ".");
+        : beside.stream()
+            .filter(other -> !other.zone().equals(node.zone()))
+            .findFirst()
+            .map(first -> zonesOf(first, node) + ", but share the host " + node.host() + ".");
   }
 
   private static String zonesOf(NodeInfo one, NodeInfo other) {
@@ -93,11 +117,19 @@ public final class Places {
             one.name(), other.name(), NameRules.shown(one.zone()), NameRules.shown(other.zone()));
   }
 
-  /** Names aren't resolved, since they may mean something else on the nodes. */
-  private static String machineOf(String host) {
+  private List<String> machinesOf(String host) {
+    return Stream.concat(
+            Stream.of(spellingOf(host)), addresses.apply(host).stream().map(Places::spellingOf))
+        .toList();
+  }
+
+  private static String spellingOf(InetAddress address) {
+    return address.isLoopbackAddress() ? LOOPBACK : address.getHostAddress();
+  }
+
+  private static String spellingOf(String host) {
     try {
-      InetAddress address = InetAddress.ofLiteral(host);
-      return address.isLoopbackAddress() ? "localhost" : address.getHostAddress();
+      return spellingOf(InetAddress.ofLiteral(host));
     } catch (IllegalArgumentException _) {
       return host.toLowerCase(Locale.ROOT).replaceFirst("\\.$", "");
     }

@@ -4,6 +4,7 @@ import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Placement;
 import io.shredlog.cluster.Rows;
+import io.shredlog.cluster.health.HealthCalls.NodeHealth;
 import io.shredlog.cluster.marks.KeptInPlace;
 import io.shredlog.cluster.topology.LeadRank;
 import io.shredlog.env.DiskId;
@@ -24,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -57,6 +59,7 @@ public final class Planner {
   private final GroupKind kind;
   private final Room room;
   private final Set<GroupId> leaderless;
+  private final Set<GroupId> stalled;
   private final Set<String> keptInPlace = new HashSet<>();
   private final Map<NodeId, NodeInfo> nodes = new TreeMap<>();
   private final List<NodeId> enrolled = new ArrayList<>();
@@ -89,11 +92,21 @@ public final class Planner {
    * them.
    */
   public Planner(Rows rows, GroupKind kind, Set<NodeId> silent, Room room) {
-    this(rows, kind, silent, room, Set.of());
+    this(rows, kind, silent, room, Set.of(), Set.of());
   }
 
-  /** {@code leaderless} groups can't move, so they start no move and hold no other up. */
-  Planner(Rows rows, GroupKind kind, Set<NodeId> silent, Room room, Set<GroupId> leaderless) {
+  /**
+   * {@code leaderless} groups can't move, so they start no move and hold no other up. Nor is any
+   * held up by the {@code stalled}, whose moves copy nothing.
+   */
+  Planner(
+      Rows rows,
+      GroupKind kind,
+      Set<NodeId> silent,
+      Room room,
+      Set<GroupId> leaderless,
+      Set<GroupId> stalled) {
+    this.stalled = new HashSet<>(stalled);
     this.rows = rows;
     this.silent = silent;
     this.room = room;
@@ -112,10 +125,27 @@ public final class Planner {
         pools.computeIfAbsent(pool(node.id()), _ -> new TreeSet<>(emptiestFirst())).add(node.id());
       }
     }
-    keepsApart =
-        enrolled.stream().filter(id -> !node(id).draining()).map(this::zone).distinct().count()
-            >= REPLICAS;
     rows.all(Placement.TABLE).stream().filter(p -> p.kind() == kind).forEach(p -> count(p, 1));
+    keepsApart =
+        enrolled.stream().filter(this::keepsItsZone).map(this::zone).distinct().count() >= REPLICAS;
+  }
+
+  /** A drain that has yet to end must not itself be what lets its replicas double another zone. */
+  private boolean keepsItsZone(NodeId id) {
+    return !node(id).draining() || (!isGivenUp(id) && replicas.getOrDefault(id, 0) > 0);
+  }
+
+  private boolean isGivenUp(NodeId id) {
+    return !nodes.containsKey(id) || (silent.contains(id) && NodeInfo.isGivenUp(rows, id));
+  }
+
+  /** For new groups, by the nodes' latest reports. */
+  public static Planner informed(Rows rows, GroupKind kind, List<NodeHealth> nodes) {
+    return new Planner(
+        rows,
+        kind,
+        nodes.stream().filter(node -> !node.up()).map(NodeHealth::node).collect(Collectors.toSet()),
+        Room.of(nodes.stream().collect(Collectors.toMap(NodeHealth::node, NodeHealth::report))));
   }
 
   private Comparator<NodeId> emptiestFirst() {
@@ -254,6 +284,7 @@ public final class Planner {
             .or(() -> grow(placement))
             .or(() -> evacuate(placement, lost))
             .or(() -> placement.leaving().isEmpty() ? even(placement) : Optional.empty());
+    better.ifPresent(_ -> stalled.remove(placement.group()));
     count(better.orElse(placement), 1);
     return better;
   }
@@ -266,7 +297,7 @@ public final class Planner {
     return moves.values().stream().anyMatch(count -> count > 0) ? Set.of() : undrainable;
   }
 
-  /** The zones of lost nodes whose replicas {@link #improve} could have put only beside others. */
+  /** The zones of lost nodes whose replicas {@link #improve} found no place for. */
   Set<String> awaitedZones() {
     return awaitedZones;
   }
@@ -327,7 +358,7 @@ public final class Planner {
       }
       if (nodes.containsKey(from) && node(from).draining()) {
         undrainable.add(node(from).name());
-      } else if (!emptiestBut(placement.replicas(), hasRoomFor(placement, bytes)).isEmpty()) {
+      } else {
         awaitedZones.add(zone(from));
       }
     }
@@ -384,7 +415,7 @@ public final class Planner {
   }
 
   private List<NodeId> takers(Placement placement, NodeId from, long bytes) {
-    boolean givenUp = !nodes.containsKey(from) || (node(from).draining() && silent.contains(from));
+    boolean givenUp = isGivenUp(from);
     Predicate<NodeId> noWorse =
         apartFrom(without(placement.replicas(), from))
             .or(id -> givenUp || zone(id).equals(zone(from)));
@@ -474,6 +505,7 @@ public final class Planner {
     boolean moving =
         !placement.leaving().isEmpty()
             && !leaderless.contains(placement.group())
+            && !stalled.contains(placement.group())
             && fullOnTheWay(placement).isEmpty();
     for (NodeId id : placement.replicas()) {
       Set<NodeId> ranked = pools.get(pool(id));

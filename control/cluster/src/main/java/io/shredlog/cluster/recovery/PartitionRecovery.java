@@ -452,7 +452,12 @@ public final class PartitionRecovery {
 
   private CompletableFuture<List<String>> goEmpty(Survey survey) {
 
-    NodeId first = survey.replicas().getFirst().id();
+    NodeId first =
+        survey.replicas().stream()
+            .filter(PartitionRecovery::isEmpty)
+            .findFirst()
+            .orElseThrow()
+            .id();
     return Tears.around(
         context,
         survey.group(),
@@ -486,9 +491,15 @@ public final class PartitionRecovery {
     return view.standing() != null && view.lastIndex() == 0;
   }
 
+  /** A silent replica may have everything, unless the operator has given its node up. */
   private Optional<String> lossOfEmptyShard(Survey survey) {
-    return Optional.ofNullable(Placement.find(context.metadata().image(), survey.group()))
-        .filter(_ -> survey.replicas().stream().allMatch(PartitionRecovery::isEmpty))
+    Rows rows = context.metadata().image();
+    List<ReplicaView> kept =
+        survey.replicas().stream()
+            .filter(view -> view.standing() != null || !NodeInfo.isGivenUp(rows, view.id()))
+            .toList();
+    return Optional.ofNullable(Placement.find(rows, survey.group()))
+        .filter(_ -> !kept.isEmpty() && kept.stream().allMatch(PartitionRecovery::isEmpty))
         .map(placement -> MAY_START_EMPTY.get(placement.kind()));
   }
 

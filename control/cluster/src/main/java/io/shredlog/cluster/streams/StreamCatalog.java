@@ -15,6 +15,10 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.StreamRule;
 import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.Streams.Alteration;
+import io.shredlog.cluster.Streams.DeletionGuard;
+import io.shredlog.cluster.Streams.FinalOffset;
+import io.shredlog.cluster.Streams.NewStream;
 import io.shredlog.cluster.health.HealthCalls.NodeHealth;
 import io.shredlog.cluster.health.HealthReporter;
 import io.shredlog.cluster.marks.Purge;
@@ -22,7 +26,6 @@ import io.shredlog.cluster.marks.UsedOffsets;
 import io.shredlog.cluster.placement.Capacity;
 import io.shredlog.cluster.placement.Placements;
 import io.shredlog.cluster.placement.Planner;
-import io.shredlog.cluster.placement.Room;
 import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
@@ -411,12 +414,8 @@ public final class StreamCatalog implements Streams {
   }
 
   private static void place(MetadataEdit tx, StreamInfo stream, int first, List<NodeHealth> nodes) {
-    Set<NodeId> silent =
-        nodes.stream().filter(node -> !node.up()).map(NodeHealth::node).collect(Collectors.toSet());
-    Room room =
-        Room.of(nodes.stream().collect(Collectors.toMap(NodeHealth::node, NodeHealth::report)));
     List<Placement> placed =
-        new Planner(tx, GroupKind.PARTITION, silent, room)
+        Planner.informed(tx, GroupKind.PARTITION, nodes)
             .place(stream.id(), first, stream.partitions());
     Capacity.require(
         tx,

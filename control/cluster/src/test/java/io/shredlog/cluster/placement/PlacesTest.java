@@ -10,8 +10,11 @@ import io.shredlog.cluster.NodeInfo;
 import io.shredlog.cluster.Role;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.RefusalReason;
 import io.shredlog.envsim.SimWorld;
+import java.net.InetAddress;
 import java.util.List;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 class PlacesTest {
@@ -37,6 +40,31 @@ class PlacesTest {
 
     assertThat(world.await(cluster.alarms().list())).map(Alarm::kind).contains("zones-unsound");
     add(node(13, "west", "three"));
+  }
+
+  @Test
+  void twoNamesOfOneMachineAreOnePlace() {
+    Function<String, List<InetAddress>> addresses =
+        host -> List.of(InetAddress.ofLiteral(host.startsWith("db1") ? "192.0.2.1" : "192.0.2.2"));
+    var sound = List.of(node(1, "a", "db1"), node(2, "b", "db2"));
+    Places.requireDistinct(sound, addresses);
+
+    for (String alias : List.of("db1.shop.example", "192.0.2.2")) {
+      assertThatThrownBy(() -> Places.requireFit(node(3, "c", alias), sound, addresses))
+          .hasMessageContaining("share the host " + alias);
+    }
+    var aliases = List.of(node(1, "a", "db1"), node(2, "b", "db1.shop.example"));
+    assertThatThrownBy(() -> Places.requireDistinct(aliases, addresses))
+        .hasMessageContaining("share the host");
+    Places.requireDistinct(List.of(node(1, "a", "db1"), node(2, "b", "db1")), addresses);
+  }
+
+  @Test
+  void aRemovedNodesIdIsNotGivenOutAgain() {
+    add(node(11, "east", "one"));
+    world.await(cluster.admin().call("admin", NodeRoutes.REMOVE, new NodeRoutes.Named("n11")));
+
+    assertThatThrownBy(() -> add(node(11, "east", "two"))).matches(RefusalReason.USED_ID::explains);
   }
 
   private void add(NodeInfo node) {

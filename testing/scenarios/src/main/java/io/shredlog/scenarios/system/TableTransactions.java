@@ -36,8 +36,7 @@ final class TableTransactions {
     var claim = new Transactions.Claim(ID, TIMEOUT_MILLIS, null, 0);
     BiFunction<Node, Caller, CompletableFuture<Transactions.Granted>> init =
         (node, caller) ->
-            TransactionShards.place(node.context().metadata())
-                .thenCompose(_ -> of(node).init(claim, caller));
+            TransactionShards.place(node.context()).thenCompose(_ -> of(node).init(claim, caller));
     return new Terminal(site).persist(() -> ask(init, Transactions.Granted::verdict)).producer();
   }
 

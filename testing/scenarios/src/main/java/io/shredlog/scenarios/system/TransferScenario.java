@@ -51,8 +51,7 @@ public final class TransferScenario {
             () ->
                 site.ask(
                     site.logNodes().getFirst(),
-                    node ->
-                        TransactionShards.place(node.context().metadata()).thenApply(_ -> true)));
+                    node -> TransactionShards.place(node.context()).thenApply(_ -> true)));
     List<Teller> tellers =
         Stream.of("ada", "ben", "cy").map(name -> new Teller(site, book, name)).toList();
     tellers.forEach(teller -> site.repeat(200, teller::step));
