@@ -18,6 +18,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Three backups have the keys of Ada, of the p's and of the q's. The p's files are missing. */
 class KeyGapsTest {
@@ -56,6 +58,24 @@ class KeyGapsTest {
     fence(heir, old).complete();
 
     assertThat(namesBy(heir)).contains("ADA", "P1", "Q1").hasSize(23);
+    assertThat(heir.rows().all(Site.Feeds.KEY_LOSSES)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void importsAreToldOfTheKeysThatATakeoverGivesUp(boolean atTheEnd) {
+    old.backUp(store);
+    Site heir = old.attached().restore(store);
+    loseTheMiddle();
+    if (atTheEnd) {
+      repository.newest().manifest().keys().stream()
+          .map(run -> "chunks/" + run.chunks().getLast().sha256())
+          .forEach(store.objects::remove);
+    }
+
+    fence(heir, null).complete();
+
+    assertThat(heir.rows().all(Site.Feeds.KEY_LOSSES)).hasSize(1);
   }
 
   @Test

@@ -292,6 +292,8 @@ final class Site implements AdminCalls, JobHost {
     var services =
         new Services(keys, LogService.start(node, keys, migration.histories(), segmentBytes));
     migration.start(services.partitions);
+    node.streams()
+        .findMirrorsBy((rows, name) -> Optional.ofNullable(rows.get(Feeds.MIRRORS, name)));
     BackupService.start(node, slowed(node, keys), services.partitions, new Feeds());
     node.admin()
         .serve(
@@ -342,6 +344,12 @@ final class Site implements AdminCalls, JobHost {
     /** What no backup has, and a takeover inherits. */
     static final Table<String> JOBS = new Table<>("feed-jobs", String.class);
 
+    /** The streams that were imported, and those of them that take no appends. */
+    static final Table<String> IMPORTED = new Table<>("feeds-imported", String.class);
+
+    static final Table<String> MIRRORS = new Table<>("feed-mirrors", String.class);
+    static final Table<String> KEY_LOSSES = new Table<>("feed-key-losses", String.class);
+
     /** Any row makes that fail. */
     static final Table<String> FAULTS = new Table<>("feed-faults", String.class);
 
@@ -374,6 +382,10 @@ final class Site implements AdminCalls, JobHost {
       if (old.get(TABLE, last.name()) != null) {
         tx.put(TABLE, last.name(), "empty");
       }
+      if (old.get(IMPORTED, last.name()) != null) {
+        tx.put(IMPORTED, last.name(), "topic");
+        tx.put(MIRRORS, last.name(), "topic");
+      }
     }
 
     @Override
@@ -385,7 +397,9 @@ final class Site implements AdminCalls, JobHost {
     }
 
     @Override
-    public void keysAreGivenUp(MetadataEdit tx) {}
+    public void keysAreGivenUp(MetadataEdit tx) {
+      tx.put(KEY_LOSSES, "cluster", "told");
+    }
 
     @Override
     public Set<String> secrets(Rows rows, Rows old) {

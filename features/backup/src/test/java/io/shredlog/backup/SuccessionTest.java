@@ -13,20 +13,25 @@ import io.shredlog.backup.client.Repository;
 import io.shredlog.backup.client.TakeoverJob;
 import io.shredlog.cluster.Cleanup;
 import io.shredlog.cluster.ClusterSettings;
+import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.HoldStamp;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.SealedSettings;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Table;
+import io.shredlog.cluster.access.Revocations;
+import io.shredlog.cluster.access.Right;
 import io.shredlog.cluster.access.Secrets;
 import io.shredlog.cluster.access.User;
+import io.shredlog.cluster.access.UserRoutes;
 import io.shredlog.cluster.readers.ConsumerInfo;
 import io.shredlog.cluster.readers.GroupOrigin;
 import io.shredlog.cluster.readers.Recipients;
 import io.shredlog.cluster.streams.ConsumerRoutes;
 import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.erasureapi.CopyHandler;
+import io.shredlog.erasureapi.Purges;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.api.Step;
@@ -80,6 +85,45 @@ class SuccessionTest {
     heir.restoreAndTakeOver(store);
 
     assertThat(heir.rows().all(RULES)).containsExactly("added");
+  }
+
+  @Test
+  void whatWasTakenFromAUserIsKnownAfterTwoTakeoversThoughNobodyAddsHerAgain() {
+    var secrets = owner.rows().get(User.TABLE, ClusterSettings.ADMINISTRATOR).verifiers();
+    owner.edit(tx -> new User("analyst", secrets, List.of(), List.of()).saveIn(tx));
+    var read = new UserRoutes.Change("analyst", List.of(Grant.READ), Site.STREAM, null);
+    var right = new Right(Grant.READ, Site.STREAM);
+    owner.edit(tx -> Revocations.noteTaken(tx, "analyst", List.of(right), List.of()));
+    owner.world.await(owner.node().metadata().awaitSavedByKeepers());
+    Site first = drill().restoreAndTakeOver(store);
+    first.world.await(first.node().metadata().awaitSavedByKeepers());
+    first.loseLogNodes();
+
+    Site second = first.attached().restoreAndTakeOver(store);
+
+    assertThat(Revocations.takenFrom(second.rows(), "analyst").overlap(read)).isTrue();
+    assertThat(Revocations.takenFrom(second.rows(), "billing").overlap(read)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false", "true"})
+  void theErasureTopicKeepsItsDeclarationsThoughTheHeirHasYetToMakeIt(boolean made) {
+    var topic =
+        new Streams.NewStream(Purges.TOPIC, 1, StreamInfo.Contents.SEALED, Site.POLICY, 0, 0);
+    owner.world.await(owner.node().streams().create(topic));
+    owner.call(
+        ConsumerRoutes.SET,
+        new ConsumerRoutes.Declaration("crm", Purges.TOPIC, ConsumerInfo.Reads.OPEN, null, null));
+    Site heir = drill();
+    if (made) {
+      heir.world.await(heir.node().streams().create(topic));
+    }
+
+    heir.restoreAndTakeOver(store);
+
+    assertThat(ConsumerInfo.of(heir.rows(), stream(heir, Purges.TOPIC)))
+        .map(ConsumerInfo::name)
+        .containsExactly("crm");
   }
 
   @Test

@@ -121,9 +121,12 @@ public final class ImportService implements KafkaService.Imports {
     var byEnd =
         image.all(Import.TABLE).stream()
             .collect(Collectors.partitioningBy(row -> finished(image, row)));
-    Stream.concat(
-            byEnd.getOrDefault(false, List.of()).stream().flatMap(row -> row.alarms().stream()),
-            DrillDoubts.alarms(image))
+    // Their advice can't be taken until the takeover has finished.
+    List<Import> advised =
+        node.streams().restoreGuard().isDrill(image)
+            ? List.of()
+            : byEnd.getOrDefault(false, List.of());
+    Stream.concat(advised.stream().flatMap(row -> row.alarms().stream()), DrillDoubts.alarms(image))
         .forEach(alarm -> node.alarms().raise(alarm, Duration.ofSeconds(5)));
     List<Import> rows = byEnd.getOrDefault(true, List.of());
     List<ImportJob> jobs =

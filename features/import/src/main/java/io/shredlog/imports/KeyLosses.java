@@ -7,8 +7,8 @@ import io.shredlog.cluster.Table;
 import java.util.Objects;
 
 /**
- * The recoveries of key shards during a sealed import. Each may have made values unreadable that
- * had been found equal to the source's, so no earlier comparison vouches for them.
+ * The recoveries and takeovers that gave keys up during a sealed import. Each may have made values
+ * unreadable that had been found equal to the source's, so no earlier comparison vouches for them.
  *
  * @param comparedAgain whether the last of them made the comparison begin again. None runs after
  *     promotion, and a node of an earlier release would save its earlier progress once more.

@@ -227,6 +227,11 @@ abstract class RestoreCommand extends ClusterCommand {
           "Of those, %s came from another cluster, and take no appends until they are promoted. See `shredlog stream import-status`."
               .formatted(Text.word(imports)));
     }
+    for (String name : imports.stream().filter(fenced.plaintextAgain()::contains).toList()) {
+      say(
+          "Stream '%s' is plaintext again, and erasures wait for it: its source may have events that were gone when it was classified. Promote it and check them, then migrate it or run `shredlog stream classify %1$s --no-personal-data`."
+              .formatted(name));
+    }
   }
 
   String describe(Restored restored) {

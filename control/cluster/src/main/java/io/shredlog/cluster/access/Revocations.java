@@ -1,6 +1,7 @@
 package io.shredlog.cluster.access;
 
 import io.shredlog.cluster.Image;
+import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.Table;
@@ -78,6 +79,13 @@ public final class Revocations {
       MetadataEdit tx, String user, List<Right> rights, List<String> groups) {
     if (tx.get(User.TABLE, user) != null) {
       setTaken(tx, user, takenFrom(tx, user).plus(rights, groups));
+    }
+  }
+
+  /** Adds what the old cluster had taken from each user, who is yet to be added again. */
+  public static void inherit(Metadata.Inheritance from) {
+    for (String user : from.oldKeysOf(IDS)) {
+      setTaken(from.tx(), user, takenFrom(from.tx(), user).plus(takenFrom(from.old(), user)));
     }
   }
 

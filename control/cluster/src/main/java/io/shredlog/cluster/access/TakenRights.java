@@ -16,6 +16,11 @@ public record TakenRights(List<Right> rights, List<String> groups, boolean compl
         UserAdmin.plus(rights, moreRights), UserAdmin.plus(groups, moreGroups), complete);
   }
 
+  TakenRights plus(TakenRights more) {
+    return new TakenRights(rights, groups, complete && more.complete)
+        .plus(more.rights, more.groups);
+  }
+
   /** Whether a grant would give some of them back. */
   public boolean overlap(UserRoutes.Change grant) {
     return UserAdmin.rightsIn(grant).stream()

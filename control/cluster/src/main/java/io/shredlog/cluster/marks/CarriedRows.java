@@ -37,7 +37,10 @@ public interface CarriedRows {
   /** Takes what needs no backup from the old cluster's last metadata, in a takeover's last edit. */
   void inherit(MetadataEdit tx, Rows old);
 
-  /** A recovery of key shards is about to give keys up. It may be repeated. */
+  /**
+   * A takeover or a recovery of key shards gives up keys that events may be under. It may be
+   * repeated.
+   */
   void keysAreGivenUp(MetadataEdit tx);
 
   /** The keepers' secrets that the rows name, or will once they {@link #inherit} the old ones. */

@@ -158,6 +158,12 @@ final class DrillWatch implements RestoreGuard {
 
   @Override
   public CompletableFuture<Void> requireBackupWithoutQuarantine(Rows rows, StreamInfo stream) {
+    if (QuarantineInBackups.mayCopyAgain(rows, node.streams(), keys, stream)
+        && QuarantineInBackups.isWithheld(rows, stream.id())) {
+      throw Refusal.conflict(
+          "Since the takeover, the import of '%s' may yet copy events that were destroyed. Promote the stream first."
+              .formatted(stream.name()));
+    }
     return Catalogue.read(keys.tables().ledger())
         .thenAccept(
             catalogue -> {
@@ -175,6 +181,7 @@ final class DrillWatch implements RestoreGuard {
         .thenCompose(
             notes ->
                 CompletableFuture.allOf(
+                    node.metadata().awaitSavedByKeepers(),
                     LaterAssignments.note(ledger, notes),
                     Catalogue.write(
                         ledger,

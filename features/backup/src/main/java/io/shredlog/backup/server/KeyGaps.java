@@ -112,6 +112,10 @@ record KeyGaps(NodeContext node, KeyTables tables) {
     return under(prefixOf(shard));
   }
 
+  CompletableFuture<Boolean> exist() {
+    return under(PREFIX).thenApply(gaps -> !gaps.isEmpty());
+  }
+
   CompletableFuture<?> destroy(int shard) {
     return of(shard).thenCompose(this::destroy);
   }

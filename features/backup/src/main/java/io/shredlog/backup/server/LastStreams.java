@@ -5,9 +5,13 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.StreamRule;
+import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.admin.OffsetRoutes;
 import io.shredlog.cluster.marks.CarriedRows;
+import io.shredlog.cluster.marks.Purge;
+import io.shredlog.cluster.streams.StreamCatalog;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Repeat;
@@ -21,7 +25,8 @@ import java.util.stream.Stream;
 /**
  * Gives a takeover every stream and partition of the old cluster's last metadata. That decides each
  * name, and the backup supplies events only by stream id. So a stream that the backup lacks begins
- * empty, and a deleted one of its name goes, with its groups' offsets.
+ * empty, and a deleted one of its name goes, with its groups' offsets. If it was imported it may be
+ * copied again, so nothing may take it to have none of its old events.
  */
 record LastStreams(NodeContext node, CarriedRows imports, String principal) {
   /** By stream id, the names of those that began empty here. */
@@ -58,12 +63,40 @@ record LastStreams(NodeContext node, CarriedRows imports, String principal) {
             .map(StreamInfo::name)
             .collect(Collectors.toSet());
     return withdrawOffsets(contested)
+        .thenCompose(_ -> makeOwnStreams(old))
         .thenCompose(
             _ ->
                 Repeat.forEach(
                     node.env().threads().live(),
                     due.stream().gather(Gatherers.windowFixed(STREAMS_IN_AN_EDIT)).toList(),
                     some -> node.streams().inherit(some, (tx, last) -> furnish(tx, old, last))));
+  }
+
+  /** The cluster would make them by itself, but perhaps too late for their declarations. */
+  private CompletableFuture<Void> makeOwnStreams(Rows old) {
+    return Repeat.forEach(
+        node.env().threads().live(),
+        old.all(StreamInfo.TABLE).stream()
+            .filter(last -> last.isOwn() && lacks(node.metadata().image(), last))
+            .toList(),
+        last ->
+            node.streams()
+                .create(Streams.NewStream.like(last))
+                .exceptionallyCompose(failure -> madeMeanwhile(last, failure)));
+  }
+
+  private CompletableFuture<StreamInfo> madeMeanwhile(StreamInfo last, Throwable failure) {
+    return node.metadata()
+        .latest()
+        .thenCompose(
+            rows ->
+                lacks(rows, last)
+                    ? CompletableFuture.failedFuture(failure)
+                    : CompletableFuture.completedFuture(StreamInfo.require(rows, last.name())));
+  }
+
+  private static boolean lacks(Rows rows, StreamInfo last) {
+    return rows.get(StreamInfo.TABLE, last.name()) == null;
   }
 
   private static boolean isWholeIn(Rows rows, StreamInfo last) {
@@ -101,5 +134,23 @@ record LastStreams(NodeContext node, CarriedRows imports, String principal) {
     RestoredGenerations.restored(tx, last.id(), RestoredGenerations.newest(old, last));
     LastDeclarations.copy(tx, old, last);
     imports.restoreEmpty(tx, old, last);
+    if (node.streams().isMirror(tx, last.name()) && sourceMayBePersonal(old, last)) {
+      StreamInfo here = StreamInfo.require(tx, last.name());
+      StreamCatalog.classify(tx, here, StreamInfo.Contents.PLAINTEXT);
+    }
+  }
+
+  /**
+   * An import copies again what the stream had deleted before it was said to have no personal data.
+   * Only a rule speaks for the source, as it would for a new import.
+   */
+  private static boolean sourceMayBePersonal(Rows old, StreamInfo last) {
+    boolean isRuled =
+        StreamRule.covering(old, last.name())
+            .filter(rule -> rule.contents() == StreamInfo.Contents.NO_PERSONAL_DATA)
+            .isPresent();
+    return last.policy() == null
+        && last.contents() == StreamInfo.Contents.NO_PERSONAL_DATA
+        && (!isRuled || Purge.find(old, last.id()) != null);
   }
 }

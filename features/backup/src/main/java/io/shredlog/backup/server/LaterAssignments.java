@@ -10,12 +10,14 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.StoredFormat;
 import io.shredlog.keeper.Ledger;
 import io.shredlog.migration.model.SavedAssignment;
+import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.sealing.ids.KeyId;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Whose the assigned events of backed-up streams are, in the ledger. An older backup doesn't say,
@@ -31,6 +33,10 @@ final class LaterAssignments {
 
   /** One event's owners. No offset of a stream is ever used twice, so it holds for every backup. */
   record Note(String streamId, int partition, long offset, List<KeyId> owners) {
+    private static Note of(SavedAssignment one) {
+      return new Note(one.streamId(), one.partition(), one.offset(), one.owners());
+    }
+
     private String place() {
       return SavedAssignment.prefixOf(streamId, partition);
     }
@@ -64,7 +70,7 @@ final class LaterAssignments {
   }
 
   private static byte[] encode(SavedAssignment one) {
-    return FORMAT.encode(new Note(one.streamId(), one.partition(), one.offset(), one.owners()));
+    return FORMAT.encode(Note.of(one));
   }
 
   static CompletableFuture<List<Note>> all(Ledger ledger) {
@@ -112,10 +118,16 @@ final class LaterAssignments {
 
   /**
    * Has a cluster that is taking over seal them under their owners' keys, as after a recovery. A
-   * stream that is masked by a later policy was given them as it was loaded.
+   * stream that is masked by a later policy was given them as it was loaded. One that no backup has
+   * has no notes, but its import may copy the events again.
    */
-  static void inherit(MetadataEdit tx, List<Note> notes) {
-    for (Note note : notes) {
+  static void inherit(MetadataEdit tx, Rows old, List<Note> notes) {
+    Quarantines.noteAssignment(tx, Quarantines.assignedFrom(old));
+    Stream<Note> ofEmptied =
+        old.all(SavedAssignment.TABLE).stream()
+            .filter(one -> LastStreams.isEmptied(tx, one.streamId()))
+            .map(Note::of);
+    for (Note note : Stream.concat(notes.stream(), ofEmptied).toList()) {
       StreamInfo stream = StreamInfo.withId(tx, note.streamId);
       if (stream != null && stream.policy() != null && !stream.migrating()) {
         var row =

@@ -11,6 +11,7 @@ import io.shredlog.cluster.MetadataEdit;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
 import io.shredlog.cluster.Table;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Sha256;
@@ -54,8 +55,20 @@ final class QuarantineInBackups {
     return stream.migrating() && Quarantines.hasDestroyedKey(keys, stream.id());
   }
 
-  /** The ids of the streams whose quarantined events a takeover may serve. */
-  static Set<String> servable(Rows rows, Keys keys, Catalogue catalogue, String backup) {
+  /** The same, for the events that an import has yet to copy after a takeover. */
+  static boolean mayCopyAgain(Rows rows, Streams streams, Keys keys, StreamInfo stream) {
+    return stream.policy() != null
+        && streams.isMirror(rows, stream.name())
+        && Quarantines.hasDestroyedKey(keys, stream.id());
+  }
+
+  /**
+   * The ids of the streams whose quarantined events a takeover may serve.
+   *
+   * @param recopied those that {@link #mayCopyAgain}
+   */
+  static Set<String> servable(
+      Rows rows, Keys keys, Catalogue catalogue, String backup, Set<String> recopied) {
     var ids = new HashSet<>(unassignedSince(catalogue, backup));
     rows.all(StreamInfo.TABLE).stream()
         .filter(stream -> mayRevive(keys, stream))
@@ -64,17 +77,19 @@ final class QuarantineInBackups {
         .map(StreamInfo::id)
         .filter(id -> LastStreams.isEmptied(rows, id))
         .forEach(ids::add);
+    ids.removeAll(recopied);
     return ids;
   }
 
   /**
-   * The streams that are yet to be sealed by a later policy, under which events may have been
+   * The streams in which a later policy or an import has yet to seal events that may have been
    * assigned or destroyed. Their quarantine keys must be listed for {@link #withhold}.
    */
-  static List<StreamInfo> changedUnderLaterPolicy(
-      Rows rows, Set<String> whole, Catalogue catalogue, String backup) {
+  static List<StreamInfo> yetToBeSealed(
+      Rows rows, Set<String> whole, Catalogue catalogue, String backup, Set<String> recopied) {
     return rows.all(StreamInfo.TABLE).stream()
-        .filter(stream -> stream.migrating() && !whole.contains(stream.id()))
+        .filter(stream -> stream.migrating() || recopied.contains(stream.id()))
+        .filter(stream -> !whole.contains(stream.id()))
         .filter(
             stream ->
                 catalogue.has(new AssignedSince(backup, stream.id()))

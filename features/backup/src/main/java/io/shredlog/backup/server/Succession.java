@@ -10,6 +10,7 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Table;
 import io.shredlog.cluster.access.Operators;
+import io.shredlog.cluster.access.Revocations;
 import io.shredlog.cluster.access.User;
 import io.shredlog.cluster.readers.EarlierGroups;
 import io.shredlog.cluster.readers.LastSealedConsumers;
@@ -53,6 +54,7 @@ record Succession(List<String> dropped, List<String> plaintextAgain) {
       User.remove(tx, user.name());
       dropped.add("users: " + user.name());
     }
+    Revocations.inherit(from);
     FollowedRegistry followed = FollowedRegistry.of(tx);
     if (followed != null) {
       FollowedRegistry.remove(tx);

@@ -336,13 +336,22 @@ final class Takeover {
         .thenCompose(
             rows -> {
               String backup = Drills.mark(rows).backup();
-              Set<String> whole = QuarantineInBackups.servable(rows, keys, catalogue, backup);
+              Set<String> recopied = recopiedIn(rows);
+              Set<String> whole =
+                  QuarantineInBackups.servable(rows, keys, catalogue, backup, recopied);
               return listQuarantineKeys(
-                      QuarantineInBackups.changedUnderLaterPolicy(rows, whole, catalogue, backup))
+                      QuarantineInBackups.yetToBeSealed(rows, whole, catalogue, backup, recopied))
                   .thenCompose(
                       _ -> inheriting(from -> beginLastStep(from, catalogue, era.era(), whole)));
             })
         .thenCompose(this::sealNewEvents);
+  }
+
+  private Set<String> recopiedIn(Rows rows) {
+    return rows.all(StreamInfo.TABLE).stream()
+        .filter(stream -> QuarantineInBackups.mayCopyAgain(rows, node.streams(), keys, stream))
+        .map(StreamInfo::id)
+        .collect(Collectors.toSet());
   }
 
   private CompletableFuture<Void> noteSource(Catalogue catalogue, Identity identity, Rows rows) {
@@ -437,19 +446,43 @@ final class Takeover {
             living -> inheritingImports(from -> secrets.among(living, from.tx(), from.old())))
         .thenCompose(secrets::destroy)
         .thenCompose(_ -> drills.end(identity))
-        .thenCompose(_ -> LaterAssignments.all(ledger))
+        .thenCompose(_ -> givesUpSavedKeys(lost))
+        .thenCompose(this::makeLastEdit)
+        .thenCompose(_ -> node.metadata().awaitSpread())
+        .thenApply(_ -> lost);
+  }
+
+  /** Every takeover gives slots up. Restored events can lose only keys that a backup had. */
+  private CompletableFuture<Boolean> givesUpSavedKeys(List<Unaccounted> lost) {
+    long kept = lost.stream().mapToLong(Unaccounted::keys).sum();
+    String backup = Drills.mark(node.metadata().image()).backup();
+    return Catalogue.read(ledger)
+        .thenCombine(
+            new KeyGaps(node, tables).exist(),
+            (catalogue, hasGaps) -> {
+              int epoch = catalogue.require(backup).epoch();
+              return hasGaps
+                  || catalogue.all(BackupFact.Done.class).stream()
+                      .filter(done -> done.keyRows() > kept)
+                      .anyMatch(done -> catalogue.require(done.backup()).epoch() >= epoch);
+            });
+  }
+
+  private CompletableFuture<?> makeLastEdit(boolean givesUpSavedKeys) {
+    return LaterAssignments.all(ledger)
         .thenCompose(
             assigned ->
                 inheritingImports(
                     from -> {
-                      LaterAssignments.inherit(from.tx(), assigned);
+                      LaterAssignments.inherit(from.tx(), from.old(), assigned);
                       imports.inherit(from.tx(), from.old());
+                      if (givesUpSavedKeys) {
+                        imports.keysAreGivenUp(from.tx());
+                      }
                       OrphanedSecrets.noteNoneLeft(from.tx());
                       Restoring.remove(from.tx());
                       return true;
-                    }))
-        .thenCompose(_ -> node.metadata().awaitSpread())
-        .thenApply(_ -> lost);
+                    }));
   }
 
   static boolean tookOver(Identity identity) {

@@ -48,7 +48,13 @@ public final class ImportAdmin {
     return answer;
   }
 
+  /** An import learns where the old cluster had promoted it only in a takeover's last edit. */
+  static void requireNoDrill(NodeContext node) {
+    node.streams().restoreGuard().requireChangeable(node.metadata().latest().join());
+  }
+
   private Status start(Start start) {
+    requireNoDrill(node);
     new Starter(node).start(start);
     return status(start.name());
   }
@@ -58,11 +64,13 @@ public final class ImportAdmin {
   }
 
   private Status accept(Acceptance word) {
+    requireNoDrill(node);
     positions.accept(List.of(word.name()), word.groups(), word.all());
     return status(word.name());
   }
 
   private Status promote(Promotion promotion) throws InterruptedException {
+    requireNoDrill(node);
     Import row = requireStarted(promotion.name());
     if (row.finalOffsets() != null) {
       return status(row.stream());

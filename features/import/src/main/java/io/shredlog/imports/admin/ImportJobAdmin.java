@@ -57,6 +57,7 @@ record ImportJobAdmin(NodeContext node, Positions positions) {
   }
 
   private Imports start(ImportJobRoutes.Start start) {
+    ImportAdmin.requireNoDrill(node);
     List<String> notes = JobStarter.run(node, start);
     Found found = find(null).only(new NamePatterns(start.match())::matches);
     return new Imports(new Statuses(node).of(found.rows), found.due, notes);
@@ -68,12 +69,14 @@ record ImportJobAdmin(NodeContext node, Positions positions) {
   }
 
   private Imports accept(ImportJobRoutes.Acceptance word) {
+    ImportAdmin.requireNoDrill(node);
     positions.accept(
         find(word.match()).rows.stream().map(Import::stream).toList(), word.groups(), word.all());
     return status(word.match());
   }
 
   private Imports promote(ImportJobRoutes.Promotion promotion) throws InterruptedException {
+    ImportAdmin.requireNoDrill(node);
     Found found = find(promotion.match());
     boolean sourceLost = Boolean.TRUE.equals(promotion.sourceLost());
     if (!sourceLost) {

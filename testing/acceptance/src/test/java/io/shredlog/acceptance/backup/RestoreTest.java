@@ -13,7 +13,6 @@ import io.shredlog.benchmark.operator.Shredlog;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -78,7 +77,7 @@ class RestoreTest {
       try (var heir = old.restore(backup)) {
         assertThat(heir.shredlog().attempt("backup", "restore", backup, "--takeover").err())
             .contains("--yes");
-        Shredlog wavering = typing(heir.shredlog(), "yes\nno\n");
+        Shredlog wavering = heir.shredlog().typing("yes\nno\n");
         assertThat(wavering.attempt("backup", "restore", backup, "--takeover").text())
             .contains("The old cluster is fenced for ever")
             .doesNotContain("Nothing was changed");
@@ -226,8 +225,4 @@ class RestoreTest {
   }
 
   /** The command on a terminal, at which those lines are typed. */
-  private static Shredlog typing(Shredlog shredlog, String lines) {
-    String terminal = "python3 -c 'import pty, sys; pty.spawn(sys.argv[1:])' \"$@\"";
-    return shredlog.behind(List.of("sh", "-c", "printf %s \"$0\" | " + terminal, lines));
-  }
 }

@@ -46,12 +46,13 @@ class ImportTakeoverTest extends ImportingByPattern {
     Shredlog old = shredlog;
     try {
       int port = LocalCluster.freePorts();
-      assertThat(
-              old.run("local", "restore", backup, folder, "--port", port, "--takeover", "--yes")
-                  .text())
-          .contains("No events were restored to", "shop.orders", "visits");
+      old.typing("yes\nno\n")
+          .attempt("local", "restore", backup, folder, "--port", port, "--takeover");
       Path profile = folder.resolve("profile.yaml");
       shredlog = new Shredlog(Clusters.LAUNCHER, profile);
+      assertImportsAwaitTheTakeover();
+      assertThat(shredlog.run("backup", "restore", backup, "--takeover", "--yes").text())
+          .contains("No events were restored to", "shop.orders", "visits");
       fill("shop.later");
       resumeUnderAConsumer(Profile.read(profile).bootstrap());
       importTopic("visits");
@@ -73,6 +74,19 @@ class ImportTakeoverTest extends ImportingByPattern {
     } finally {
       old.attempt("local", "stop", folder);
     }
+  }
+
+  private static void assertImportsAwaitTheTakeover() {
+    String from = kafka.account("").bootstrap();
+    assertThat(shredlog.run("stream", "import-status").text()).contains("visits");
+    assertThat(shredlog.attempt("alarms").text()).doesNotContain("import-stopped");
+    assertThat(
+            List.of(
+                shredlog.attempt("stream", "import", "visits", "--from", from),
+                importing("shop.*"),
+                shredlog.attempt("stream", "promote", "visits", "--source-lost", "--yes"),
+                shredlog.attempt("stream", "promote", "--match", "*", "--source-lost", "--yes")))
+        .allSatisfy(refused -> assertThat(refused.err()).contains("Take over first"));
   }
 
   private static void beginGroups() throws Exception {

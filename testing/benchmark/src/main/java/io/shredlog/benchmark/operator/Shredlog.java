@@ -59,6 +59,12 @@ public final class Shredlog {
     return new Shredlog(words, profile);
   }
 
+  /** The same command at a terminal, at which these lines are typed. */
+  public Shredlog typing(String lines) {
+    String terminal = "python3 -c 'import pty, sys; pty.spawn(sys.argv[1:])' \"$@\"";
+    return behind(List.of("sh", "-c", "printf %s \"$0\" | " + terminal, lines));
+  }
+
   /** Runs a command that must succeed, and returns its JSON answer. */
   public JsonNode json(Object... arguments) {
     var words = new ArrayList<>(List.of(arguments));
