@@ -54,13 +54,7 @@ public final class Sealing {
     this.quarantines = quarantines;
   }
 
-  /** Plans events that are already history, so that an operator may have named their people. */
-  public void scan(
-      Partition partition, AttachedPolicy policy, EventBatch events, Form form, SealPlan plan) {
-    scan(partition.streamId(), partition.rules(policy), events, form, plan);
-  }
-
-  /** The same, on any node. The rules have any assignments. */
+  /** Plans events that are already history, on any node. The rules have any assignments. */
   public void scan(
       String streamId, StreamRules rules, EventBatch events, Form form, SealPlan plan) {
     plan.scan(rules, events, form, people);

@@ -2,12 +2,14 @@ package io.shredlog.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.cluster.StreamInfo;
 import io.shredlog.erasureapi.ReceiptHandler;
 import io.shredlog.keeper.ErasureState;
 import io.shredlog.migration.api.MigrationRoutes;
 import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.quarantine.HistoryDay;
 import io.shredlog.sealing.ids.AnonymousKey;
 import java.time.Duration;
 import java.util.List;
@@ -48,6 +50,29 @@ class AnonymousExpiryTest {
     assertThat(heir.cities()).containsExactly(false, false, true, false);
     assertThat(heir.hasAlarm("erasure-blocked")).as("though the old disks are listed").isFalse();
     assertThat(heir.attached().restore(store).cities()).containsExactly(false, false, true, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5})
+  void thoseThatAPromotedImportCopiesAgainGetNoNewLifetime(int days) {
+    String anonymous = "{\"type\":\"visit\",\"id\":\"\",\"name\":\"\",\"city\":\"Hull\"}";
+    Site owner = Site.owner(1, POLICY);
+    owner.backUp(store, Site.STREAM);
+    owner.eventually("it is copied", () -> owner.tryImport(0, anonymous) == Outcome.OK);
+    long today = AnonymousKey.dayOf(owner.node().time().bestGuess());
+    owner.edit(tx -> HistoryDay.notePromotion(tx, StreamInfo.require(tx, Site.STREAM), today));
+    pass(owner, days);
+    owner.loseLogNodes();
+    Site heir = owner.attached().restoreAndTakeOver(store);
+    heir.logNodes()
+        .forEach(node -> heir.cluster.machine(node).jumpWallClock(Duration.ofDays(days)));
+    pass(heir, 0);
+
+    heir.eventually("it is copied again", () -> heir.tryImport(0, anonymous) == Outcome.OK);
+
+    assertThat(heir.cities()).containsExactly(days == 2);
+    pass(heir, 2);
+    assertThat(heir.cities()).containsExactly(false);
   }
 
   /** The nodes' clocks differ by a few seconds, so they reach midnight one after another. */

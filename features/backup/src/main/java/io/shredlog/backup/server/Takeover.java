@@ -27,6 +27,7 @@ import io.shredlog.migration.model.Migration;
 import io.shredlog.migration.model.MisplacedValues;
 import io.shredlog.migration.model.Stage;
 import io.shredlog.partitions.GuessedKeys;
+import io.shredlog.partitions.quarantine.HistoryDay;
 import io.shredlog.partitions.quarantine.Quarantines;
 import java.time.Duration;
 import java.util.List;
@@ -475,6 +476,7 @@ final class Takeover {
                 inheritingImports(
                     from -> {
                       LaterAssignments.inherit(from.tx(), from.old(), assigned);
+                      HistoryDay.inheritPromotions(from.tx(), from.old());
                       imports.inherit(from.tx(), from.old());
                       if (givesUpSavedKeys) {
                         imports.keysAreGivenUp(from.tx());

@@ -22,6 +22,9 @@ import io.shredlog.imports.Sighting;
 import io.shredlog.imports.source.Source;
 import io.shredlog.imports.work.HistoryCheck;
 import io.shredlog.partitions.SourceStarts;
+import io.shredlog.partitions.quarantine.HistoryDay;
+import io.shredlog.sealing.Policy;
+import io.shredlog.sealing.ids.AnonymousKey;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -233,6 +236,7 @@ final class Promoter implements AutoCloseable {
         .update(
             more.andThen(tx -> barrier.replaceWith(tx, this::promoted))
                 .andThen(tx -> rows.forEach(row -> exemptFromSize(tx, row)))
+                .andThen(tx -> rows.forEach(row -> noteDay(tx, row)))
                 .andThen(MetadataEdit::hurry))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .join();
@@ -246,6 +250,13 @@ final class Promoter implements AutoCloseable {
       for (int partition = 0; partition < copied.size(); partition++) {
         SavedOffset.RESTORED.raise(tx, stream.id(), partition, copied.get(partition));
       }
+    }
+  }
+
+  private void noteDay(MetadataEdit tx, Import row) {
+    StreamInfo stream = StreamInfo.require(tx, row.stream());
+    if (stream.policy() != null && !Policy.parse(stream.policy()).anonymous().isEmpty()) {
+      HistoryDay.notePromotion(tx, stream, AnonymousKey.dayOf(node.time().bestGuess()));
     }
   }
 
