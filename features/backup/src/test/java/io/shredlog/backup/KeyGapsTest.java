@@ -68,9 +68,9 @@ class KeyGapsTest {
     Site heir = old.attached().restore(store);
     loseTheMiddle();
     if (atTheEnd) {
-      repository.newest().manifest().keys().stream()
-          .map(run -> "chunks/" + run.chunks().getLast().sha256())
-          .forEach(store.objects::remove);
+      for (Manifest.Run run : repository.newest().manifest().keys()) {
+        store.objects.remove("chunks/" + run.chunks().getLast().sha256());
+      }
     }
 
     fence(heir, null).complete();

@@ -7,6 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.backup.api.BackupInfo;
 import io.shredlog.backup.api.BackupRoutes;
+import io.shredlog.backup.client.KeySource;
+import io.shredlog.backup.client.Repository;
+import io.shredlog.backup.client.TakeoverJob;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.migration.api.Step;
@@ -77,6 +80,31 @@ class OnlyCopiesTest {
     owner.backUp(second);
 
     assertThat(areRevoked(takeOver(owner, second, STREAM))).containsExactly(false, false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void norOnceATakeoverHasGivenUpItsKeys(boolean keysAreLost) {
+    owner.backUp(first);
+    owner.migrate(POLICY, Step.READERS, Step.READERS);
+    BackupInfo newest = owner.backUp(second).backup();
+    owner.loseLogNodes();
+    var repository = new Repository(second);
+    if (keysAreLost) {
+      repository.newest().manifest().keys().stream()
+          .flatMap(run -> run.chunks().stream())
+          .forEach(chunk -> second.objects.remove("chunks/" + chunk.sha256()));
+    }
+    Site heir = owner.attached();
+    var keys = KeySource.Found.withSoundKeys(repository, repository.newest());
+    heir.restoreJob(second).withKeys(keys).runForTakeover(List.of());
+    var job = new TakeoverJob(heir, heir);
+    job.fence(repository, new KeySource(heir, repository, true).find(newest, _ -> {}), null);
+    job.complete();
+
+    heir.backUp(sealed);
+
+    assertThat(areRevoked(heir)).containsExactly(!keysAreLost, false, false);
   }
 
   @Test

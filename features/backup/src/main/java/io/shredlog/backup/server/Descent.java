@@ -6,7 +6,8 @@ import java.util.Optional;
 
 /**
  * Tells whether a stream went on from one backup to another with no event lost on the way. Whatever
- * the ledger can't show counts as a loss: an earlier release's takeover, or a recovery of keys.
+ * the ledger can't show counts as a loss: an earlier release's takeover, one that gave up a
+ * backup's keys, or a recovery of keys.
  */
 record Descent(Catalogue catalogue, String streamId) {
   /** Whether the later backup has every event of the earlier one, but for what was deleted. */

@@ -305,9 +305,13 @@ final class Takeover {
         .thenCompose(
             lost ->
                 succeed(principal)
-                    .thenCompose(_ -> Catalogue.read(ledger))
-                    .thenCompose(catalogue -> prepareStreams(catalogue, identity))
-                    .thenCompose(_ -> destroy(identity, lost)));
+                    .thenCompose(_ -> givesUpSavedKeys(lost))
+                    .thenCompose(
+                        losesKeys ->
+                            Catalogue.read(ledger)
+                                .thenCompose(
+                                    catalogue -> prepareStreams(catalogue, identity, losesKeys))
+                                .thenCompose(_ -> destroy(identity, lost, losesKeys))));
   }
 
   /** Another call may have finished the takeover, before this one or at any of its steps. */
@@ -328,12 +332,17 @@ final class Takeover {
   }
 
   /** The old cluster is fenced, so the ledger has all that it will ever say of the streams. */
-  private CompletableFuture<Void> prepareStreams(Catalogue catalogue, Identity identity) {
+  private CompletableFuture<Void> prepareStreams(
+      Catalogue catalogue, Identity identity, boolean losesKeys) {
     BackupFact.OffsetEra era = OffsetEras.forTakeover(catalogue, identity);
     return requireLaterAssignments()
         .thenCompose(_ -> Catalogue.write(ledger, era))
         .thenCompose(_ -> node.metadata().latest())
-        .thenCompose(rows -> noteSource(catalogue, identity, rows).thenApply(_ -> rows))
+        // Without that note, no later backup takes an earlier one's place. That may be readable.
+        .thenCompose(
+            rows ->
+                (losesKeys ? Futures.done() : noteSource(catalogue, identity, rows))
+                    .thenApply(_ -> rows))
         .thenCompose(
             rows -> {
               String backup = Drills.mark(rows).backup();
@@ -429,7 +438,8 @@ final class Takeover {
     return migration != null && !migration.stage().isBefore(Stage.MARKED);
   }
 
-  private CompletableFuture<List<Unaccounted>> destroy(Identity identity, List<Unaccounted> lost) {
+  private CompletableFuture<List<Unaccounted>> destroy(
+      Identity identity, List<Unaccounted> lost, boolean losesKeys) {
     var takenOver =
         new BackupFact.TakenOver(identity.epoch(), lost.stream().map(Unaccounted::keys).toList());
     return Catalogue.write(ledger, takenOver)
@@ -447,8 +457,7 @@ final class Takeover {
             living -> inheritingImports(from -> secrets.among(living, from.tx(), from.old())))
         .thenCompose(secrets::destroy)
         .thenCompose(_ -> drills.end(identity))
-        .thenCompose(_ -> givesUpSavedKeys(lost))
-        .thenCompose(this::makeLastEdit)
+        .thenCompose(_ -> makeLastEdit(losesKeys))
         .thenCompose(_ -> node.metadata().awaitSpread())
         .thenApply(_ -> lost);
   }
@@ -469,7 +478,7 @@ final class Takeover {
             });
   }
 
-  private CompletableFuture<?> makeLastEdit(boolean givesUpSavedKeys) {
+  private CompletableFuture<?> makeLastEdit(boolean losesKeys) {
     return LaterAssignments.all(ledger)
         .thenCompose(
             assigned ->
@@ -478,7 +487,7 @@ final class Takeover {
                       LaterAssignments.inherit(from.tx(), from.old(), assigned);
                       HistoryDay.inheritPromotions(from.tx(), from.old());
                       imports.inherit(from.tx(), from.old());
-                      if (givesUpSavedKeys) {
+                      if (losesKeys) {
                         imports.keysAreGivenUp(from.tx());
                       }
                       OrphanedSecrets.noteNoneLeft(from.tx());
