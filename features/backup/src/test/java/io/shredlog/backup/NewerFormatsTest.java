@@ -43,7 +43,7 @@ class NewerFormatsTest {
   }
 
   static Stream<Arguments> states() {
-    byte[] ledger = new StoredFormat<>("SLLS", 7, Codec.BYTES).encode(new byte[9]);
+    byte[] ledger = new StoredFormat<>("SLLS", 8, Codec.BYTES).encode(new byte[9]);
     return Stream.of(
         arguments("controller", newer("SLMD")),
         arguments("stream", new StoredFormat<>("PART", 3, Codec.BYTES).encode(new byte[9])),
