@@ -8,7 +8,7 @@
 
 **Fix.** A takeover's last edit tells them too, if the ledger has a gap in a key table, or the tables have fewer rows than the restored backup's, or than another's of the same or a later epoch. Every takeover gives slots up, so telling them always would have put a doubt on every import.
 
-A model that fixed the backups saw the same mistake there: the cluster could revoke, unasked, a plaintext backup that had the only readable copy. Such a takeover now leaves no note of its source, so no later backup takes an earlier one's place.
+A model that fixed the backups saw the same mistake there, and a tester showed it as vaults-1: the cluster could revoke, unasked, a plaintext backup that had the only readable copy. Such a takeover now leaves no note of its source, so no later backup takes an earlier one's place.
 
 **Tests.** `OnlyCopiesTest.norOnceATakeoverHasGivenUpItsKeys` failed without that. `KeyGapsTest.importsAreToldOfTheKeysThatATakeoverGivesUp`, with the loss in the middle and at the end. Both failed without the fix.
 
