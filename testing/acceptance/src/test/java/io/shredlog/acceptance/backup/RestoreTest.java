@@ -223,6 +223,4 @@ class RestoreTest {
     assertThat(result.exitCode()).isNotZero();
     assertThat(result.err()).contains(cause).doesNotContain("\tat ");
   }
-
-  /** The command on a terminal, at which those lines are typed. */
 }
