@@ -23,7 +23,7 @@ public record HistoryDay(int generation, long epochDay) {
   /** Call it as an import is promoted. None of its events was sealed on a later day. */
   public static void notePromotion(MetadataEdit tx, StreamInfo stream, long epochDay) {
     if (isSealedAsImported(stream) && tx.get(TABLE, stream.id()) == null) {
-      tx.put(TABLE, stream.id(), new HistoryDay(IMPORTED, epochDay));
+      new HistoryDay(IMPORTED, epochDay).saveIn(tx, stream.id());
     }
   }
 
@@ -52,6 +52,10 @@ public record HistoryDay(int generation, long epochDay) {
   public static @Nullable Long of(Rows rows, String streamId, int generation) {
     HistoryDay day = rows.get(TABLE, streamId);
     return day != null && day.generation == generation ? day.epochDay : null;
+  }
+
+  public void saveIn(MetadataEdit tx, String streamId) {
+    tx.put(TABLE, streamId, this);
   }
 
   /** The rules of that day, if there is one. */

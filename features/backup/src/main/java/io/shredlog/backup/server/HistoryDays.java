@@ -67,8 +67,7 @@ final class HistoryDays {
     StreamInfo stream = StreamInfo.withId(tx, later.streamId());
     Noted noted = notes.get(later.streamId());
     if (stream != null && noted != null && noted.generation == later.generation()) {
-      tx.put(
-          HistoryDay.TABLE, stream.id(), new HistoryDay(stream.newestGeneration(), noted.epochDay));
+      new HistoryDay(stream.newestGeneration(), noted.epochDay).saveIn(tx, stream.id());
     }
   }
 
