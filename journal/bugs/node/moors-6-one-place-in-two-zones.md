@@ -12,6 +12,6 @@ Nodes that are all on one host are excused, as on loopback. Nobody can take that
 
 From 0.7.0, `cluster init` and `node add` also compare the addresses that names have where the command runs. The controller still goes by spelling, since its logic has no resolver and must not block. So two names of one machine that an earlier release accepted raise no alarm.
 
-**Test.** `LayoutRulesTest.aNewClusterHasNoPlaceUnderTwoNames` and `PlacesTest`.
+**Test.** `LayoutRulesTest.aNewClusterHasNoPlaceUnderTwoNames` and `PlacesTest`, with `twoNamesOfOneMachineAreOnePlace`.
 
 **Cost.** The controller looks through its nodes every 10 s.
