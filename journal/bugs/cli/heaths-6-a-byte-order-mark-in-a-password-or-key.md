@@ -6,6 +6,8 @@
 
 **Cause.** `AccessCommands` and `ReceiptCommands` don't read them as `Documents.text` does.
 
-**The bug is still open.** Proposed: drop the mark in both, and refuse a key that can't be parsed before any receipt is judged.
+**Fix.** Both drop the mark. A key that is not 64 hexadecimal digits is refused before any receipt is judged. A password that was stored with a mark needs `user reset`.
 
-**Test.** `testing/bugs/cli/heaths-6.py` is expected to fail.
+**Test.** `PrivacyOfficerTest` and `PasswordLoginTest`.
+
+**Cost.** None.

@@ -6,6 +6,10 @@
 
 **Cause.** Such an id is announced in two forms, which take 52 MB. `Publisher.publish` cuts its batches by count, and offers the refused one for ever.
 
-**The bug is still open.** Proposed: cut batches at 1 MiB, with at least one notice, and limit new ids to 4,096 bytes. An id that is stored must stay erasable. A notice with a null id would let a receipt confirm a purge that nobody made.
+**Fix.** A batch ends with the notice that takes it past 1 MiB. That also frees a topic that is stuck. The limit on new ids belongs to latches-1, which is open, and without it one id whose notice alone has over 48 MiB would still stop the topic.
 
-**Test.** `testing/bugs/erasure/floods-4.py` is expected to fail.
+**Not taken.** A notice with a null id, which would let a receipt confirm a purge that nobody made.
+
+**Test.** `ErasureTopicTest.longIdsAreAnnouncedInSeveralBatchesSoThatNoneIsTooLarge`.
+
+**Cost.** None.

@@ -6,6 +6,6 @@
 
 **Cause.** `CopyHandler.WRITE_OFF` has `Grant.ADMIN`, against docs/threat-model.md and docs/access.md.
 
-**The bug is still open.** Proposed: correct the manual, since a write-off can cause a false `erased`.
+**Fix.** The manual is corrected. The grant stays, since a write-off can cause a false `erased`.
 
-**Test.** `testing/bugs/erasure/lodgers-6.py` is expected to fail.
+**Test.** None, since only the manual changed.

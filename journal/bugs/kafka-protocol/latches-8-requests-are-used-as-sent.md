@@ -6,6 +6,6 @@
 
 **Cause.** Kafka's keyed lists probe linearly, and `Messages.BoundedReader` allows 500,000 fields. Each bad byte becomes three, so the text no longer fits a Kafka string.
 
-**The bug is still open.** Proposed: allow 10,000 entries a list, and 50,000 in all, in requests that have keyed lists. Refuse a string that would pass 32,767 bytes when encoded again. Refusing all bad UTF-8 would break clients that commit binary notes.
+**latches-7 is fixed.** `BoundedReader` refuses a string that would pass 32,767 bytes when encoded again. Refusing all bad UTF-8 would break clients that commit binary notes. The test is `MessagesTest`.
 
-**Test.** `testing/bugs/kafka-protocol/latches-8.py` and `testing/bugs/kafka-protocol/latches-7.py` are expected to fail.
+**latches-8 is still open.** Proposed: allow 10,000 entries a list, and 50,000 in all, in requests that have keyed lists. `testing/bugs/kafka-protocol/latches-8.py` is expected to fail.

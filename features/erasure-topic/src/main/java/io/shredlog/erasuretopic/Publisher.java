@@ -48,6 +48,9 @@ final class Publisher {
   private static final int RUNS_AT_ONCE = 1000;
   private static final int EVENTS_PER_BATCH = 2000;
 
+  /** A batch ends with the notice that takes it past this. */
+  private static final int BATCH_BYTES = 1 << 20;
+
   /** Some runs by their last positions, and their people's ids. */
   private record Page(TreeMap<Long, Story> runs, NoticeIds ids) {
     Story storyAt(long position) {
@@ -143,15 +146,23 @@ final class Publisher {
                         keptOf(page, erasureEntries),
                         (own, kept) -> loadOf(streamId, page, erasureEntries, own, kept),
                         workers)
-                    .thenCompose(load -> partitions.appender().load(load))
-                    .thenCompose(
-                        result -> {
-                          if (result.outcome() != Outcome.OK) {
-                            throw Refusal.unavailable("The erasure topic: " + result.outcome());
-                          }
-                          return publish(streamId, page, erasureEntries.through());
-                        }),
+                    .thenCompose(this::append)
+                    .thenCompose(through -> publish(streamId, page, through)),
             workers);
+  }
+
+  /** Gives the position through which it has published. */
+  private CompletableFuture<Long> append(Appender.Load load) {
+    return partitions
+        .appender()
+        .load(load)
+        .thenApply(
+            result -> {
+              if (result.outcome() != Outcome.OK) {
+                throw Refusal.unavailable("The erasure topic: " + result.outcome());
+              }
+              return load.endOffset();
+            });
   }
 
   /** For each entry, the position of its person's own. It is asked for only where a keep ends. */
@@ -246,8 +257,13 @@ final class Publisher {
       long[] own,
       IntFunction<List<Kept>> kept) {
     var events = new EventBatch();
+    long through = erasureEntries.through();
     for (int i = 0; i < erasureEntries.size(); i++) {
       long position = erasureEntries.position(i);
+      if (events.sizeBytes() > BATCH_BYTES) {
+        through = position - 1;
+        break;
+      }
       Run run = page.storyAt(position).run();
       Notice notice = run.context().notice();
       KeyId key = page.ownerOf(erasureEntries, i);
@@ -270,11 +286,6 @@ final class Publisher {
             ? List.of()
             : List.of(new BatchWriter(Compression.NONE).addAll(events).endBatch().buffer());
     return new Appender.Load(
-        streamId,
-        Topic.PARTITION,
-        erasureEntries.after(),
-        batches,
-        erasureEntries.through(),
-        false);
+        streamId, Topic.PARTITION, erasureEntries.after(), batches, through, false);
   }
 }

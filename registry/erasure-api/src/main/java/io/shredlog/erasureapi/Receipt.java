@@ -141,7 +141,7 @@ public record Receipt(Statement statement, String publicKey, String signature) {
     if (statement == null
         || signature == null
         || !signature.matches("\\p{XDigit}{128}")
-        || !trustedKey.matches("\\p{XDigit}{64}")
+        || !isKey(trustedKey)
         || !trustedKey.equalsIgnoreCase(publicKey)) {
       return false;
     }
@@ -149,6 +149,11 @@ public record Receipt(Statement statement, String publicKey, String signature) {
     HexFormat hex = HexFormat.of();
     return Ed25519.verify(
         hex.parseHex(signature), 0, hex.parseHex(trustedKey), 0, message, 0, message.length);
+  }
+
+  /** Whether a text has the form of a public key. */
+  public static boolean isKey(String text) {
+    return text.matches("\\p{XDigit}{64}");
   }
 
   private static byte[] bytesOf(Statement statement) {

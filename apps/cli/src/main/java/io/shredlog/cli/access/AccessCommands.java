@@ -98,7 +98,7 @@ public final class AccessCommands {
             .newDecoder()
             .decode(ByteBuffer.wrap(System.in.readNBytes(1 << 16)))
             .toString()
-            .replaceFirst("\\r?\\n\\z", "");
+            .replaceAll("\\A\\uFEFF|\\r?\\n\\z", "");
       } catch (CharacterCodingException _) {
         throw Refusal.invalid("The password is not UTF-8 text.");
       }

@@ -250,7 +250,7 @@ final class ReceiptCommands {
           "The file is NOT a valid receipt. Use what `shredlog erasure receipts --json` printed.");
     }
 
-    private String trustedKey() throws IOException {
+    private String trustedKey() {
       if (publicKey == null && profileFile() == null) {
         throw Refusal.invalid(
             "Anyone can sign a receipt with a key of their own. Give the cluster's with --public-key, or --profile.");
@@ -258,9 +258,15 @@ final class ReceiptCommands {
       if (publicKey == null) {
         return client().call(ReceiptHandler.PUBLIC_KEY, Nothing.NOTHING).publicKey();
       }
-      return Files.isRegularFile(Path.of(publicKey))
-          ? Files.readString(Path.of(publicKey)).strip()
-          : publicKey;
+      String key =
+          Files.isRegularFile(Path.of(publicKey))
+              ? Documents.text(Path.of(publicKey)).strip()
+              : publicKey;
+      if (!Receipt.isKey(key)) {
+        throw Refusal.invalid(
+            "--public-key is neither the 64 hexadecimal digits that `shredlog erasure public-key` prints, nor a file of them. No receipt was checked.");
+      }
+      return key;
     }
   }
 

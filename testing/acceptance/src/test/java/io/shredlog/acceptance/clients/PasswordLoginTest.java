@@ -23,6 +23,18 @@ class PasswordLoginTest extends LoginCluster {
   }
 
   @Test
+  void aByteOrderMarkIsNoPartOfAGivenPassword() throws Exception {
+    shell(
+        "(printf '\\357\\273\\277'; cat) | "
+            + Clusters.LAUNCHER
+            + " user add marked --password-stdin",
+        "their-own");
+    allowWriting("marked");
+
+    assertWrites(account("marked", "their-own").producer());
+  }
+
+  @Test
   void aGivenPasswordWorksByScramAndPlainUntilItsUserIsRemovedAndIsShownNowhere() throws Exception {
     String printed =
         shell(Clusters.LAUNCHER + " user add ada --password-stdin --json", "their-own");

@@ -103,6 +103,10 @@ class PrivacyOfficerTest {
           .contains("notes");
       String key = shredlog.json("erasure", "public-key").get("public_key").asString();
       assertThat(verify(receipts.toString(), key).text()).contains("Valid", "plaintext may remain");
+      String saved = file("key.txt", "\uFEFF" + key + "\r\n").toString();
+      assertThat(verify(receipts.toString(), saved).text()).contains("Valid");
+      assertThat(verify(receipts.toString(), key.substring(1)).text())
+          .contains("No receipt was checked");
     } finally {
       shredlog.run("stream", "delete", "notes", "--yes");
     }
