@@ -117,6 +117,15 @@ class LateWritesTest {
   }
 
   @Test
+  void soDoesItsStoreThoughAChangelogCarriesNoHeaders() {
+    Quayside site = withReturned("known_ids: true\n" + POLICY);
+
+    assertThat(append(site, row(now(site) - HOUR, "17", NAMED), false).outcome())
+        .isEqualTo(Outcome.OK);
+    assertThat(site.read("crm", 0, 0).getLast().valueText()).doesNotContain("Ada");
+  }
+
+  @Test
   void underAppendTimeAReplayIsRefusedByItsProducersTimestamp() {
     Quayside site = withReturned(POLICY);
 

@@ -13,6 +13,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Streams;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.env.Refusal;
 import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.erasureapi.IdParts;
@@ -102,6 +104,27 @@ class ReassignedValuesTest {
   }
 
   @Test
+  void andOneThatAHoldOnAnotherSpellingKeeps() {
+    site = new Quayside(111, 1).readers(BUYERS).writers();
+    String order = "{\"type\":\"order\",\"buyer\":\"Ada\",\"courier\":2,\"phone\":\"%s\"}";
+    site.append(0, List.of(Orders.event(0, order.formatted(Orders.secretOf(2)))));
+    var blind = "{entities: {login: {people: [{id: $.id, owns: [$.name]}]}}, ids: ignore-case}";
+    site.call(
+        StreamRoutes.CREATE,
+        new Streams.NewStream("logins", 1, StreamInfo.Contents.SEALED, blind, 0, 0));
+    site.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("ada"), "CASE"));
+    site.call(ErasureRoutes.ERASE, ErasureRoutes.Erase.exactly(List.of("Ada"), "T-1", null));
+    assertThat(site.erasure("Ada").state()).isEqualTo(HELD);
+    site.amend(COURIERS).awaitAlarm("erasure-held-by-amendment");
+    site.world.runFor(Duration.ofSeconds(20));
+
+    var release = new ErasureRoutes.ReleaseHold(List.of("ada"), null);
+    assertThat(site.refusal(ErasureRoutes.HOLD_RELEASE, release))
+        .contains("someone else", "no hold was released");
+    assertThat(served()).contains(Orders.secretOf(2));
+  }
+
+  @Test
   void andTheEndOfAKeep() {
     String taxed = BUYERS.replace("owns", "purpose: tax, owns");
     site = new Quayside(112, 1);
@@ -128,6 +151,17 @@ class ReassignedValuesTest {
     site.writers().backfill().cutover().retire();
     site.erase(ERASED, "1");
     assertThat(served()).contains(Orders.secretOf(2));
+  }
+
+  @Test
+  void soDoesOneThatGivesItsUndeclaredFieldsToSomeoneElse() {
+    String first = "entities: {order: {clear: [key, $.buyer, $.courier], people: [{id: $.buyer}]}}";
+    site = RemainsTest.sealed(113, first);
+    site.append(0, List.of(delivered(1, 2)));
+
+    site.readers(first.replace("id: $.buyer", "id: $.courier"));
+
+    assertThat(refusalOf("1")).contains("anyone's key", "Finish");
   }
 
   @Test

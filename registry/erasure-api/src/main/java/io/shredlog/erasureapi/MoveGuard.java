@@ -36,6 +36,11 @@ record MoveGuard(People people, PurposeView purposes) {
   private interface Request {
     /** Whether it takes a living key of one of the list's ids. */
     boolean takes(Entries entries, int id, String key);
+
+    /** Whether, through a case-blind id, it may take the keys of spellings that it doesn't name. */
+    default boolean reachesOtherSpellings() {
+      return false;
+    }
   }
 
   /** By key, where the ledger has each of a list's ids. */
@@ -81,10 +86,18 @@ record MoveGuard(People people, PurposeView purposes) {
         named,
         0,
         "no hold was released, since an erasure waits for it",
-        (entries, id, key) ->
-            entries.waitsForRelease(id, key)
-                || (entries.waitsForRelease(id, KeyMove.OWN)
-                    && !isKeptAtRelease(entries, id, key)));
+        new Request() {
+          @Override
+          public boolean takes(Entries entries, int id, String key) {
+            return entries.waitsForRelease(id, key)
+                || (entries.waitsForRelease(id, KeyMove.OWN) && !isKeptAtRelease(entries, id, key));
+          }
+
+          @Override
+          public boolean reachesOtherSpellings() {
+            return true;
+          }
+        });
   }
 
   private boolean isKeptAtRelease(Entries entries, int id, String key) {
@@ -136,7 +149,10 @@ record MoveGuard(People people, PurposeView purposes) {
                 .formsOf(person)
                 .anyMatch(
                     id ->
-                        (filter == null || filter.mayHave(ids.get(id).hi()))
+                        (filter == null
+                                || filter.mayHave(ids.get(id).hi())
+                                || (request.reachesOtherSpellings()
+                                    && named.ids().get(id).caseBlind()))
                             && entries.fate(request, id, key) == Fate.GOES)) {
           return person;
         }

@@ -48,11 +48,13 @@ record Evidence(
       return new Span(Math.min(first, other.first), Math.max(last, other.last));
     }
 
-    /** Only a span with no start covers an event with no date. */
+    /**
+     * Only a span with no start covers an event with no date, or can come from a link with none.
+     */
     boolean covers(Span other) {
       return first <= other.first
           && other.last <= last
-          && (first == Long.MIN_VALUE || !isNoDate(other.first));
+          && (first == Long.MIN_VALUE || (!isNoDate(first) && !isNoDate(other.first)));
     }
 
     /** A time before 1973 is absent, or is in seconds or days, so the event may be today's. */

@@ -132,8 +132,19 @@ final class Review {
             .flatMap(person -> person.family.ids().stream())
             .map(Namesakes::nameOf)
             .collect(toSet());
+    // An id that was held for such a person may have lost its row for want of room.
+    boolean rowsAreMissing =
+        all.stream()
+            .anyMatch(
+                person ->
+                    person.own().verdict() == Verdict.NO && !person.family.unfollowed().isEmpty());
+    Set<String> listed =
+        all.stream().flatMap(person -> person.family.ids().stream()).collect(toSet());
     return held.stream()
-        .filter(id -> Namesakes.reachedBy(id).anyMatch(staying::contains))
+        .filter(
+            id ->
+                Namesakes.reachedBy(id).anyMatch(staying::contains)
+                    || (rowsAreMissing && !listed.contains(id)))
         .collect(toSet());
   }
 

@@ -143,7 +143,9 @@ public final class SearchPass {
     }
     // A stream that has come, or got its policy, since then is still to be read from its start.
     waiting.removeIf(place -> earlier.streams().containsKey(place.stream()));
-    earlier.left().forEach(this::leave);
+    earlier.left().stream()
+        .filter(place -> streams.containsKey(place.stream()))
+        .forEach(this::leave);
     gaps = gaps.counting(earlier.gaps().unattributed(), earlier.gaps().lost());
     read = earlier.read();
     position = earlier.position();
@@ -152,7 +154,13 @@ public final class SearchPass {
 
   /** Whether what was found under those marks still stands. */
   public boolean follows(Map<String, String> earlier) {
-    return streams.entrySet().containsAll(earlier.entrySet());
+    return stand(earlier, streams);
+  }
+
+  /** A stream that has been deleted since has put nobody's values in another's file. */
+  private static boolean stand(Map<String, String> earlier, Map<String, String> now) {
+    return earlier.entrySet().stream()
+        .allMatch(mark -> mark.getValue().equals(now.getOrDefault(mark.getKey(), mark.getValue())));
   }
 
   /** The answer that began it. */
@@ -278,7 +286,6 @@ public final class SearchPass {
     Erased since = cluster.call(ExportRoutes.RECHECK, recheck);
     // A node of release 0.6.0 gives no marks.
     Map<String, String> now = Objects.requireNonNullElse(since.streams(), streams);
-    return new Overtaken(
-        Set.copyOf(since.people()), !now.entrySet().containsAll(streams.entrySet()));
+    return new Overtaken(Set.copyOf(since.people()), !stand(streams, now));
   }
 }

@@ -195,6 +195,30 @@ class PeopleFolderTest {
   }
 
   @Test
+  void soItDoesForHeldIdsThatHaveLostTheirRowsForWantOfRoom() throws IOException {
+    log.link("guest", "ada@x");
+    IntStream.range(0, 60).forEach(n -> log.link("guest", "device" + n));
+    hold(desk.find("ada@x", "18"));
+    assertThat(log.holdsOn("device0")).containsExactly("C");
+    IntStream.range(60, 500).forEach(n -> log.link("guest", "device" + n));
+
+    release(desk.find("ada@x", "18").say("ada@x", "ada@x", "no"));
+
+    assertThat(log.holdsOn("device0")).containsExactly("C");
+    assertThat(log.holdsOn("18")).isEmpty();
+  }
+
+  @Test
+  void aLinkThatIsStampedInSecondsCoversNoEarlierOwner() {
+    var earlierOwner = new Evidence.Span(LONG_AGO, LONG_AGO);
+    var today = new Evidence.Span(TODAY, TODAY);
+
+    assertThat(today.and(new Evidence.Span(TODAY / 1000, TODAY / 1000)).covers(earlierOwner))
+        .isFalse();
+    assertThat(today.and(earlierOwner).covers(earlierOwner)).isTrue();
+  }
+
+  @Test
   void aMissingRowReleasesNobodyEvenOnceItIsPutBack() throws IOException {
     log.readmitted.put("17", 1);
     hold(desk.find("17", "18"));

@@ -51,6 +51,7 @@ class ExportFolderTest {
     int failsAfter = Integer.MAX_VALUE;
     String erasesMidway;
     int changesAtSearch;
+    boolean jobsMakeStreams;
 
     @Override
     public synchronized <Q, R> R call(Route<Q, R> route, Q request) {
@@ -73,7 +74,15 @@ class ExportFolderTest {
         lists.put(pass, search.id() != null ? List.of(search.id()) : search.ids());
         List<Place> all =
             IntStream.range(0, PARTITIONS).mapToObj(n -> new Place("s", n, 0, null)).toList();
-        return Found.first(all, List.of("raw"), List.of(), false, pass, Map.of("s", mark));
+        return Found.first(
+            all,
+            List.of("raw"),
+            List.of(),
+            false,
+            pass,
+            jobsMakeStreams
+                ? Map.of("s", mark, "gone-by-the-end-of-" + pass, mark)
+                : Map.of("s", mark));
       }
       if (search.ids() != null || search.id() != null) {
         listsSent++;
@@ -178,7 +187,15 @@ class ExportFolderTest {
   }
 
   @Test
-  void soIsOneWhosePolicyChangesDuringThePass() throws IOException {
+  void butNothingIsReadAgainForAStreamThatIsDeletedMeanwhile() throws IOException {
+    log.jobsMakeStreams = true;
+    log.failsAfter = PARTITIONS * OFFSETS / OFFSETS_AN_ANSWER;
+
+    assertWhole(export(IDS, Duration.ZERO));
+  }
+
+  @Test
+  void aStreamIsReadAgainIfItsPolicyChangesDuringThePass() throws IOException {
     log.changesAtSearch = 6;
 
     assertWhole(export(IDS, Duration.ZERO));

@@ -52,10 +52,9 @@ public final class PurposeMoves {
       for (Entity before : Succession.likelyForerunners(earlier, later, after)) {
         BiConsumer<Rule, Rule> note =
             (was, is) -> {
-              // Among several people, an undeclared value is sealed under none of them.
-              if (is.role() >= 0 && !(was.isUndeclared() && before.hasSeveralPeople())) {
+              if (isSomeones(before, was) && isSomeones(after, is)) {
                 rolesOf(before, was)
-                    .filter(holder -> !holder.isSamePersonAs(after.roles().get(is.role())))
+                    .filter(holder -> rolesOf(after, is).noneMatch(holder::isSamePersonAs))
                     .forEach(holder -> keys.add(keyOf(holder)));
               }
             };
@@ -63,6 +62,12 @@ public final class PurposeMoves {
       }
     }
     return keys;
+  }
+
+  /** Among several people, an undeclared value is sealed under none of them. */
+  private static boolean isSomeones(Entity entity, Rule rule) {
+    return rolesOf(entity, rule).findAny().isPresent()
+        && !(rule.isUndeclared() && entity.hasSeveralPeople());
   }
 
   private void compareEntities() {

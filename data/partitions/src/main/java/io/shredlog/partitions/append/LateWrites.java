@@ -7,6 +7,7 @@ import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.ids.Life;
+import io.shredlog.sealing.policy.CompiledPolicy;
 import io.shredlog.sealing.policy.CompiledPolicy.Late;
 import java.util.List;
 import java.util.OptionalInt;
@@ -91,7 +92,14 @@ final class LateWrites {
     return rules.erasureEntries().erasedAt(key.hi(), key.lo()) != 0;
   }
 
+  /**
+   * A job's store has {@code known_ids}. Its records are dated by events that their own stream has
+   * judged, and carry none of their headers.
+   */
   private static Late settingOf(SealPlan plan) {
-    return plan.rules().policy().compiled().lateWrites();
+    CompiledPolicy policy = plan.rules().policy().compiled();
+    return policy.lateWrites() == Late.UNSAID && policy.knownIds()
+        ? Late.DROP
+        : policy.lateWrites();
   }
 }

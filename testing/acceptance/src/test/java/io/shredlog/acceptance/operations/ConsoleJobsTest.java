@@ -62,8 +62,7 @@ class ConsoleJobsTest {
     erase("BULK", IntStream.range(0, 150).mapToObj(i -> "canary-b" + i).toList(), "erased");
     http.post("hold/add", Map.of("ids", List.of("canary-held"), "ref", HOLD));
     erase("TICKET-kept", List.of("canary-held"), "accepted");
-    cluster.shredlog().run("stream", "create", "events", "--partitions", 1, "--plaintext");
-    cluster.shredlog().run("stream", "create", "later", "--partitions", 1, "--plaintext");
+    cluster.shredlog().run("stream", "create", "later", "--partitions", 1, "--no-personal-data");
     http.post("consumer/set", Map.of("name", "Billing", "stream", "later", "reads", "open"));
     http.post("consumer/set", Map.of("name", "mail", "stream", "later", "reads", "open"));
     browser = new Browser(cluster.scratch());
@@ -186,6 +185,8 @@ class ConsoleJobsTest {
   @Test
   @Order(4)
   void noConsumerHasMovedBeforeAMigrationAndAReloadKeepsTheStream() throws IOException {
+    cluster.shredlog().run("stream", "classify", "later", "--plaintext", "--yes");
+    cluster.shredlog().run("stream", "create", "events", "--partitions", 1, "--plaintext");
     signInAs(admin);
     browser.choose("later");
     browser.driver.navigate().refresh();
@@ -248,7 +249,7 @@ class ConsoleJobsTest {
     browser.type("erasures-filter", "late");
     browser.awaitText("erasures", "key-destroyedInterim receipt");
     assertThat(browser.text("erasures"))
-        .contains("Interim receiptplaintext of other: the stream has no policy")
+        .contains("Interim receiptplaintext of later, other: the stream has no policy")
         .contains("plaintext of events on node-1, node-2, node-3: until it is scrubbed");
 
     Map<String, Object> phone =

@@ -23,6 +23,7 @@ import io.shredlog.sealing.ids.KeyId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -147,8 +148,11 @@ final class Catastrophes {
     List<SimMachine> machines = allButKeepers();
     var earlier = new EarlierDisks(site, machines);
     List<Long> ends = ends();
-    Set<Integer> withKey = peopleWithKeys();
+    Set<Integer> withKey = new HashSet<>(peopleWithKeys());
     earlier.setAside();
+    peopleByKey().entrySet().stream()
+        .filter(key -> earlier.have(key.getKey()))
+        .forEach(key -> withKey.add(key.getValue()));
     trims.trim().forEach(this::note);
     goOnUntil(at, AMPLE);
     note(Kind.RESTORE.at(timeline.name()));

@@ -1,7 +1,12 @@
 package io.shredlog.scenarios.system;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.shredlog.cluster.GroupKind;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.envsim.SimMachine;
+import io.shredlog.sealing.ids.KeyId;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +25,7 @@ final class EarlierDisks {
   private final List<SimDisk> disks = new ArrayList<>();
   private final List<String> reached = new ArrayList<>();
 
+  private final StringBuilder keyFiles = new StringBuilder();
   private final String variant;
 
   EarlierDisks(Site site, List<SimMachine> machines) {
@@ -44,6 +50,10 @@ final class EarlierDisks {
         new Runbook(site).awaitHealthy();
         machine.kill();
         disks.add(machine.disk());
+        for (int shard = 0; shard < site.settings().keyShards(); shard++) {
+          String folder = GroupKind.KEY_SHARD.group(shard).folder();
+          machine.disk().forEachText(folder, (_, text) -> keyFiles.append(text));
+        }
         machine.replaceDisk(new SimDisk());
         site.boot(machine);
         site.demand("a node starts on an empty disk", site::allStarted, site::describeReplicas);
@@ -55,6 +65,13 @@ final class EarlierDisks {
       new Runbook(site).awaitHealthy();
       reached.add(REPLACED);
     }
+  }
+
+  /** Whether any of the disks that were replaced has that key. */
+  boolean have(KeyId key) {
+    var bytes = ByteBuffer.allocate(KeyId.SIZE);
+    key.write(bytes);
+    return keyFiles.indexOf(new String(bytes.array(), ISO_8859_1)) >= 0;
   }
 
   /** Leaves the machines stopped, and gives what it has reached. */
