@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -26,6 +27,7 @@ public interface GroupHost {
    * @param outsiders the nodes that can share no group with this one. If only they know that the
    *     disk is old, its partitions are behind. Otherwise it stays in doubt, and nobody can vouch
    *     for it.
+   * @param switched whether no node can go back to release 0.6.0, whose disks take no generations
    */
   static GroupHost start(
       Env env,
@@ -33,13 +35,14 @@ public interface GroupHost {
       NodeMemory memory,
       LogStore.Factory logs,
       Supplier<List<NodeId>> witnesses,
-      Predicate<NodeId> outsiders) {
-    return new ReplicaHost(env, cluster, memory, logs, witnesses, outsiders);
+      Predicate<NodeId> outsiders,
+      BooleanSupplier switched) {
+    return new ReplicaHost(env, cluster, memory, logs, witnesses, outsiders, switched);
   }
 
   /** The same, with the usual memory, and witnesses that never change. */
   static GroupHost start(Env env, LogStore.Factory logs, List<NodeId> witnesses) {
-    return start(env, "", NodeMemory.usual(), logs, () -> witnesses, _ -> false);
+    return start(env, "", NodeMemory.usual(), logs, () -> witnesses, _ -> false, () -> true);
   }
 
   DiskId diskId();

@@ -2,7 +2,9 @@ package io.shredlog.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.shredlog.env.Codec;
 import io.shredlog.env.NodeId;
+import io.shredlog.env.StoredFormat;
 import io.shredlog.envsim.SimDisk;
 import io.shredlog.raft.GroupSpec.Origin;
 import java.util.List;
@@ -36,6 +38,23 @@ class ReplacedDiskTest {
     ALL.forEach(this::putBack);
 
     expectNoLeader();
+  }
+
+  /** On an empty folder, release 0.6.0 would make it a later disk with a lower one. */
+  @Test
+  void noDiskTakesAGenerationWhileItsNodeMayGoBack() {
+    var early = new TestGroup(2);
+    early.switched = false;
+    ALL.forEach(node -> early.start(node, Origin.FOUNDER));
+    early.awaitLeader();
+    early.commit("old");
+    early.runSeconds(3);
+    assertThat(generationsAt(early)).isEmpty();
+
+    early.switched = true;
+    early.runSeconds(5);
+
+    assertThat(generationsAt(early)).hasSize(ALL.size());
   }
 
   @Test
@@ -217,4 +236,12 @@ class ReplacedDiskTest {
     group.runSeconds(20);
     assertThat(group.leader()).isEmpty();
   }
+
+  private static List<?> generationsAt(TestGroup group) {
+    var format = new StoredFormat<>("SLWI", 1, Codec.cbor(Witnessed.class));
+    byte[] stored = group.machine(TestGroup.WITNESS).disk().contents().get("witnessed-disks");
+    return format.decode("witnessed-disks", stored).serving();
+  }
+
+  private record Witnessed(List<Map<String, Object>> serving) {}
 }

@@ -63,6 +63,8 @@ final class TestGroup {
     return group;
   }
 
+  boolean switched = true;
+
   /** What a node that starts has. */
   Function<Integer, NodeMemory> memory = _ -> NodeMemory.usual();
 
@@ -75,7 +77,8 @@ final class TestGroup {
             memory.apply(node),
             WholeFileLog::new,
             () -> witnesses,
-            outsiders::contains));
+            outsiders::contains,
+            () -> switched));
     return host(node);
   }
 

@@ -119,7 +119,8 @@ public final class ClusterMember {
             setup.memory(),
             setup.logs(),
             () -> witnesses(setup, cache.image(), keepers.heirs()),
-            node -> isOutsider(node, setup, cache.image()));
+            node -> isOutsider(node, setup, cache.image()),
+            () -> keepers.heirs().atLeast(Releases.inUse(cache.image())).covers(Release.V0_7));
     this.storedAtStart = groups.stored();
     this.leaders = new LeaderFinder(env, groups, settings, cache, keepers);
     this.metadata = new MetadataClient(env, setup.self(), settings, cache, leaders, groups);

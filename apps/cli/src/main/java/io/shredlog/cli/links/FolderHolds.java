@@ -26,17 +26,22 @@ import org.jspecify.annotations.Nullable;
  *
  * @param ids by the ledger's reference
  * @param ownRefs by matter. Release 0.6.0 wrote none.
+ * @param unshared the matters that were first held since, and so share no hold with another folder
  */
-record FolderHolds(Map<String, Set<String>> ids, @Nullable Map<String, String> ownRefs) {
+record FolderHolds(
+    Map<String, Set<String>> ids,
+    @Nullable Map<String, String> ownRefs,
+    @Nullable Set<String> unshared) {
   /** Leaves room in a reference for what is added. */
   private static final int LONGEST_STEM = 190;
 
   FolderHolds {
     ownRefs = Objects.requireNonNullElseGet(ownRefs, HashMap::new);
+    unshared = Objects.requireNonNullElseGet(unshared, HashSet::new);
   }
 
   static FolderHolds none() {
-    return new FolderHolds(new HashMap<>(), null);
+    return new FolderHolds(new HashMap<>(), null, null);
   }
 
   /** Notes these ids for a matter, and returns them by the reference to hold them under. */
@@ -46,7 +51,7 @@ record FolderHolds(Map<String, Set<String>> ids, @Nullable Map<String, String> o
     Set<String> taken = heldAlready(matter, more, cluster);
     if (!knows(matter)) {
       ids.put(matter, new HashSet<>());
-      ownRef(matter);
+      Objects.requireNonNull(unshared).add(matter);
     }
     for (String id : more) {
       String ref = taken.contains(id) ? ownRef(matter) : matter;
@@ -60,7 +65,7 @@ record FolderHolds(Map<String, Set<String>> ids, @Nullable Map<String, String> o
    * that someone else claims whom the matter still holds.
    */
   Set<String> maybeAnothers(String matter, Evidence evidence, SearchPass.Cluster cluster) {
-    if (Objects.requireNonNull(ownRefs).containsKey(matter)) {
+    if (Objects.requireNonNull(unshared).contains(matter)) {
       return Set.of();
     }
     Set<String> noted = of(matter);
@@ -71,7 +76,7 @@ record FolderHolds(Map<String, Set<String>> ids, @Nullable Map<String, String> o
             .distinct()
             .toList();
     Set<String> held = heldAlready(matter, rivals, cluster);
-    return noted.stream()
+    return ids.getOrDefault(matter, Set.of()).stream()
         .filter(id -> evidence.claimantsOf(id).stream().anyMatch(held::contains))
         .collect(toSet());
   }

@@ -284,6 +284,21 @@ class PeopleFolderTest {
     assertThat(log.holdsOn("tablet")).isEmpty();
   }
 
+  @Test
+  void evenOnceThatFolderHasBeenHeldAgain() throws IOException {
+    log.link("17", "tablet").link("18", "tablet");
+    desk.find("17").write(PeopleFolder.HOLDS, "{\"ids\":{\"C\":[\"17\",\"tablet\"]}}");
+    log.link("17", "phone").link("18", "phone");
+    List.of("17", "18", "tablet", "phone").forEach(id -> log.holdsOn(id).add("C"));
+    hold(desk.find("17"));
+
+    release(desk);
+
+    assertThat(log.holdsOn("17")).isEmpty();
+    assertThat(log.holdsOn("tablet")).containsExactly("C");
+    assertThat(log.holdsOn("phone")).containsExactly("C");
+  }
+
   private void hold(Desk from) throws IOException {
     from.open()
         .toHold("C", TAKE, log)

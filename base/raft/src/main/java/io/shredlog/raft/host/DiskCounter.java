@@ -64,6 +64,7 @@ final class DiskCounter {
 
   private final String cluster;
   private final BooleanSupplier serves;
+  private final BooleanSupplier switched;
   private final DiskId id;
   private final long eraAtBoot;
   private final CountFiles files;
@@ -116,7 +117,9 @@ final class DiskCounter {
       Supplier<List<NodeId>> witnesses,
       Predicate<NodeId> outsiders,
       Supplier<CommitPeers> commitPeers,
-      BooleanSupplier serves) {
+      BooleanSupplier serves,
+      BooleanSupplier switched) {
+    this.switched = switched;
     this.cluster = cluster;
     this.serves = serves;
     this.commitPeers = commitPeers;
@@ -349,7 +352,9 @@ final class DiskCounter {
     boolean opening = env.clock().nanos() - bootNanos < OPENING.toNanos();
     CommitPeers peers = opening ? now.and(lastRun.withNoneHeard()) : now;
     boolean last = stopped;
-    long generation = serves.getAsBoolean() ? rival + 1 : ServingDisks.UNUSED;
+    // A node that went back to 0.6.0 on an empty folder would have a lower one on its later disk.
+    long serving = switched.getAsBoolean() ? rival + 1 : 0;
+    long generation = serves.getAsBoolean() ? serving : ServingDisks.UNUSED;
     return write(
         old -> {
           StoredCount next = old.next(old.inDoubt() ? peers.and(lastRun) : peers, generation);

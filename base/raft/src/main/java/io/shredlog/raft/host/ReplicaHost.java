@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -62,7 +63,8 @@ public final class ReplicaHost implements GroupHost {
       NodeMemory memory,
       LogStore.Factory logs,
       Supplier<List<NodeId>> witnesses,
-      Predicate<NodeId> outsiders) {
+      Predicate<NodeId> outsiders,
+      BooleanSupplier switched) {
     this.env = env;
     this.logs = logs;
     var transport = new Transport(env);
@@ -86,7 +88,8 @@ public final class ReplicaHost implements GroupHost {
             witnesses,
             outsiders,
             this::commitPeers,
-            () -> replicas.values().stream().anyMatch(HostedReplica::servesFromDisk));
+            () -> replicas.values().stream().anyMatch(HostedReplica::servesFromDisk),
+            switched);
     marks = new CommitMarks(env, this::noteCommitted);
     env.rpc().serve(Witness.REPORT, witness::hear);
     env.rpc().serve(Rollback.ASK_DISK, (_, disk) -> testify(witness, disk));

@@ -14,7 +14,10 @@ import java.util.Optional;
  * witness names. So even a witness that never heard the earlier disk can tell which is the later.
  */
 final class ServingDisks {
-  /** The generation of a disk that has never served. One from before release 0.7.0 has 0. */
+  /**
+   * The generation of a disk that has never served. One that has served only before the switch to
+   * 0.7.0 has 0.
+   */
   static final long UNUSED = -1;
 
   /** After a takeover, the keepers hear two clusters whose nodes have the same numbers. */
