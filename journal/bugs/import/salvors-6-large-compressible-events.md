@@ -18,4 +18,4 @@ This was first tried for 0.5.0, and left out for want of testing. It then copied
 
 **Cost.** Large events of one source are copied and compared one at a time on each node. Sources don't share their turns, so several such sources at once still need more memory.
 
-**That part is still open,** and no test shows it. Proposed: one turn for the whole node.
+**That part is still open.** Four sources with events of 30 MB stop a node of 1,024 MB. Proposed: one turn for the whole node. `testing/bugs/import/salvors-6.py` is expected to fail.

@@ -11,7 +11,9 @@ def case(c):
         c.load(stream, [event(n, n % 500) for n in range(events)], range(4))
     c.before_backfill("large")
     c.api("migrate/backfill", stream="large", max_rate=100)
-    spawn(SHREDLOG, "migrate", "run", "--match", "small-*", "--policy", c.file("policy.yaml", POLICY), "--max-rate", 200, "--yes", "--profile", c.api.profile)
+    for stream in "small-1", "small-2":
+        c.file(f"{stream}.yaml", POLICY)
+    spawn(SHREDLOG, "migrate", "run", "--match", "small-*", "--policies", c.work, "--max-rate", 200, "--yes", "--profile", c.api.profile)
     shown = need(until(lambda: "seconds_left" in (now := estate()) and now, 150), "no time was given")
     least = next(row["events_left"] for row in shown["streams"] if row["stream"] == "large") / 100
     return shown["seconds_left"] > least / 2, f"they are said to end in {shown['seconds_left']} s, and one needs {least:.0f} s at its limit"

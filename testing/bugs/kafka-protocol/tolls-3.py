@@ -6,7 +6,7 @@ import time
 from confluent_kafka import KafkaException, Producer
 
 from issuer import Issuer
-from rig import CLIENTS, CONTROL, run, say, spawn, until
+from rig import CLIENTS, CONTROL, need, run, say, spawn, until
 
 KEPT = []  # confluent-kafka 1.7 is fragile with an oauth_cb, so no such client is freed.
 KAFKAJS = """
@@ -50,8 +50,10 @@ def case(c):
     until(lambda: running.poll(0.2) and False, 6)
     if not CONTROL:
         issuer.published = issuer.published[-1:]
+    withdrawn = time.time()
     KEPT.append(fresh := producer())
-    assert send(fresh) == "ok"  # Its new key makes the node fetch the keys now, and not within a minute.
+    assert send(fresh) == "ok"  # Its new key makes the node fetch the keys now, unless it has just done so.
+    need(until(lambda: any(at > withdrawn and path == "/keys" for at, path in issuer.asked), 90), "the keys were not fetched")
     say("a new client has logged in with the new key, and appended")
     outcomes = []
     for _ in range(30):

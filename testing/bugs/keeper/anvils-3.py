@@ -13,7 +13,7 @@ def store(c, group, seconds=30):
     for n in range(20):
         writer.produce("orders", event(n, f"{group}{n}"), partition=0, on_delivery=lambda error, _: errors.append(error))
     writer.flush(seconds + 2)
-    return errors.count(None)
+    return sum(error is None for error in errors)
 
 
 def start(c, name):

@@ -1,0 +1,11 @@
+# charters-5, latches-10: two wrappers that keep to the manual fail
+
+**Found by** the testers of the code against outside programs and of rights and bad input (models).
+
+**How it shows.** With a wrapper that takes 13 s of the 30 allowed, `keeper rewrap` always times out (charters-5). One that answers at once, and leaves a program running that has its standard error, is said not to have answered (latches-10).
+
+**Cause.** `Rewrapper.CALL_TIMEOUT` is 25 s, for two calls of up to 30. `CommandWrapper.run` waits for the end of both streams.
+
+**The bug is still open.** Proposed: have the command start the wrapping and then poll. After a wrapper's exit, wait one second for its streams.
+
+**Test.** `testing/bugs/keeper/charters-5.py` and `testing/bugs/keeper/latches-10.py` are expected to fail.
