@@ -1,11 +1,11 @@
 """lanterns-6: the time until "the migrations under way end" leaves out those that were begun one by one."""
+import time
+
 from cluster import SHREDLOG
-from rig import POLICY, event, need, run, spawn, until
+from rig import POLICY, event, need, run, spawn
 
 
 def case(c):
-    def estate():
-        return c.api("migrate/estate", timeout=30)
     for stream, events in ("large", 50_000), ("small-1", 4000), ("small-2", 4000):
         c.create(stream, 4, "plaintext")
         c.load(stream, [event(n, n % 500) for n in range(events)], range(4))
@@ -13,10 +13,17 @@ def case(c):
     c.api("migrate/backfill", stream="large", max_rate=100)
     for stream in "small-1", "small-2":
         c.file(f"{stream}.yaml", POLICY)
-    spawn(SHREDLOG, "migrate", "run", "--match", "small-*", "--policies", c.work, "--max-rate", 200, "--yes", "--profile", c.api.profile)
-    shown = need(until(lambda: "seconds_left" in (now := estate()) and now, 150), "no time was given")
-    least = next(row["events_left"] for row in shown["streams"] if row["stream"] == "large") / 100
-    return shown["seconds_left"] > least / 2, f"they are said to end in {shown['seconds_left']} s, and one needs {least:.0f} s at its limit"
+    command = spawn(SHREDLOG, "migrate", "run", "--match", "small-*", "--policies", c.work, "--max-rate", 200, "--yes", "--profile", c.api.profile)
+    figures, end = [], time.time() + 300  # What the console would show, and what the large one needs at its limit.
+    while command.poll() is None and all(shown > least / 2 for shown, least in figures):
+        need(time.time() < end, "the small ones did not end")
+        estate = c.api("migrate/estate", timeout=30)
+        left = next(row.get("events_left") for row in estate["streams"] if row["stream"] == "large")
+        if left and "seconds_left" in estate:
+            figures.append((estate["seconds_left"], left // 100))
+        time.sleep(1)
+    shown, least = need(figures, "no time was given")[-1]
+    return shown > least / 2, f"they are said to end in {shown} s, and one needs {least} s at its limit"
 
 
 run(case)
