@@ -6,8 +6,8 @@
 
 **Cause.** `PurposeMoves.toOtherPeople` looked only at fields that the new policy declares. And `MoveGuard` looked only at the released spelling's keys, though a hold on a case-blind id keeps every spelling's request waiting.
 
-**Fix.** An undeclared field counts as its entity's one person's, in both policies. A release that frees a request through a case-blind id can't tell whose keys that takes, so it is refused whatever the filter says.
+**Fix.** An undeclared field counts as its entity's one person's, in both policies. The tester's two other shapes count too: if the type has moved, any entity may take another's events, and a changed `not_ids` may pass a value to a role's next id. A release that frees a request through a case-blind id can't tell whose keys that takes, so it is refused whatever the filter says.
 
-**Tests.** `ReassignedValuesTest.soDoesOneThatGivesItsUndeclaredFieldsToSomeoneElse` and `andOneThatAHoldOnAnotherSpellingKeeps`.
+**Tests.** `ReassignedValuesTest.soDoesOneThatChangesItInAnotherWay` and `andOneThatAHoldOnAnotherSpellingKeeps`.
 
 **Cost.** During such a repair, no hold can be released on an id with letters whose erasure waits for it.

@@ -23,8 +23,11 @@ import io.shredlog.migration.api.MigrationRoutes;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nobody is erased while their key has values that the policy gives to someone else. */
@@ -153,15 +156,28 @@ class ReassignedValuesTest {
     assertThat(served()).contains(Orders.secretOf(2));
   }
 
-  @Test
-  void soDoesOneThatGivesItsUndeclaredFieldsToSomeoneElse() {
-    String first = "entities: {order: {clear: [key, $.buyer, $.courier], people: [{id: $.buyer}]}}";
+  @ParameterizedTest
+  @MethodSource
+  void soDoesOneThatChangesItInAnotherWay(String first, String second) {
     site = RemainsTest.sealed(113, first);
     site.append(0, List.of(delivered(1, 2)));
 
-    site.readers(first.replace("id: $.buyer", "id: $.courier"));
+    site.readers(second);
 
     assertThat(refusalOf("1")).contains("anyone's key", "Finish");
+  }
+
+  /** By its undeclared fields, by the place of its type, and by a new placeholder. */
+  static Stream<Arguments> soDoesOneThatChangesItInAnotherWay() {
+    String entity = "{clear: [key, $.type, $.kind, $.buyer, $.courier], people: [{id: %s}]}";
+    String buyers = entity.formatted("$.buyer");
+    String couriers = entity.formatted("$.courier");
+    String typed = "entities: {order: " + buyers + ", gift: " + couriers + "}\ntype: ";
+    String either = "entities: {order: " + entity.formatted("[$.buyer, $.courier]") + "}";
+    return Stream.of(
+        Arguments.of("entities: {order: " + buyers + "}", "entities: {order: " + couriers + "}"),
+        Arguments.of(typed + "$.type", typed + "$.kind"),
+        Arguments.of(either, either + "\nnot_ids: [1]"));
   }
 
   @Test

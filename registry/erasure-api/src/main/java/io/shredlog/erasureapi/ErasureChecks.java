@@ -150,7 +150,7 @@ record ErasureChecks(
   private CompletableFuture<Void> checkTables(Part part, Named named, PurposeView view) {
     return asker.purpose() != null
         ? Futures.done()
-        : new TableLives(people, keys.keys(), view, named, part.first())
+        : new TableLives(people, view, named, part.first())
             .check(keepUntilMillis(), node.time().bestGuess());
   }
 

@@ -5,11 +5,9 @@ import io.shredlog.env.Futures;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.env.Words;
-import io.shredlog.keeper.KeyInspector;
 import io.shredlog.keeper.ledger.LedgerQueries.Found;
 import io.shredlog.keeper.ledger.Purposes;
 import io.shredlog.sealing.Policy;
-import io.shredlog.sealing.ids.Purpose;
 import io.shredlog.sealing.policy.KeyRule;
 import java.util.List;
 import java.util.Objects;
@@ -20,12 +18,12 @@ import org.jspecify.annotations.Nullable;
 /**
  * Refuses to end a purpose in someone's present life before it ends in an earlier one, if a table
  * seals its record keys for it. An erased record has no key, and so supersedes nothing: a row of
- * the earlier life that they have since replaced or deleted would stand again.
+ * the earlier life that they have since replaced or deleted would stand again. That holds even if
+ * they have no key for it yet, since the purpose may be kept, or the request wait, until they do.
  *
  * @param before how many ids of the request come before these
  */
-record TableLives(
-    People people, KeyInspector keys, PurposeView view, People.Named named, int before) {
+record TableLives(People people, PurposeView view, People.Named named, int before) {
   CompletableFuture<Void> check(@Nullable Long keepUntilMillis, long nowMillis) {
     if (named.past().isEmpty() || view.settings().isEmpty()) {
       return Futures.done();
@@ -55,18 +53,12 @@ record TableLives(
   private CompletableFuture<Void> check(Purposes.Setting setting, String table, long endMillis) {
     return people
         .find(named)
-        .thenAcceptBothAsync(
-            keys.inspectIfAble(new Purpose(setting.name()).idsOf(named.ids())),
-            (found, has) -> {
+        .thenAcceptAsync(
+            found -> {
               for (int person = 0; person < named.count(); person++) {
                 long earlierMillis = earlierEnd(person, setting.name(), found);
                 if (earlierMillis > endMillis
-                    && named
-                        .presentFormsOf(person)
-                        .anyMatch(
-                            id ->
-                                found.positions()[id] <= 0
-                                    && has[id] != KeyInspector.NEVER_HAD_KEY)) {
+                    && named.presentFormsOf(person).anyMatch(id -> found.positions()[id] <= 0)) {
                   throw refusal(person, setting, table, earlierMillis);
                 }
               }

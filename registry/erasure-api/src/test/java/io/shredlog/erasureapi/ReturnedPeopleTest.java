@@ -188,10 +188,13 @@ class ReturnedPeopleTest {
         .hasMessageContaining("'accounts' would come back");
     for (String shorter : List.of("0", "1y")) {
       desk.set("tax", shorter);
-      assertThatThrownBy(() -> desk.erase("T-2", "18", "17")).hasMessageStartingWith("Id number 2");
+      assertThatThrownBy(() -> desk.erase("T-2", "20", "17")).hasMessageStartingWith("Id number 2");
     }
 
-    assertThat(desk.erase("T-2", "18").state()).isEqualTo(ERASED_IN_PART);
+    assertThatThrownBy(() -> desk.erase("T-2", "18"))
+        .as("she may write her first row while the request waits")
+        .hasMessageContaining("would come back");
+    assertThat(desk.ask("T-2", null, false, "2037-01-16", "18").state()).isEqualTo(ERASED_IN_PART);
     assertThat(desk.ask("T-3", null, false, "2037-01-16", "17").state()).isEqualTo(ERASED_IN_PART);
     desk.ask("T-4", "tax", true, null, "19");
     assertThat(desk.erase("T-5", "19").state()).isEqualTo(ERASED);

@@ -48,13 +48,19 @@ public final class PurposeMoves {
   /** The keys, named so, under which the earlier may have sealed what is now someone else's. */
   public static SortedSet<String> toOtherPeople(CompiledPolicy earlier, CompiledPolicy later) {
     var keys = new TreeSet<String>();
+    // A role passes over a placeholder, to the next of its ids.
+    boolean placeholdersDiffer =
+        !Set.copyOf(earlier.notIds().names()).equals(Set.copyOf(later.notIds().names()));
     for (Entity after : later.entities()) {
-      for (Entity before : Succession.likelyForerunners(earlier, later, after)) {
+      for (Entity before : Succession.forerunners(earlier, later, after)) {
         BiConsumer<Rule, Rule> note =
             (was, is) -> {
               if (isSomeones(before, was) && isSomeones(after, is)) {
                 rolesOf(before, was)
-                    .filter(holder -> rolesOf(after, is).noneMatch(holder::isSamePersonAs))
+                    .filter(
+                        holder ->
+                            rolesOf(after, is).noneMatch(holder::isSamePersonAs)
+                                || (placeholdersDiffer && holder.ids().size() > 1))
                     .forEach(holder -> keys.add(keyOf(holder)));
               }
             };

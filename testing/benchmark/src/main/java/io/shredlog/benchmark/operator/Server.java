@@ -113,7 +113,18 @@ public record Server(Path folder, String sign) {
         Duration.ofSeconds(30),
         () -> servers.stream().allMatch(server -> server.process().isEmpty()));
     // A process loses its command line before it closes its sockets and file locks.
-    Time.within(Duration.ofSeconds(2), () -> processes.stream().noneMatch(ProcessHandle::isAlive));
+    Time.within(Duration.ofSeconds(30), () -> processes.stream().allMatch(Server::hasEnded));
+  }
+
+  /** One that nobody has reaped counts as alive, though all its threads have gone. */
+  private static boolean hasEnded(ProcessHandle process) {
+    try {
+      String status = Files.readString(Path.of("/proc/" + process.pid() + "/status"));
+      return !process.isAlive()
+          || (status.contains("State:\tZ") && status.contains("Threads:\t1\n"));
+    } catch (IOException gone) {
+      return true;
+    }
   }
 
   /** Stops the process where it stands. Its sockets stay open and answer nothing. */
