@@ -14,7 +14,7 @@ final class LastRecovery {
   static long upTo(RaftLog log, long index) {
     Long covered = index >= log.snapshot().index() ? log.snapshot().lastRecovery() : null;
     long floor = covered == null ? log.firstIndex() - 1 : log.snapshot().index();
-    long last = index;
+    long last = Math.max(index, floor);
     while (last > floor && Terms.recoveries(log.term(last)) > 0) {
       // Only the survivor leads in a recovery's first term.
       long firstTerm = Terms.lastRecovery(log.term(last));
