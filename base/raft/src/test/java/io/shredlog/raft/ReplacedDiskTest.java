@@ -173,6 +173,22 @@ class ReplacedDiskTest {
   }
 
   @Test
+  void norDoesFoundingTheGroupAfreshOnThem() {
+    Map<Integer, SimDisk> own = new TreeMap<>();
+    ALL.forEach(node -> own.put(node, group.machine(node).disk()));
+    commitAndStop();
+    ALL.forEach(node -> group.restartOn(node, new SimDisk(), Origin.FOUNDER));
+    group.awaitLeader();
+    commitAndStop();
+
+    own.forEach((node, disk) -> group.restartOn(node, disk, Origin.FOUNDER));
+    group.runSeconds(20);
+
+    assertThat(ALL).allSatisfy(node -> assertThat(group.host(node).rollback()).isEmpty());
+    assertThat(group.leader()).isPresent();
+  }
+
+  @Test
   void norDoTheyHideAnImage() {
     ALL.forEach(node -> first.put(node, group.machine(node).disk().copy()));
     commitAndStop();

@@ -63,7 +63,7 @@ final class DiskCounter {
   private final Predicate<NodeId> outsiders;
 
   private final String cluster;
-  private final BooleanSupplier serves;
+  private final Supplier<ServingDisks.Service> service;
   private final BooleanSupplier switched;
   private final DiskId id;
   private final long eraAtBoot;
@@ -117,11 +117,11 @@ final class DiskCounter {
       Supplier<List<NodeId>> witnesses,
       Predicate<NodeId> outsiders,
       Supplier<CommitPeers> commitPeers,
-      BooleanSupplier serves,
+      Supplier<ServingDisks.Service> service,
       BooleanSupplier switched) {
     this.switched = switched;
     this.cluster = cluster;
-    this.serves = serves;
+    this.service = service;
     this.commitPeers = commitPeers;
 
     this.outsiders = outsiders;
@@ -352,14 +352,28 @@ final class DiskCounter {
     boolean opening = env.clock().nanos() - bootNanos < OPENING.toNanos();
     CommitPeers peers = opening ? now.and(lastRun.withNoneHeard()) : now;
     boolean last = stopped;
-    // A node that went back to 0.6.0 on an empty folder would have a lower one on its later disk.
-    long serving = switched.getAsBoolean() ? rival + 1 : 0;
-    long generation = serves.getAsBoolean() ? serving : ServingDisks.UNUSED;
+    long generation = generationEarned();
+
     return write(
         old -> {
           StoredCount next = old.next(old.inDoubt() ? peers.and(lastRun) : peers, generation);
           return last ? end.atStop(next) : next;
         });
+  }
+
+  private long generationEarned() {
+    ServingDisks.Service now = service.get();
+    if (now == ServingDisks.Service.NONE) {
+      return ServingDisks.UNUSED;
+    }
+    // A node that went back to 0.6.0 on an empty folder would have a lower one on its later disk.
+    if (!switched.getAsBoolean()) {
+      return 0;
+    }
+    // A disk that was found old has become sound by catching up, as a new one does.
+    return now == ServingDisks.Service.JOINED || stored.everOld()
+        ? Math.max(rival, ServingDisks.FOUNDING) + 1
+        : ServingDisks.FOUNDING;
   }
 
   private void report() {

@@ -61,7 +61,8 @@ final class HostedReplica<R> implements Replica<R> {
   private final DiskCounter counter;
   private final boolean oneOfMany;
   private final boolean prompt;
-  private final boolean foundedFromSettings;
+  private final GroupSpec.Origin origin;
+
   private final int leastVoters;
   private final OptionalLong foundingEra;
   private final GroupFiles files;
@@ -101,7 +102,7 @@ final class HostedReplica<R> implements Replica<R> {
     this.resources = resources;
     oneOfMany = spec.oneOfMany();
     prompt = spec.prompt();
-    foundedFromSettings = spec.origin() == GroupSpec.Origin.BOOTSTRAP;
+    origin = spec.origin();
     leastVoters = spec.leastVoters();
     foundingEra =
         oneOfMany && spec.origin() == GroupSpec.Origin.FOUNDER
@@ -173,13 +174,16 @@ final class HostedReplica<R> implements Replica<R> {
     }
   }
 
-  /**
-   * Whether it shows that the group goes on from this disk. One that is founded from settings
-   * doesn't, since nodes that have all started without their mounts found it afresh.
-   */
-  boolean servesFromDisk() {
+  ServingDisks.Service service() {
     ReplicaStatus now = status;
-    return !foundedFromSettings && now.standing() == Standing.SOUND && now.lastIndex() > 0;
+    if (now.standing() != Standing.SOUND || now.lastIndex() == 0) {
+      return ServingDisks.Service.NONE;
+    }
+    return switch (origin) {
+      case BOOTSTRAP -> ServingDisks.Service.NONE;
+      case FOUNDER -> ServingDisks.Service.FOUNDED;
+      case JOINER -> ServingDisks.Service.JOINED;
+    };
   }
 
   Upkeep upkeep() {

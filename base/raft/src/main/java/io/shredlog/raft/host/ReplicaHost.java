@@ -17,6 +17,7 @@ import io.shredlog.raft.Replica;
 import io.shredlog.raft.Rollback;
 import io.shredlog.raft.core.Timing;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -88,7 +89,11 @@ public final class ReplicaHost implements GroupHost {
             witnesses,
             outsiders,
             this::commitPeers,
-            () -> replicas.values().stream().anyMatch(HostedReplica::servesFromDisk),
+            () ->
+                replicas.values().stream()
+                    .map(HostedReplica::service)
+                    .max(Comparator.naturalOrder())
+                    .orElse(ServingDisks.Service.NONE),
             switched);
     marks = new CommitMarks(env, this::noteCommitted);
     env.rpc().serve(Witness.REPORT, witness::hear);

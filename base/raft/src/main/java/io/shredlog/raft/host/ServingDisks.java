@@ -9,9 +9,10 @@ import java.util.Optional;
  * Which disk each node has most lately served from, as one witness knows. A count can't show that a
  * disk was replaced, since each has its own.
  *
- * <p>A disk <i>serves</i> once it has a sound replica, so a start on an empty folder replaces
- * nothing by itself. It then takes a generation above that of any other of its node's disks that a
- * witness names. So even a witness that never heard the earlier disk can tell which is the later.
+ * <p>A disk <i>serves</i> once it has a sound replica. If it has caught up with a group that went
+ * before it, it takes a generation above that of any other of its node's disks that a witness
+ * names. So even a witness that never heard the earlier disk can tell which is the later. Founding
+ * groups replaces nothing, since nodes that start without their mounts found them afresh.
  */
 final class ServingDisks {
   /**
@@ -19,6 +20,16 @@ final class ServingDisks {
    * 0.7.0 has 0.
    */
   static final long UNUSED = -1;
+
+  /** That of a disk that has only founded groups, which shows no other disk to be old. */
+  static final long FOUNDING = 1;
+
+  /** What a replica shows of its disk, least first. */
+  enum Service {
+    NONE,
+    FOUNDED,
+    JOINED
+  }
 
   /** After a takeover, the keepers hear two clusters whose nodes have the same numbers. */
   record Serving(String cluster, int node, DiskId disk, long generation) {}
@@ -58,7 +69,8 @@ final class ServingDisks {
 
   /** Whether the disk may have served, and another has since. */
   boolean showsReplaced(int node, Witness.Report report) {
-    return !report.run().foundUnused() && rivalOf(node, report) >= Math.max(1, report.generation());
+    return !report.run().foundUnused()
+        && rivalOf(node, report) >= Math.max(FOUNDING + 1, report.generation());
   }
 
   private Optional<Serving> find(int node, Witness.Report report) {
