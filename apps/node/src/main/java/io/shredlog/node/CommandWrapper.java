@@ -89,21 +89,25 @@ record CommandWrapper(
     return answer.resultNow();
   }
 
-  /** A file that is being edited, or has lost the name, leaves the command as it began. */
-  private List<String> command() {
+  /** A wrap with an outdated command could be under a key that is about to be destroyed. */
+  private List<String> command(String verb) {
     try {
       return latest.get().stream()
           .filter(one -> one.name().equals(name()))
           .findAny()
-          .orElse(settings)
+          .orElseThrow(
+              () -> Refusal.invalid("The keeper's file no longer has it. Put it back, or restart."))
           .command();
-    } catch (Refusal _) {
+    } catch (Refusal mistake) {
+      if (verb.equals("wrap")) {
+        throw mistake;
+      }
       return settings.command();
     }
   }
 
   private Process start(String verb) {
-    var command = new ArrayList<>(command());
+    var command = new ArrayList<>(command(verb));
     command.add(verb);
     try {
       return new ProcessBuilder(command).directory(folder.toFile()).start();

@@ -3,6 +3,7 @@ package io.shredlog.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.shredlog.env.Refusal;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -58,8 +59,27 @@ class CommandWrapperTest {
     assertThat(wrapper.wrap(KEY).join()).isEqualTo(KEY);
   }
 
+  @Test
+  void aFileWithAMistakeStopsWrappingButNotUnwrapping() {
+    var first = new NodeConfig.ShareWrap("w", List.of("sh", "-c", "cat"), false);
+    var unreadable =
+        new CommandWrapper(
+            first,
+            () -> {
+              throw Refusal.invalid("Line 3 is not YAML.");
+            },
+            folder,
+            CommandWrapper.USUAL_LIMIT);
+    var nameless = new CommandWrapper(first, List::of, folder, CommandWrapper.USUAL_LIMIT);
+
+    assertThatThrownBy(() -> unreadable.wrap(KEY).join()).hasMessageContaining("Line 3");
+    assertThatThrownBy(() -> nameless.wrap(KEY).join()).hasMessageContaining("no longer has it");
+    assertThat(unreadable.unwrap(KEY).join()).isEqualTo(KEY);
+    assertThat(nameless.unwrap(KEY).join()).isEqualTo(KEY);
+  }
+
   private CommandWrapper wrapper(Duration limit, String... command) {
-    return new CommandWrapper(
-        new NodeConfig.ShareWrap("w", List.of(command), false), List::of, folder, limit);
+    var settings = new NodeConfig.ShareWrap("w", List.of(command), false);
+    return new CommandWrapper(settings, () -> List.of(settings), folder, limit);
   }
 }
