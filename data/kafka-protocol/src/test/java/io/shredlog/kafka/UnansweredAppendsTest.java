@@ -18,6 +18,7 @@ import io.shredlog.kafka.wire.Reply;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
+import io.shredlog.partitions.RefusalCause;
 import io.shredlog.records.EventBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -64,6 +65,9 @@ class UnansweredAppendsTest {
 
     /** It names only the first bad event. */
     private static @Nullable Result refusalOf(Batch batch) {
+      if (valuesOf(batch).contains("stray")) {
+        return Result.failed(Outcome.TRY_AGAIN, "It lacks schema 99.").because(RefusalCause.SCHEMA);
+      }
       int bad = valuesOf(batch).indexOf("bad");
       return bad < 0
           ? batch.refusal()
@@ -162,6 +166,18 @@ class UnansweredAppendsTest {
 
     assertThat(log.values).containsExactly("a");
     assertThat(room.usedBytes()).isZero();
+  }
+
+  @Test
+  void aBatchWhoseSchemaNeverComesDoesNotHoldUpOthersForEver() {
+    send("orders", "stray");
+    send("orders", "a");
+    assertThat(alarms()).isEmpty();
+
+    world.runFor(ofSeconds(15));
+
+    assertThat(log.values).containsExactly("a");
+    assertThat(alarms()).singleElement().asString().contains("schema 99");
   }
 
   @Test

@@ -19,7 +19,9 @@ public enum RefusalCause {
   /** An earlier batch of its producer is missing or in doubt. */
   EARLIER_BATCH,
   DISK_FULL,
-  /** Anything else that passes, such as a stream that is catching up or a missing schema. */
+  /** The batch names a schema that the cluster lacks. Other batches can pass meanwhile. */
+  SCHEMA,
+  /** Anything else that passes, such as a stream that is catching up. */
   NOT_READY,
   /** The batch or its producer is at fault. */
   REJECTED;

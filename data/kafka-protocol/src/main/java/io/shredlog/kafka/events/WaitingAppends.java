@@ -13,6 +13,7 @@ import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.RefusalCause;
 import io.shredlog.records.BadBatchException;
 import io.shredlog.records.BatchHeader;
 import io.shredlog.records.BatchWriter;
@@ -40,6 +41,10 @@ import org.jspecify.annotations.Nullable;
 public final class WaitingAppends {
   private static final Duration TRY_EVERY = Duration.ofMillis(250);
   private static final Duration ALARM_LASTS = Duration.ofSeconds(10);
+
+  /** A schema may never come, and other producers' batches wait behind the one that names it. */
+  private static final Duration WAIT_FOR_SCHEMA = Duration.ofSeconds(15);
+
   private static final int AT_ONCE = 64;
   private static final int BYTES_BESIDE_BATCH = 256;
 
@@ -54,6 +59,7 @@ public final class WaitingAppends {
       String streamId,
       ByteBuffer bytes,
       int roomBytes,
+      long cameAtNanos,
       int siftings,
       DroppedAppends drops,
       CompletableFuture<Boolean> tried) {}
@@ -115,6 +121,7 @@ public final class WaitingAppends {
             StreamInfo.require(image, id.stream()).id(),
             copy,
             bytes,
+            node.env().clock().nanos(),
             0,
             drops,
             new CompletableFuture<>());
@@ -163,7 +170,14 @@ public final class WaitingAppends {
             : batch.refusal();
     return refusal != null
         ? CompletableFuture.completedFuture(refusal)
-        : appender.append(List.of(batch)).thenApply(List::getFirst);
+        : appender.append(List.of(batch)).thenApply(all -> finalIfOverdue(one, all.getFirst()));
+  }
+
+  private Result finalIfOverdue(Waiting one, Result result) {
+    return result.cause() == RefusalCause.SCHEMA
+            && node.env().clock().nanos() - one.cameAtNanos > WAIT_FOR_SCHEMA.toNanos()
+        ? Result.failed(Outcome.INVALID_RECORD, Objects.requireNonNull(result.message()))
+        : result;
   }
 
   /** What is to be tried again. The rest is stored or dropped, and gives its room back. */
@@ -211,7 +225,13 @@ public final class WaitingAppends {
     }
     byte[] rest = new BatchWriter(Compression.ZSTD_TEXT).addAll(good).toArray();
     return new Waiting(
-        one.streamId, ByteBuffer.wrap(rest), one.roomBytes, one.siftings + 1, one.drops, one.tried);
+        one.streamId,
+        ByteBuffer.wrap(rest),
+        one.roomBytes,
+        one.cameAtNanos,
+        one.siftings + 1,
+        one.drops,
+        one.tried);
   }
 
   private void goOn(PartitionId id, Appender appender, List<Waiting> left, Result first) {
