@@ -41,6 +41,8 @@ public final class FollowAdmin {
 
   private Followed follow(Follow request) {
     SchemaAdmin.requireNoDrill(node);
+    compareBeforeLeavingFor(request.from());
+
     Map<String, String> settings = Objects.requireNonNullElse(request.sourceConfig(), Map.of());
     SealedSettings login =
         settings.isEmpty()
@@ -62,16 +64,20 @@ public final class FollowAdmin {
   }
 
   private Followed unfollow() {
-    Image image = metadata.latest().join();
-    if (FollowedRegistry.of(image) != null
-        && PlaintextCopy.isOutstanding(image, PlaintextCopy.FOLLOWED_REGISTRY)) {
-      compareOnceMore();
-    }
+    compareBeforeLeavingFor(null);
     FollowedRegistry before = replace(null);
     return new Followed(before == null ? null : before.url());
   }
 
-  private void compareOnceMore() {
+  private void compareBeforeLeavingFor(@Nullable String nextUrl) {
+    Image image = metadata.latest().join();
+    FollowedRegistry now = FollowedRegistry.of(image);
+    if (now == null
+        || now.url().equals(nextUrl)
+        || !PlaintextCopy.isOutstanding(image, PlaintextCopy.FOLLOWED_REGISTRY)) {
+      return;
+    }
+
     try {
       node.leaders()
           .call(ControllerCalls.GROUP, Follower.COMPARE, Nothing.NOTHING, CHECK_WAIT, CHECK_WAIT)

@@ -107,6 +107,8 @@ class FollowedRegistryTest {
 
         broken = true;
         assertThat(shredlog.attempt("schema", "unfollow").err()).contains("HTTP 500", "write-off");
+        assertThat(sync(cluster, url + "/other", store, PASSWORD).err()).contains("write-off");
+
         broken = false;
 
         titles.put(1, "shop.Other");
@@ -211,7 +213,8 @@ class FollowedRegistryTest {
     boolean known =
         ("Basic " + login).equals(exchange.getRequestHeaders().getFirst("Authorization"));
     try (exchange) {
-      exchange.sendResponseHeaders(broken ? 500 : known ? 200 : 401, body.length());
+      boolean fails = broken && !exchange.getRequestURI().getPath().startsWith("/other/");
+      exchange.sendResponseHeaders(fails ? 500 : known ? 200 : 401, body.length());
       exchange.getResponseBody().write(body.getBytes(UTF_8));
     }
   }
