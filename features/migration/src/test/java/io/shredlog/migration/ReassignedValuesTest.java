@@ -109,8 +109,10 @@ class ReassignedValuesTest {
   @Test
   void andOneThatAHoldOnAnotherSpellingKeeps() {
     site = new Quayside(111, 1).readers(BUYERS).writers();
-    String order = "{\"type\":\"order\",\"buyer\":\"Ada\",\"courier\":2,\"phone\":\"%s\"}";
-    site.append(0, List.of(Orders.event(0, order.formatted(Orders.secretOf(2)))));
+    String order =
+        "{\"type\":\"order\",\"buyer\":\"Ada\",\"courier\":2,\"phone\":\"%s\"}"
+            .formatted(Orders.secretOf(2));
+    site.append(0, List.of(Orders.event(0, order)));
     var blind = "{entities: {login: {people: [{id: $.id, owns: [$.name]}]}}, ids: ignore-case}";
     site.call(
         StreamRoutes.CREATE,

@@ -37,6 +37,15 @@ public record OthersValues(int searchedVersion, List<Holders> holders) {
             searchedVersion, Stream.concat(holders.stream(), Stream.of(more)).distinct().toList());
   }
 
+  /** With what a search has found open to question again. It stands until the next one ends. */
+  public OthersValues awaitingSearch() {
+    return new OthersValues(
+        searchedVersion,
+        holders.stream()
+            .map(one -> one.filter == null ? one : new Holders(one.keys, one.filter, true))
+            .toList());
+  }
+
   /**
    * With a search's result in place of what awaited it.
    *

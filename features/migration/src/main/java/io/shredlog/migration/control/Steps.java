@@ -333,6 +333,9 @@ final class Steps {
         last.amendedTo(
             amended.text(), stream.migrating(), quarantined, ScrubReach.of(tx, stream.id()));
     PolicyMoves.noteAmendment(tx, stream, amended);
+    if (!stream.migrating()) {
+      Reassignments.searchAgain(tx, stream);
+    }
     order(stream.amended(amended.text()), next);
     if (effect.changesReads()) {
       Quarantines.noteReattribution(tx, stream.id());

@@ -54,6 +54,14 @@ public final class Reassignments {
     change(tx, stream, others -> others.with(unsearched));
   }
 
+  /** For an amendment outside a migration, which may give found values to their holders. */
+  public static void searchAgain(MetadataEdit tx, StreamInfo stream) {
+    if (MisplacedValues.copyOf(tx, stream.id()) != null
+        && MovingValues.othersIn(tx, stream) != null) {
+      change(tx, stream, OthersValues::awaitingSearch);
+    }
+  }
+
   public static boolean awaitSearch(Rows rows, StreamInfo stream) {
     OthersValues others = MovingValues.othersIn(rows, stream);
     return others != null && others.isSearching();
