@@ -49,7 +49,7 @@ public record StoredSchema(
   private static final int FIXED_BYTES = 128;
 
   /** The row with the text that an id or a GUID stands for. */
-  static @Nullable StoredSchema find(Rows rows, String name) {
+  public static @Nullable StoredSchema find(Rows rows, String name) {
     StoredSchema row = rows.get(TABLE, name);
     return row == null || row.sameAs == null ? row : rows.get(TABLE, row.sameAs.toString());
   }
@@ -58,7 +58,7 @@ public record StoredSchema(
     return readAll(new DeflaterInputStream(new ByteArrayInputStream(text.getBytes(UTF_8))));
   }
 
-  String text() {
+  public String text() {
     return new String(readAll(new InflaterInputStream(new ByteArrayInputStream(deflated))), UTF_8);
   }
 

@@ -28,6 +28,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -247,7 +248,10 @@ public final class Follower {
                         .map(StoredSchema::name)
                         .filter(name -> !ReusedSchemas.wasListed(image, name))
                         .flatMap(name -> Stream.ofNullable(Definition.idOf(name)))
-                        .toList());
+                        .toList(),
+                    name ->
+                        Optional.ofNullable(StoredSchema.find(image, name))
+                            .map(StoredSchema::text));
               },
               OWN)
           .thenCompose(loaded -> record(loaded, through));

@@ -70,7 +70,7 @@ public final class SchemaSync implements AutoCloseable {
   }
 
   /** Compares every version with the cluster's again, and these ids even if no version has them. */
-  Loaded compareAll(List<Integer> ids) {
+  Loaded compareAll(List<Integer> ids, Function<String, Optional<String>> heldTexts) {
     copied.clear();
     Pass pass = readVersions(_ -> {});
     ids.stream().filter(id -> !pass.queued.containsKey(id.toString())).toList().stream()
@@ -82,6 +82,8 @@ public final class SchemaSync implements AutoCloseable {
                 read.getValue()
                     .ifPresent(
                         found -> pass.add(named(read.getKey(), found.guid(), found), null, 0)));
+    pass.flush();
+    pass.judgeUnusable(heldTexts);
     return pass.finish();
   }
 
@@ -199,6 +201,20 @@ public final class SchemaSync implements AutoCloseable {
       if (batch.size() == SchemaRoutes.MOST_IN_A_BATCH || batchChars >= BATCH_CHARS) {
         flush();
       }
+    }
+
+    /** What can't be compiled can't be shown to mean the same as another text. */
+    void judgeUnusable(Function<String, Optional<String>> heldTexts) {
+      refused.replaceAll(
+          (name, one) ->
+              !one.conflict()
+                      && heldTexts
+                          .apply(name)
+                          .filter(text -> !Objects.equals(text.hashCode(), queued.get(name)))
+                          .isPresent()
+                  ? new Refused(
+                      name, true, "The cluster has another schema as " + name + ". " + one.reason())
+                  : one);
     }
 
     private void refuse(String name, String because) {

@@ -16,6 +16,7 @@ import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -204,6 +205,19 @@ class SchemaSyncTest {
       } else {
         assertThat(sent).extracting(Definition::id).containsExactly(7, 2, 1);
       }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"x", "y"})
+  void anUnusableSchemaIsAConflictIfTheClusterHasAnotherText(String held) {
+    answers.put("/subjects?deleted=true", "['order']");
+    register("order", 1, referringTo(":.shared:address"));
+
+    try (SchemaSync sync = sync(Map.of())) {
+      assertThat(sync.compareAll(List.of(1), _ -> Optional.of(held)).refused())
+          .extracting(Refused::conflict)
+          .containsExactly(held.equals("y"));
     }
   }
 
