@@ -163,6 +163,8 @@ public final class TrustedIssuers implements Issuers {
       SignedJWT token = parse(text);
       JWTClaimsSet claims = token.getJWTClaimsSet();
       var unsigned = new ArrayList<TokenIssuer>();
+      var denials = new ArrayList<Refusal>();
+
       for (TokenIssuer row : node.metadata().image().all(TokenIssuer.TABLE)) {
         TokenIssuer issuer = keys.latest(row);
         if ((issuer.adminApi() != null) == forAdminApi && issuer.isAudienceOf(claims)) {
@@ -173,12 +175,21 @@ public final class TrustedIssuers implements Issuers {
             continue;
           }
           keys.requireTried(issuer);
-          Optional<T> login = naming.of(issuer, token, proof.get());
-          if (login.isPresent()) {
-            return login;
+          try {
+            Optional<T> login = naming.of(issuer, token, proof.get());
+            if (login.isPresent()) {
+              return login;
+            }
+          } catch (Refusal denial) {
+            // It may be the own token of another of its audiences.
+            denials.add(denial);
           }
         }
       }
+      if (!denials.isEmpty()) {
+        throw denials.getFirst();
+      }
+
       keys.requireAskedFor(unsigned, cameAtNanos);
       logFailure("no trusted issuer vouches for its token, for this audience and user");
     } catch (ParseException _) {

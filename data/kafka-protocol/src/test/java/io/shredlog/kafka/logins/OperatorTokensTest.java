@@ -143,6 +143,14 @@ class OperatorTokensTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"people", "robots"})
+  void aTokenForTwoTrustedAudiencesIsItsOwnClients(String client) throws JOSEException {
+    var claims = claims(client, "billing", "ops").audience(List.of("people", "robots"));
+
+    assertThat(operator(signed(claims.claim("azp", client)))).isPresent();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"azp", "client_id", "cid", "appid"})
   void anotherClientsTokenIsRefusedWhereverItNamesThatClient(String claim) throws JOSEException {
     for (String audience : List.of("people", "robots")) {
