@@ -29,7 +29,9 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Keeping the Raft thread off the disk](busy-logs.md)
 - [One journal for all partitions' syncs](shared-sync.md)
 - [One write or two](one-write-or-two.md)
+- [Saving what has been deleted](saving-deletions.md)
 - [Sharing a slow disk](sharing-a-slow-disk.md)
+- [Telling a replaced disk from the present one](disks-have-generations.md)
 - [Telling an unfinished write from damage](torn-or-damaged.md)
 - [What an append waits for](one-raft-loop.md)
 
@@ -54,6 +56,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [A long list is one job](long-lists.md)
 - [A shorter storm](a-shorter-storm.md)
 - [Erasing a person, and not an id](whole-people.md)
+- [Events that are dated in an ended life](events-dated-in-an-ended-life.md)
 - [Every node holds every tombstone](tombstones-on-every-node.md)
 - [Holds and retention](holds-and-retention.md)
 - [How a root is replaced](root-changes.md)
@@ -67,7 +70,9 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [One pass for a list of access requests](exporting-lists.md)
 - [Purposes: a key for each, with the ledger doing the arithmetic](purposes.md)
 - [Recording new keys](recording-new-keys.md)
+- [Searching every row](searching-every-row.md)
 - [Shares under a KMS](shares-under-a-kms.md)
+- [Stand-ins, and repeats that wait](stand-ins-and-repeats.md)
 - [Tallies](tallies.md)
 - [The erasure topic is a sealed stream whose people are days](erasure-topic.md)
 - [The master key is a puncturable tree](master-key-that-forgets.md)
@@ -136,6 +141,7 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Quick cutovers, and deleting without a stall](cutover-and-deletion.md)
 - [Retiring on a proof from each shard](retiring-on-a-proof.md)
 - [Scrubbing plaintext as it is sent](scrub-on-sending.md)
+- [Values under the wrong person's key](values-under-the-wrong-key.md)
 - [What the auditor compares](audit.md)
 - [When plaintext is scrubbed](scrub.md)
 
@@ -173,6 +179,8 @@ After adding a page, run `journal/make-index`, and move the page's line from "Un
 - [Restoring from the keepers' metadata](restoring-from-the-keepers.md)
 - [Restoring one partition](restoring-one-partition.md)
 - [The command moves a backup's bytes, and every chunk is encrypted](backups-through-the-command.md)
+- [What a backup is judged by](what-a-backup-is-judged-by.md)
+- [What an import may bring back after a takeover](imports-after-a-takeover.md)
 
 ## Access and operations
 

@@ -10,11 +10,13 @@
 | Compare wall clocks | Nothing else here trusts them. |
 | **A generation, taken when a disk first serves** | Chosen. Any witness can order any two disks, and it keeps one row for each node. |
 
-A disk serves once it has a sound replica with entries. It then stores one more than the highest generation that a witness has named of another of its node's disks. A disk that was told it is old takes a new generation only once it serves again, so every answer repeats the verdict until then.
+A disk serves once it has a sound replica with entries. If it has only founded groups, it has generation 1, which replaces no disk. If it has caught up with a group, it stores one more than that, and than the highest generation that a witness has named of another of its node's disks. A disk that was told it is old takes a new generation only once it serves again, so every answer repeats the verdict until then.
 
 **Wrong guesses,** both found by reading before any run.
 
 - Any sound replica was to count. But controllers that all start on empty folders found their group afresh from settings, and would have replaced the real disks. That group doesn't count. A dedicated controller has the audit trail, which does.
 - The rows were to be by node. But a cluster that takes over uses the same keepers, and may use the same numbers, so they are by cluster too.
+
+A tester then showed that excluding the controller was too little, since a fresh cluster founds every group ([platters-3](bugs/raft/platters-3-starts-without-mounts.md)).
 
 **What it leaves.** A disk that serves for under a second before it is replaced has no generation yet, like an image from a run's last 2 s. Two disks can tie if the second served while no witness of the first answered. The one that a witness heard first then wins there, which can cost a catch-up and never an event.

@@ -98,6 +98,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [operator-2: a takeover on a drill lacked the stream that the drill had skipped](backup/operator-2-takeover-lacks-skipped-stream.md)
 - [operator-4: a group that was tried out on a drill skipped events after the takeover](backup/operator-4-rehearsal-offsets.md)
 - [orphans-1: a takeover left the secrets of the old cluster's assigned events alive](backup/orphans-1-assigned-events-secrets.md)
+- [owned-3: a partition that was lost in mid-migration could not be restored, and the migration could not end](backup/owned-3-a-lost-partition-stranded-a-migration.md)
 - [pacts-6: a backup had half of a transaction that wrote to a new partition](backup/pacts-6-transaction-on-a-new-partition.md)
 - [promises-5: retention on one stream failed every backup](backup/promises-5-retention-fails-backup.md)
 - [proofs-3: a takeover forgot the source of a later import](backup/proofs-3-later-source-forgotten.md)
@@ -144,6 +145,10 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [salvors-5: a `plaintext` stream came back from a takeover with no personal data](backup/salvors-5-lost-streams-classification.md)
 - [shelves-2: after a takeover, nothing but a write-off ended the wait for guessed keys or kept records](backup/shelves-2-copies-renamed-by-a-takeover.md)
 - [shelves-5: a backup with guessed keys passed for sound](backup/shelves-5-backup-with-guessed-keys.md)
+- [spanners-1 and wedges-2: the cluster revoked a backup that had the only copy of some events](backup/spanners-1-the-only-copy-was-revoked.md)
+- [spanners-2 and wedges-1: a backup stopped counting as plaintext when its stream was classified again](backup/spanners-2-a-classification-was-taken-back.md)
+- [spanners-3 and wedges-3: a restore succeeded without some of the backup's events](backup/spanners-3-a-restore-opened-short.md)
+- [spanners-4: restoring one partition made its stream plaintext, and the others could not be restored](backup/spanners-4-a-restore-took-a-classification-back.md)
 - [sparks-1: a drill that had taken a namesake's policy could not take over](backup/sparks-1-drill-with-a-namesakes-policy-could-not-take-over.md)
 - [specs-3: a backup shared archived chunks, which no restore can read](backup/specs-3-archived-chunks-were-shared.md)
 - [specs-4: a second of errors from S3 threw a backup away](backup/specs-4-a-second-of-faults-ended-a-backup.md)
@@ -157,8 +162,10 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [storm-32: a takeover was refused at its end](backup/storm-32-takeover-refused-its-own-end.md)
 - [stress-1: one large batch made a backup that could never be restored](backup/stress-1-large-chunk.md)
 - [stress-2: a backup with 300,000 committed offsets could never be restored](backup/stress-2-many-offsets.md)
+- [strongrooms-2, strongrooms-4, strongrooms-3: a partition that awaits its backup in mid-migration passes for an empty one](backup/strongrooms-2-a-partition-that-awaits-its-backup.md)
 - [tellers-2: after a takeover, `retention.bytes` deleted most of a migrated stream](backup/tellers-2-restored-history-over-its-size.md)
 - [tenants-3: a drill that was given a newer backup refused with a wrong cause](backup/tenants-3-a-drill-blamed-the-wrong-cause.md)
+- [The erasure topic's declarations outlived a takeover only by luck](backup/ledgers-lead-erasure-topic-declarations.md)
 - [tools-2: a drill that was cut off from the keepers served an erased person](backup/tools-2-drill-cut-off.md)
 - [tools-3: `person export` on an outdated drill showed an erased person's values](backup/tools-3-export-on-outdated-drill.md)
 - [tools-4: after a second policy, a drill could never serve or take over again](backup/tools-4-drill-second-policy.md)
@@ -174,11 +181,17 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [vaults-5: a stream that was deleted just as the keepers returned left its outdated backup unlisted](backup/vaults-5-deleted-before-its-policy-was-noted.md)
 - [wardens-1: a takeover could leave nobody who can get in](backup/wardens-1-a-takeover-left-no-administrator.md)
 - [watches-3: in a secure drill, a removed administrator ran `node vouch` on a node that was cut off](backup/watches-3-vouch-on-a-drill.md)
+- [wedges-6: a suspended takeover command reset the live cluster's groups](backup/wedges-6-a-late-command-reset-live-groups.md)
 
 ## cli
 
+- [charters-3 and charters-7: sign-ins failed with Keycloak, and lapsed with Okta](cli/charters-3-sign-ins-with-keycloak-and-okta.md)
 - [erasure-13: 200,000 ids with many spellings could not be erased](cli/erasure-13-many-spellings.md)
 - [glaziers-1: one trimmed id decided whom a padded file held](cli/glaziers-1-one-trimmed-id-decided-a-hold.md)
+- [heaths-1, nieces-2 and nieces-6: a `no` on a person's own row was lost](cli/heaths-1-a-missing-row-was-consent.md)
+- [heaths-3, cousins-4 and cousins-10: a search was sure of what it could not know](cli/heaths-3-a-sweep-missed-activity.md)
+- [heaths-6: a byte-order mark becomes part of a password, and makes a sound receipt "altered"](cli/heaths-6-a-byte-order-mark-in-a-password-or-key.md)
+- [heaths-9: a token that ended in a line break was printed in a stack trace](cli/heaths-9-a-token-in-a-stack-trace.md)
 - [history-6: a list with a stray quotation mark was taken](cli/history-6-stray-quote.md)
 - [hunch-73: `cluster init` accepted one zone if the first node was on loopback](cli/hunch-73-first-node-on-loopback.md)
 - [hunch-200: the manual's inventory could not hold its 45 million people](cli/hunch-200-example-inventory-too-small.md)
@@ -188,22 +201,30 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [ladders-4: a node of 0.3.0 took `--compact` unchecked](cli/ladders-4-compact-through-an-old-node.md)
 - [ladders-6: 0.3.0's command wrote receipts that don't verify](cli/ladders-6-old-command-spoils-receipts.md)
 - [ladders-7: `migrate run --again` was refused without a file](cli/ladders-7-again-needs-a-file.md)
+- [lanterns-7: an interrupted `migrate run STREAM` stops after the backfill](cli/lanterns-7-an-interrupted-run-stops-after-the-backfill.md)
 - [ledger-5: a stray comma that emptied the id left a person unerased](cli/ledger-5-shifted-empty-cell.md)
 - [Lists made by hand, and a no-break space in a policy](cli/hand-made-lists.md)
+- [lodgers-1, lodgers-8, nieces-4 and heaths-2: a folder acted on ids that it had never searched](cli/lodgers-1-ids-that-were-never-searched.md)
+- [lodgers-2, heaths-8 and heaths-7: what a folder left unsaid, or said unsafely](cli/lodgers-2-what-a-folder-left-unsaid.md)
 - [moors-2: `--file` cut the padding off ids](cli/moors-2-padding-cut-off-ids.md)
+- [nieces-7: one folder's release lifted another's hold](cli/nieces-7-one-folder-lifted-anothers-hold.md)
 - [oath-1, lead-15: `backup create` failed if the profile's first node had just been cut off](cli/oath-1-backup-through-a-cut-off-node.md)
 - [operations-8: `local restore` gave its nodes the keepers' ids](cli/operations-8-clashing-ids.md)
 - [operations-11: `cluster init` overwrote a cluster's authority](cli/operations-11-overwritten-secrets.md)
 - [operations-12: `local start` failed once a name had been removed twice](cli/operations-12-removed-twice.md)
 - [operator-3: a stray comma made `erase --file` erase a stranger](cli/operator-3-shifted-row.md)
 - [operator-6: `erase --file` took `12.000` for customer 12](cli/operator-6-grouped-digits.md)
+- [owned-7: someone who returned during a long sweep was erased](cli/owned-7-a-look-for-each-part.md)
 - [rescue-9: during an upgrade from 0.2.0, `hold add` crashed](cli/rescue-9-hold-add-through-old-node.md)
+- [sifters-1, sifters-2, sifters-3 and sifters-4: gaps in the fixes of exports and folders](cli/sifters-1-three-gaps-in-the-fixes-of-folders.md)
 - [tenants-2: `node add` ignored the inventory's data folder](cli/tenants-2-node-add-ignored-the-data-folder.md)
 - [wardens-6: a renewal undid `shredlog logout`](cli/wardens-6-a-renewal-undid-logout.md)
+- [wickets-3: an add that was cut short can't be repeated under a removed node's name](cli/wickets-3-adding-a-removed-nodes-name.md)
 - [zones-1: a Java producer waits out a zone's cut](cli/zones-1-producer-dials-its-old-leader.md)
 
 ## cluster
 
+- [A removed node's id could be given out again](cluster/a-removed-nodes-id-was-given-out-again.md)
 - [access-6: a node that had just caught up refused a right token for good](cluster/access-6-denied-while-catching-up.md)
 - [access-7: `user add` could return while a cut-off node still denied the user](cluster/access-7-denied-after-user-add.md)
 - [access-8: `node vouch` was never recorded if the audit trail stayed away](cluster/access-8-vouch-not-recorded.md)
@@ -232,6 +253,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [disks-12: a node whose disk blocked writes went on naming itself the leader](cluster/disks-12-blocked-loop-names-itself.md)
 - [drifts-1: after a takeover, one node down and one wrong clock stopped erasures](cluster/drifts-1-two-clocks-after-a-takeover.md)
 - [embers-1: after an outage, one slow clock still refused events that were stamped rightly](cluster/embers-1-slow-clock-after-a-cut.md)
+- [floods-5: metadata within its budget runs controllers of the default size out of memory](cluster/floods-5-metadata-within-its-budget-stops-controllers.md)
 - [gales-1: large metadata and one replaced disk stopped the cluster](cluster/gales-1-large-metadata-and-a-replaced-disk.md)
 - [history-3: changes were answered 503, "nothing happened", and had been made](cluster/history-3-503-after-a-commit.md)
 - [hunch-1: `cluster recover` gave up the keepers' newer metadata](cluster/hunch-1-recovery-without-the-keepers.md)
@@ -247,6 +269,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [hunch-193: a controller of 0.2.0 never lifted an abandoned mark](cluster/hunch-193-mark-under-an-old-controller.md)
 - [hunch-201: two pieces of advice on lost partitions were out of date](cluster/hunch-201-wrong-advice-on-lost-partitions.md)
 - [hush-1: a restart made a keeper vouch for a lagging peer's metadata](cluster/hush-1-keeper-forgets-that-it-forgot.md)
+- [kilns-2: a minority of clocks outside the largest zone expired events](cluster/kilns-2-a-minority-outside-the-home-zone.md)
+- [kilns-4: while a replica is being moved, a store that leads never hands back to its front](cluster/kilns-4-a-store-leads-until-a-move-ends.md)
+- [kilns-6: in mid-backfill, a front that is away for 90 s leaves its partitions with no front](cluster/kilns-6-no-front-until-the-backfill-ends.md)
 - [known-1: restoring all log nodes served an erased person, and brought removed users back](cluster/known-1-restored-controller.md)
 - [known-4: `cluster recover` dropped acknowledged metadata](cluster/known-4-deposed-survivor.md)
 - [known-6: one broken link to a key shard's leader stopped new people's appends for ever](cluster/known-6-unshared-link.md)
@@ -269,11 +294,14 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [lenders-4: during a backfill, replicas that were doubled up in a zone weren't spread again](cluster/lenders-4-zones-during-a-backfill.md)
 - [lenders-5: a zone that was lost while a replica moved inside it left the group with no leader](cluster/lenders-5-zone-lost-during-a-move.md)
 - [lenders-6: `node remove` took a zone's last node without a word](cluster/lenders-6-last-node-of-a-zone.md)
+- [moorings-1, -2, -6, -7 and -8: placement counted dead nodes](cluster/moorings-1-placement-counted-dead-nodes.md)
+- [moorings-3, -4 and -5: the status took unknown for sound](cluster/moorings-3-the-status-took-unknown-for-sound.md)
 - [moors-7: a misspelt consumer's name was declared as somebody else](cluster/moors-7-look-alike-consumer.md)
 - [moves-1: a reordered file let an authority name every user](cluster/moves-1-a-reordered-file-widened-an-authority.md)
 - [operations-1: after a restore, the keepers deleted the ledger](cluster/operations-1-keepers-delete-the-ledger.md)
 - [operations-2: a `sealed` consumer's archive kept an erased person readable](cluster/operations-2-former-recipients.md)
 - [operations-10: an added node couldn't rejoin from an empty folder](cluster/operations-10-nobody-to-ask.md)
+- [owned-25, owned-28 to owned-35: failures at scale whose cause is unknown](cluster/owned-25-failures-at-scale-with-no-known-cause.md)
 - [quorum-2: with controllers on machines of their own, a restore of the log nodes reused offsets](cluster/quorum-2-controllers-not-restored.md)
 - [reckoners-2: a recovery took a starting node for a lost one](cluster/reckoners-2-a-starting-node-passed-for-lost.md)
 - [registry-1: keepers that outlived their cluster could not be vouched for](cluster/registry-1-borrowed-keepers.md)
@@ -320,6 +348,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [wards-9: a password in an issuer's URL stayed in the audit trail](cluster/wards-9-login-in-an-issuers-url.md)
 - [watches-1: a paused node served erased people if the other servers had stopped meanwhile](cluster/watches-1-own-zone-vouched.md)
 - [watches-4: on a full disk, `disk-unvouched` blamed nodes that were not down](cluster/watches-4-unvouched-on-a-full-disk.md)
+- [wharves-5: a front's own bursts make it hand over to stores, again and again](cluster/wharves-5-a-front-loses-probes-in-its-own-bursts.md)
 - [wilds-7: a Kubernetes service account couldn't be a user](cluster/wilds-7-service-accounts.md)
 
 ## compaction
@@ -347,6 +376,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [lamps-1: "No stream holds plaintext", while one did](console/lamps-1-second-migration.md)
 - [lamps-3: a destroyed purpose was shown as kept](console/lamps-3-destroyed-but-kept.md)
 - [lamps-4: a table's backfill had no end time](console/lamps-4-no-end-time.md)
+- [lanterns-3: a second migration's plaintext counts as 0 B](console/lanterns-3-a-second-migrations-plaintext-counts-as-nothing.md)
+- [lanterns-4: "Erasures go on" is green while a second migration's backfill holds them up](console/lanterns-4-erasures-go-on-in-a-second-migration.md)
+- [lanterns-6, lanterns-5, lanterns-8: the console's times left are wrong or missing](console/lanterns-6-times-left.md)
 - [panels-1: a hold on someone erased in part wasn't shown](console/panels-1-hold-on-what-is-kept.md)
 - [panels-2: a held request for a purpose was shown as never made](console/panels-2-held-purpose-not-shown.md)
 - [panels-3: the size of plaintext included the sealed copy](console/panels-3-sealed-copy-counted-as-plaintext.md)
@@ -390,17 +422,26 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [erasure-12: a receipt with an altered number was called valid](erasure/erasure-12-coerced-receipt.md)
 - [errands-3: releases in doubt were not finished if a node stopped after `hold add`](erasure/errands-3-release-in-doubt-forgotten.md)
 - [final-3: a purpose was said to be kept of everyone in a list](erasure/final-3-kept-for-the-whole-list.md)
+- [floods-1, floods-2 and forms-1: the search for other forms](erasure/floods-2-guesses-without-a-bound.md)
+- [floods-4: one accepted erasure of a huge id stops the erasure topic](erasure/floods-4-a-huge-id-stops-the-erasure-topic.md)
 - [forms-3: an erasure that waited for a migration missed the forms in its history](erasure/forms-3-a-form-in-unsealed-history.md)
 - [forms-5: other forms were missed while a key shard was away](erasure/forms-5-missed-while-a-shard-is-away.md)
 - [gales-2: with 70 ms between zones, a list of 200,000 erased nobody](erasure/gales-2-long-list-on-slow-links.md)
+- [hoppers-3 and latches-9: a receipt confirmed a purge that never happened](erasure/hoppers-3-a-receipt-for-a-skipped-notice.md)
+- [hoppers-4: making the erasure topic again dropped its consumers](erasure/hoppers-4-consumers-of-a-refilled-topic.md)
+- [hoppers-5, nieces-11: a notice had the dates of other lives and other people](erasure/hoppers-5-other-lives-dates-in-a-notice.md)
+- [hoppers-6: the first erasure stops a MirrorMaker 2 that keeps the topics' names](erasure/hoppers-6-mirrormaker-copies-the-erasure-topic.md)
 - [kin-1: a search took an unfinished import for the whole stream](erasure/kin-1-a-search-beside-an-import.md)
 - [kin-4: a link to a very long id was dropped](erasure/kin-4-a-long-link-dropped.md)
 - [laggards-2: someone was `erased` beside an event that came after the request](erasure/laggards-2-erased-while-its-stream-was-empty.md)
+- [lanterns-1, lanterns-2, lanterns-10, lodgers-3, lodgers-7, cousins-3: a person's lives were flattened into one](erasure/lanterns-1-lives-were-flattened.md)
 - [lead-21, defaults-2: any commit was certified as a purge](erasure/lead-21-commit-taken-for-a-purge.md)
 - [leads-8: the erasure topic could not be recovered](erasure/leads-8-refilled-topic.md)
 - [ledger-2: releasing `ada` destroyed the key of `Ada`, whom 0.2.0 held under the same reference](erasure/ledger-2-old-holds-of-two-spellings.md)
 - [ledger-4: someone whom 0.2.0 erased under a JSON string key went back to `none`](erasure/ledger-4-erased-in-quotes.md)
+- [lodgers-6: the manual gives write-offs to the `erase` grant, and the cluster demands `admin`](erasure/lodgers-6-write-offs-need-admin.md)
 - [operations-9: keepers' alarms were not shown until they were adopted](erasure/operations-9-keepers-alarms.md)
+- [owned-9: a long list was refused after its first parts were erased](erasure/owned-9-a-list-refused-part-way.md)
 - [reckoners-1: removing a silent node ended the wait for it, with no write-off](erasure/reckoners-1-removal-ended-a-doubt.md)
 - [registry-8: a held person got a final receipt and a notice (also console-1)](erasure/registry-8-held-in-another-spelling.md)
 - [registry-13: `hold add` succeeded for someone whose key was gone](erasure/registry-13-hold-too-late.md)
@@ -415,6 +456,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [safes-6: an erasure destroyed kept values in every backup](erasure/safes-6-kept-values-lost-in-backups.md)
 - [safes-9: an erasure on restored images destroyed kept values](erasure/safes-9-kept-values-lost-on-restored-images.md)
 - [screens-6, screens-7: what an erasure waits for was wrong, or buried](erasure/screens-6-what-an-erasure-waits-for.md)
+- [scrolls-2: a returning customer's deleted row came back](erasure/scrolls-2-a-deleted-row-came-back.md)
+- [sifters-5: an export that resumes after `quarantine assign` lacks the assigned event](erasure/sifters-5-a-resumed-export-lacks-an-assigned-event.md)
 - [squires-1: before the switch, a list in parts was answered `erased` though something was kept](erasure/squires-1-false-erased-before-the-switch.md)
 - [squires-2: a list that was sent again across the switch counted people twice](erasure/squires-2-a-list-counted-twice.md)
 - [stevedores-2: a witness on an empty folder ended the wait for an unheard node](erasure/stevedores-2-an-emptied-witness-ended-a-doubt.md)
@@ -428,13 +471,18 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [trials-8: kept values went on another spelling's earlier date](erasure/trials-8-another-spellings-date.md)
 - [trials-12: nothing was kept of someone whose invoice was under a written-off quarantine key](erasure/trials-12-written-off-quarantine-counted-as-sealed.md)
 - [trials-13: a consumer that rebuilt its copy with kept values was later confirmed](erasure/trials-13-rebuilt-consumer-confirmed.md)
+- [twins-1: a returned customer's deleted row comes back, if she deletes it after her erasure was asked for](erasure/twins-1-a-row-deleted-after-the-request-comes-back.md)
+- [twins-2: a held person's new events are destroyed, once another spelling is readmitted and erased again](erasure/twins-2-a-readmission-passes-a-hold-on-another-spelling.md)
+- [twins-3: a repeat's signed receipt counts one returned customer as several people](erasure/twins-3-a-repeats-receipt-counts-lives.md)
 - [verifiers-2: people became `erased` just as a node started on an old image](erasure/verifiers-2-erased-as-an-image-started.md)
 - [wards-7: one keeper's clock silenced `erasure-delayed`](erasure/wards-7-future-date-silenced-alarms.md)
+- [wharves-1: a list of 200,000 erasures takes 22 to 40 s in mid-backfill on four cores](erasure/wharves-1-a-slow-storm-in-mid-backfill.md)
 - [wrecks-3: an image that starts after its node's removal holds up no erasure](erasure/wrecks-3-image-of-a-removed-node.md)
 
 ## import
 
 - [admitted-9: a consumer read past a deletion that an import had missed](import/admitted-9-reading-past-a-missed-deletion.md)
+- [An import that was copied again gave anonymous events a new lifetime](import/ledgers-lead-anonymous-events-copied-again.md)
 - [apps-2: a legal hold stopped an import with a false mismatch](import/apps-2-hold-stops-import.md)
 - [apps-3: a leader that had been paused stopped the import as trimmed](import/apps-3-paused-leader.md)
 - [apps-7: a group that was deleted here got its old position back from the source](import/apps-7-deleted-group.md)
@@ -495,6 +543,10 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [imports-2: a node gave no end of any import until it was restarted](import/imports-2-ends-never-asked-for.md)
 - [ladders-5: a sound import stopped for good at the upgrade](import/ladders-5-doubt-taken-for-proof.md)
 - [lead-25: a promotion was refused soon after a restart](import/lead-25-promotion-after-a-restart.md)
+- [ledgers-1: after a takeover, `--acls` gave a revoked grant back](import/ledgers-1-revocations-forgotten-in-a-takeover.md)
+- [ledgers-3, ledgers-4: an import that was copied again after a takeover served erased people](import/ledgers-3-an-emptied-import-is-not-empty.md)
+- [ledgers-5: an import went past its lost promotion during an unfinished takeover](import/ledgers-5-resumed-before-the-takeover-ended.md)
+- [ledgers-6: after a takeover had given keys up, the advice was to delete the only readable copy](import/ledgers-6-keys-given-up-by-a-takeover.md)
 - [masons-3: `--acls` granted rights on a stream whose namesake was left out](import/masons-3-grants-on-a-topic-left-out.md)
 - [masons-4: after the log nodes went back to images, a moved group skipped events](import/masons-4-a-moved-group-lost-its-position.md)
 - [masons-5: after a recovery, `import-status` said to delete the only copy of events](import/masons-5-advice-to-delete-the-only-copy.md)
@@ -530,6 +582,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 ## kafka-protocol
 
 - [admitted-11: a busy librdkafka client waited for a dead controller](kafka-protocol/admitted-11-a-busy-librdkafka-client-waited-for-a-dead-controller.md)
+- [admitted-15: a topic that a job made was plaintext by default](kafka-protocol/admitted-15-a-clients-topic-was-plaintext.md)
 - [apps-9: joining a classic group that was forming ended the consumer](kafka-protocol/apps-9-forming-group.md)
 - [atoms-5: kafkajs committed a transaction without one of its events](kafka-protocol/atoms-5-kafkajs-skips-a-partition.md)
 - [beadles-1: after all nodes are restored, a `--start latest` group skips events of a stream that was made since the images](kafka-protocol/beadles-1-stream-since-the-images.md)
@@ -561,6 +614,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [final-4: transactions that had ended counted towards the limit](kafka-protocol/final-4-ended-transactions-took-a-place.md)
 - [final-7: under a quota, the generated settings stored events twice](kafka-protocol/final-7-a-quota-made-a-producer-repeat.md)
 - [flocks-1: a group that waited for its `--start` skipped what came meanwhile](kafka-protocol/flocks-1-events-skipped-while-waiting-for-a-start.md)
+- [floods-7: 300 new groups with a declared start stop every stream's appends](kafka-protocol/floods-7-many-new-groups-stop-appends.md)
 - [frames-1: a filtered kafkajs group's seek to the end sent it back to where it had joined](kafka-protocol/frames-1-seek-taken-for-a-reset.md)
 - [frames-4: a skip that was soon undone never reached the audit trail](kafka-protocol/frames-4-undone-skip-not-recorded.md)
 - [gales-3: on a thin link, a consumer never advanced beside steady erasures](kafka-protocol/gales-3-slow-reader-beside-erasures.md)
@@ -573,6 +627,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [heaps-2: joins with large metadata stopped their coordinator](kafka-protocol/heaps-2-endless-joins.md)
 - [heralds-1: an upgrade let in tokens that were meant for other services](kafka-protocol/heralds-1-tokens-for-other-services.md)
 - [heralds-2: a takeover ended Java's consumers of the newer protocol](kafka-protocol/heralds-2-group-gone-in-a-takeover.md)
+- [herons-1, -2: unanswered appends that wait](kafka-protocol/herons-1-unanswered-appends-that-wait.md)
+- [herons-4: a long client id breaks its group's description](kafka-protocol/herons-4-a-long-client-id.md)
 - [hunch-48: a request whose batches were too large together was stored in part, at every try](kafka-protocol/hunch-48-too-large-together.md)
 - [hunch-71: a deletion by topic id could take a later stream of that name](kafka-protocol/hunch-71-deletion-by-topic-id.md)
 - [hunch-72: a classic member could subscribe to a hidden stream in a group of the newer protocol](kafka-protocol/hunch-72-classic-member-of-a-newer-group.md)
@@ -587,6 +643,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [kafka-11: a deleted stream's offsets were listed for its successor](kafka-protocol/kafka-11-inherited-offsets.md)
 - [kafka-13: a repeated batch was told the wrong append time](kafka-protocol/kafka-13-repeat-time.md)
 - [kafka-14: committed offsets could expire](kafka-protocol/kafka-14-expiring-commits.md)
+- [latches-8, latches-7: one odd Kafka request from a user with no grant harms other clients](kafka-protocol/latches-8-requests-are-used-as-sent.md)
 - [moors-1 and specs-2: appends with `acks=0` were dropped in silence](kafka-protocol/moors-1-unanswered-appends.md)
 - [moors-3: optional fields that were asked for went unanswered](kafka-protocol/moors-3-authorized-operations.md)
 - [moors-4: @platformatic/kafka 1.35.0 couldn't consume](kafka-protocol/moors-4-fetch-by-id.md)
@@ -594,6 +651,8 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [movers-3: a self-signed namesake renewed an expired authority](kafka-protocol/movers-3-namesake-renewed-an-authority.md)
 - [movers-4: revoking an intermediate locked out its successor's clients](kafka-protocol/movers-4-successor-locked-out.md)
 - [movers-5: a right token was refused when a key id was used again](kafka-protocol/movers-5-key-id-used-again.md)
+- [parcels-1: during an import, a new `--start latest` group was sent the source's old history](kafka-protocol/parcels-1-an-imports-two-ends.md)
+- [parcels-4, parcels-5 and ledgers-2: a `--start latest` group skipped an added partition's events](kafka-protocol/parcels-4-an-origin-dated-by-its-writing.md)
 - [pilots-1: a late commit replaced later ones after a short cut](kafka-protocol/pilots-1-a-late-commit-after-a-short-cut.md)
 - [pipes-7: an idempotent librdkafka producer was refused by a remade stream](kafka-protocol/pipes-7-hole-outlived-its-stream.md)
 - [porters-5: an intermediate that left its file stayed trusted on open connections](kafka-protocol/porters-5-dropped-intermediate.md)
@@ -618,9 +677,14 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [tallies-4: a coordinator's error could escape its answer](kafka-protocol/tallies-4-error-thrown-past-the-gate.md)
 - [taps-5: static members that went back to the classic protocol left a partition with no reader](kafka-protocol/taps-5-static-member-goes-back.md)
 - [tides-1: a static member that changed protocol while its classic group first formed stopped the group](kafka-protocol/tides-1-protocol-change-stops-a-forming-group.md)
+- [tolls-1, tolls-2: kafka-go and kafkajs stay with a node that is cut off from the others](kafka-protocol/tolls-1-clients-stay-with-a-cut-off-node.md)
+- [tolls-3: withdrawing a signing key gives running clients final denials](kafka-protocol/tolls-3-a-withdrawn-key-denies-running-clients.md)
+- [tolls-4: with no controller, a withdrawn signing key went on working](kafka-protocol/tolls-4-keys-needed-the-controller.md)
+- [tolls-5: above 32 nodes and without the controller, Java's admin client can't reach a store that leads](kafka-protocol/tolls-5-a-leading-store-is-not-listed.md)
 - [trails-8: a `--start latest` group skipped events after a recovery had lost its only position](kafka-protocol/trails-8-lost-first-position.md)
 - [trails-10: a retention of 0 was refused](kafka-protocol/trails-10-retention-of-zero.md)
 - [ushers-1: a `--start latest` group from 0.5.0 skipped events in a partition that a backup had no position for](kafka-protocol/ushers-1-an-earlier-group-lost-one-partition.md)
+- [wharves-2: the manual's limit on a connection's setup makes logins collapse at a busy node](kafka-protocol/wharves-2-logins-collapse-under-the-manuals-limit.md)
 - [wilds-1: one unreadable key kept a withdrawn key valid](kafka-protocol/wilds-1-unreadable-key.md)
 - [wilds-2: a dropped authority's connected clients kept their access](kafka-protocol/wilds-2-dropped-authority.md)
 - [wilds-3: a certificate for another service locked out a password](kafka-protocol/wilds-3-foreign-certificate.md)
@@ -638,8 +702,16 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## keeper
 
+- [A deleted tally passed for a sound, empty one](keeper/a-deleted-tally-passed-for-empty.md)
 - [A keeper with a full disk answered with an internal error](keeper/keeper-full-disk.md)
+- [A list that was sent again could be committed twice](keeper/a-repeated-list-was-committed-twice.md)
+- [anvils-3: after half of the keepers are lost, one damaged tally stops new keys](keeper/anvils-3-a-book-waits-for-lost-tallies.md)
+- [charters-1: two HSM wrappers were silently one](keeper/charters-1-two-hsm-wrappers-were-one.md)
+- [charters-4: a Vault token expired in use, and only a restart took a new one](keeper/charters-4-a-vault-token-expired-in-use.md)
+- [charters-5, latches-10: two wrappers that keep to the manual fail](keeper/charters-5-wrappers-that-keep-to-the-manual.md)
+- [charters-9: the AWS command's history kept every file key](keeper/charters-9-the-aws-history-kept-file-keys.md)
 - [core-8: without the controller, the first event that needed the quarantine key stopped its producer](keeper/core-8-quarantine-without-controller.md)
+- [cousins-1, cousins-2, nieces-5, nieces-10, nieces-12: the ledger lost sight of someone whose exact id had gone first](keeper/cousins-1-a-lone-case-blind-entry.md)
 - [embers-6: Large erasure lists cost the ledger leader after leader on crowded cores, and appends stopped](keeper/embers-6-large-lists-unseat-the-ledgers-leader.md)
 - [ends-5: the receipt of someone wholly erased said that a purpose was kept](keeper/ends-5-receipt-kept-a-strangers-purpose.md)
 - [ends-7: a repeated request for a purpose got no receipt](keeper/ends-7-no-receipt-for-a-repeated-purpose.md)
@@ -647,15 +719,18 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [erasure-2: an erasure that met a release put the hold back, unseen](keeper/erasure-2-hold-put-back.md)
 - [erasure-3: releasing one large hold overfilled the ledger](keeper/erasure-3-shared-notice.md)
 - [erasure-5: a release that arrived late lifted a later hold](keeper/erasure-5-late-release.md)
+- [floods-6: every keeper leaked 7 MB of heap a day](keeper/floods-6-every-keeper-leaked.md)
 - [gates-3: a long list of held people stops appends for some seconds](keeper/gates-3-long-list-of-held-people.md)
 - [heaps-3: long lists of erasures that are repeated stop appends on starved cores (open)](keeper/heaps-3-repeated-lists-stop-appends.md)
 - [history-9: `lost-shares` named every keeper's disk after one was replaced](keeper/history-9-false-lost-shares.md)
 - [keepsakes-4: a held request destroyed invoices that had moved to a newly kept purpose](keeper/keepsakes-4-held-terms-missed-a-move.md)
-- [kin-6: restarted keepers gave no leases for over a minute, once](keeper/kin-6-no-leases-after-a-restart.md)
+- [kilns-1, kilns-3: one keeper's clock dated the ledger](keeper/kilns-1-one-keepers-clock-dated-the-ledger.md)
+- [kin-6, wharves-6: restarted keepers give no leases until they have replayed their log](keeper/kin-6-no-leases-after-a-restart.md)
 - [known-3: losing exactly half of the keepers could lock the master key](keeper/known-3-half-of-the-keepers.md)
 - [leads-5: two survivors held one root, and the ledger named the next](keeper/leads-5-earlier-root.md)
 - [ledger-3: a request that 0.2.0 kept missed the person's newer key](keeper/ledger-3-old-kept-request.md)
 - [ledger-7: a request that 0.2.0 kept got two notices](keeper/ledger-7-two-notices.md)
+- [lodgers-4, nieces-8: a new request borrowed an old one's `erased`](keeper/lodgers-4-a-repeat-borrowed-erased.md)
 - [operations-3: a keeper whose folder was moved reported its share destroyed](keeper/operations-3-moved-folder.md)
 - [operations-5: two dead keepers could not both be replaced](keeper/operations-5-second-dead-keeper.md)
 - [operations-6: a replacement by a dead spare could not be undone, and defeated `keeper recover`](keeper/operations-6-dead-spare.md)
@@ -675,6 +750,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [trials-10: an erased purpose was `held` when asked for again](keeper/trials-10-erased-purpose-became-held.md)
 - [trials-11: `erasure/wait` went back from `erased` to `erased-in-part`](keeper/trials-11-wait-went-back.md)
 - [wardens-2: a keeper that had waited long for its KMS never started](keeper/wardens-2-a-long-wait-for-the-kms.md)
+- [wickets-1: a rewrap succeeded under the old key](keeper/wickets-1-a-rewrap-under-the-old-key.md)
 
 ## key-shards
 
@@ -682,12 +758,14 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [clocks-1: `key-shard recover` can drop keys that the survivor has](key-shards/clocks-1-recovery-drops-right-keys.md)
 - [core-6: without the keepers, a restarted node served `sealed` consumers nothing of migrated history](key-shards/core-6-hash-key-after-restart.md)
 - [errands-4: with two keepers' disks full, new people's appends stalled, and after a restart so did every open read](key-shards/errands-4-full-keepers.md)
+- [floods-3: a node whose key shards are within their room takes up to 1.7 times its `memory_mb`](key-shards/floods-3-more-memory-than-stated.md)
 - [hunch-101: restored images elect a deposed leader, whose replaced keys come back](key-shards/hunch-101-images-of-a-deposed-leader.md)
 - [hunch-125: slow proofs of keys stalled retirement](key-shards/hunch-125-slow-proofs-never-met.md)
 - [hunch-180: a recovery that was begun on old images cost the newest disks their keys](key-shards/hunch-180-a-recovery-on-images-disowned-newer-keys.md)
 - [hunch-181: after a restore, a power cut could drop acknowledged keys](key-shards/hunch-181-notes-outlived-their-history.md)
 - [hunch-182: a recovered shard kept the slots that it had given up in memory](key-shards/hunch-182-given-up-slots-stayed-in-memory.md)
 - [hunch-183: a shard's proof of keys outlived the keepers](key-shards/hunch-183-a-proof-outlived-the-keepers.md)
+- [kilns-5: a key that a recovery gave up stayed in a cache, and later events were lost](key-shards/kilns-5-a-given-up-key-stayed-cached.md)
 - [lead-1: a note from a history that was given up undid a key shard's recovery](key-shards/lead-1-old-note-cut-a-recovery.md)
 - [lenders-3: one dead key-shard node filled its zone's other, which stopped erasures and new people](key-shards/lenders-3-zone-mate-filled.md)
 - [stress-7: erasures that the keepers accepted stopped a node for good (also known-11)](key-shards/stress-7-room-on-nodes.md)
@@ -696,14 +774,17 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## migration
 
+- [A second migration's first backfill, begun as a redo, went on lending the quarantine key](migration/looms-leads-a-first-backfill-as-a-redo.md)
 - [admitted-3: replicas that had missed an abort passed an amended stream as sound](migration/admitted-3-replica-answered-before-the-abort.md)
 - [amend-4: what 0.2.0 left in the clear was served after the upgrade, and its person became `erased`](migration/amend-4-sealed-wrongly-by-0.2.0.md)
 - [amend-5: an assignment that 0.2.0's second migration ignored was not mended](migration/amend-5-ignored-assignment-not-mended.md)
 - [amend-7: an added entity made valueless records' keys personal, and live ones stayed clear](migration/amend-7-valueless-key-left-clear.md)
 - [amend-11: every erasure in a first migration undid a quarantine key's write-off](migration/amend-11-scrub-undid-write-off.md)
+- [An amendment that mended misplaced values left erasures refused](migration/an-amendment-left-erasures-refused.md)
+- [anvils-1: a disk that fails the writes of range files doesn't stop its node](migration/anvils-1-failed-writes-of-range-files.md)
 - [assayers-1: a hold placed during the search for losses was missed](migration/assayers-1-a-hold-during-the-search.md)
 - [assayers-2: a hold on kept purposes refused a first migration](migration/assayers-2-a-hold-on-kept-purposes-refused-too-much.md)
-- [caveats-2: a field that an amendment reassigns goes with its first owner (open)](migration/caveats-2-a-reassigned-field.md)
+- [caveats-2, known-10: an erasure took a field that had been given to someone else](migration/caveats-2-a-reassigned-field.md)
 - [caveats-3: a hold from before stamps let a migration begin unchecked](migration/caveats-3-unstamped-holds.md)
 - [checks-4: `consumer-missed-type` is raised beside transactions](migration/checks-4-missed-type-alarm-beside-transactions.md)
 - [cinders-1: receipts left out the consumers of a stream that was deleted before the switch](migration/cinders-1-stream-deleted-before-the-switch.md)
@@ -712,6 +793,10 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [comers-3: a returning customer's values were lost while a policy was changing](migration/comers-3-lost-between-readers-and-writers.md)
 - [core-2: a leader with no room for the new stream stranded its consumers](migration/core-2-leader-without-ranges.md)
 - [core-4: an amendment between two replicas' scrubs made them differ for good](migration/core-4-scrubs-under-two-versions.md)
+- [cousins-5: the export of `g.weiß@example.org` withheld all of her values](migration/cousins-5-her-own-values-were-withheld.md)
+- [cousins-6, nieces-1, nieces-13: the search for losses had gaps](migration/cousins-6-the-search-for-losses-had-gaps.md)
+- [cousins-9 and nieces-9: an export across a change of policy mixed two people's values](migration/cousins-9-an-export-across-two-policies.md)
+- [cousins-11, cousins-8, nieces-3, cousins-7: an event with no stamp passed for the first life's](migration/cousins-11-an-unstamped-event-passed-for-the-first-lifes.md)
 - [crates-2: in a second migration, an `open` consumer began to get nulls at its cutover](migration/crates-2-nulls-at-a-second-cutover.md)
 - [ends-8: an assignment to someone who had withdrawn a purpose destroyed the event](migration/ends-8-assigned-to-someone-who-withdrew.md)
 - [erasure-6: `stream delete` trusted a search from before an assignment (also history-1)](migration/erasure-6-stale-search.md)
@@ -751,6 +836,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [lead-8, lead-9 and lead-10: the search after an upgrade, and the disks that it did not read](migration/lead-8-searches-missed-disks.md)
 - [ledgers-2: during an upgrade, a search that had stopped early passed for a whole one](migration/ledgers-2-stopped-search-passed-for-whole.md)
 - [load-3: retirement called running nodes silent](migration/load-3-busy-nodes-called-silent.md)
+- [looms-1: a backfill with `--max-rate` never ends while a replica is over 300 ms away](migration/looms-1-a-limit-and-a-distant-replica.md)
+- [looms-3, looms-4: a range whose copy fails is sealed again, and every try stays on disk](migration/looms-3-late-copies-are-sealed-again.md)
+- [looms-5: a job took a pilot for the whole cutover](migration/looms-5-a-job-took-a-pilot-for-the-cutover.md)
 - [migration-2: `erased` with the person's plaintext on three disks](migration/migration-2-stale-scrub-stamps.md)
 - [migration-4: a retirement was replayed on restored partitions](migration/migration-4-retirement-replayed.md)
 - [migration-7: a cutover was accepted onto a partition with nothing sealed](migration/migration-7-cutover-onto-nothing.md)
@@ -764,6 +852,11 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [notaries-1: an amendment went round the search for losses](migration/notaries-1-an-amendment-skips-the-search.md)
 - [notaries-2: naming an erased person destroyed a held person's damaged event](migration/notaries-2-an-erased-person-in-a-held-event.md)
 - [notaries-3: a first migration had no search for losses](migration/notaries-3-a-first-migration-is-not-searched.md)
+- [owned-4: a check in memory counted as reading a file back](migration/owned-4-a-check-in-memory-counted-as-a-read-back.md)
+- [owned-16: some reads of the wrong stream would raise no alarm](migration/owned-16-reads-and-tails-that-go-unjudged.md)
+- [owned-54: `quarantine show` of a huge event runs a small node out of memory](migration/owned-54-a-shown-event-takes-no-room.md)
+- [owned-56: an unfinished search can answer 504, and not the documented 503](migration/owned-56-an-unfinished-search-answers-504.md)
+- [quills-1 and quills-3: two erasures got past the guard of other people's values](migration/quills-1-two-ways-past-the-guard-of-others-values.md)
 - [quorum-3: a partition that missed one of two amendments destroyed a living person's values](migration/quorum-3-missed-amendment.md)
 - [quorum-5: a restored partition deleted its plaintext though the keys of its sealed copy were lost](migration/quorum-5-retired-without-keys.md)
 - [rescue-2: the search after an upgrade passed an event that may hide someone](migration/rescue-2-finding-missed-by-search.md)
@@ -809,9 +902,15 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [access-5: two stalled uploads stopped a node's admin API](node/access-5-stalled-uploads.md)
 - [bilges-3: several exports at once stopped small nodes](node/bilges-3-exports-at-once.md)
 - [brims-1: a paused export held up its user's backups](node/brims-1-a-paused-export.md)
+- [charters-8, owned-10, and the rest of wardens-3 and wardens-4: tokens were trusted too widely](node/charters-8-tokens-were-trusted-too-widely.md)
 - [disks-11: a disk quota stopped the node](node/disks-11-quota.md)
 - [disks-13: a leader whose disk blocked reads kept its partitions](node/disks-13-blocked-reads.md)
 - [estate-6: a user with no grant saw every stream's name and size](node/estate-6-streams-named-in-metrics.md)
+- [heaths-4, charters-2: a `client_tls` chain that clients refuse is taken up, with no alarm](node/heaths-4-a-chain-that-clients-refuse.md)
+- [heaths-5: renewed `client_tls` files with an unchanged time of modification are never read](node/heaths-5-renewed-files-with-the-same-time.md)
+- [latches-3: one client with no token can shut everyone out of the admin port](node/latches-3-idle-connections-fill-the-admin-port.md)
+- [latches-4, latches-5: admin requests are checked only after they have taken memory and disk](node/latches-4-requests-are-judged-after-their-cost.md)
+- [latches-6: a removed user's list was erased after `user remove` had returned](node/latches-6-a-right-was-checked-once.md)
 - [ledger-1: a request that its sender had given up on was carried out later](node/ledger-1-release-read-late.md)
 - [moors-6: one place passed for two zones](node/moors-6-one-place-in-two-zones.md)
 - [pumps-1: exporting an event near the limit stopped small nodes](node/pumps-1-export-of-a-huge-event.md)
@@ -823,9 +922,11 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [wardens-5: a renewed certificate could shut every client out, with no alarm](node/wardens-5-certificates-as-people-save-them.md)
 - [wards-4: a cut-off node showed its status to a removed administrator](node/wards-4-cut-off-node-answered-a-removed-user.md)
 - [wards-8: `/metrics/cluster` showed a stream without `monitor`](node/wards-8-metrics-without-monitor.md)
+- [wickets-2: a token for two trusted audiences was refused](node/wickets-2-a-token-for-two-audiences.md)
 
 ## partitions
 
+- [A leader that started slowly wrote without a lease](partitions/a-slow-start-outlasted-a-new-leaders-grace.md)
 - [atoms-1 to atoms-4: reads that meet an open transaction](partitions/atoms-1-atoms-2-atoms-3-atoms-4-behind-an-open-transaction.md)
 - [bilges-1: one producer of events near the limit stopped small nodes](partitions/bilges-1-huge-events-on-small-nodes.md)
 - [buckets-8: a restored commit counted for nobody](partitions/buckets-8-restored-commit.md)
@@ -880,14 +981,19 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [leads-7: one erasure stopped `sealed` readers in a second migration](partitions/leads-7-sealed-readers-stopped.md)
 - [legacy-5: a `sealed` consumer got erased events of another type after the upgrade](partitions/legacy-5-union-type-while-searched.md)
 - [load-2: a burst drowned in its own retries, and a flood shut out a quiet producer](partitions/load-2-burst-drowned-in-its-retries.md)
+- [looms-2: a reply outlived its route](partitions/looms-2-a-reply-outlived-its-route.md)
 - [menders-2: a producer that reconnects after every refusal stays stuck after lost events (open)](partitions/menders-2-a-producer-that-always-reconnects.md)
 - [migration-6: a filtered consumer lost a whole type at its cutover](partitions/migration-6-type-lost-at-cutover.md)
 - [operator-5: a partition that was added after the images gave out its offsets again](partitions/operator-5-added-partition-offsets.md)
+- [owned-5: after a hold's release, retention by size deleted live events early](partitions/owned-5-a-release-pushed-live-events-out.md)
+- [owned-6, owned-11: a timestamp chose a life in silence](partitions/owned-6-a-timestamp-chose-a-life-in-silence.md)
+- [owned-21: if every log node restarts while the keepers are away, `sealed` consumers wait at live events](partitions/owned-21-sealed-readers-need-the-hash-key.md)
 - [panels-5: a dead consumer looked well behind an event that was stamped ahead](partitions/panels-5-age-by-timestamp-alone.md)
 - [panels-7: a consumer that had read everything was shown as behind](partitions/panels-7-aborted-offsets-were-lag.md)
 - [pipes-6: a running consumer on `latest` still lost the first events of a remade stream](partitions/pipes-6-remade-stream-served-too-soon.md)
 - [proofs-9: a misdated file expired by a retention that had been lengthened](partitions/proofs-9-a-misdated-file-expired-by-a-retention-that-had-been-lengthened.md)
 - [proofs-15: a refused alteration advised deleting the stream](partitions/proofs-15-a-refused-alteration-advised-deleting-the-stream.md)
+- [quills-2: after a readmission, a Streams job died at the customer's masked event](partitions/quills-2-a-store-refused-a-masked-event.md)
 - [quorum-1: a stream made since the images gave its offsets out again (also quorum-2)](partitions/quorum-1-forgotten-partitions.md)
 - [quorum-6: a recovered partition sealed appends by a policy that had been replaced](partitions/quorum-6-sealed-by-replaced-policy.md)
 - [reckoners-3: a stream that was made again reused offsets that a recovery had reached](partitions/reckoners-3-skips-beyond-the-slack.md)
@@ -902,9 +1008,11 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [runbook-5: retention deleted new events that had no timestamp](partitions/runbook-5-undated-events.md)
 - [runbook-9: a consumer that crashed at one event, over and over, looked well](partitions/runbook-9-crash-loop-looked-well.md)
 - [runbook-12: a stalled consumer of a newly named type raised no alarm](partitions/runbook-12-new-type-never-stalled.md)
+- [scrolls-1: a stream acknowledged appends as its deletion was committed](partitions/scrolls-1-appends-as-a-deletion-commits.md)
 - [sealing-8: a zstd batch was acknowledged that nothing could read](partitions/sealing-8-zstd-window.md)
 - [seals-5: a consumer that had yet to move got expired anonymous values](partitions/seals-5-expired-history-served-until-retirement.md)
 - [sextons-4: a consumer that was removed and declared again skipped deleted events](partitions/sextons-4-namesake-of-a-removed-consumer.md)
+- [spanners-5, scrolls-3, wedges-7, wedges-4, wedges-8: deletions came back with an older log](partitions/spanners-5-deletions-came-back.md)
 - [squalls-2: a long trim said that its partition was not available](partitions/squalls-2-long-trim-blamed-the-cluster.md)
 - [stokers-2: a consumer was judged by another consumer's group](partitions/stokers-2-judged-by-anothers-group.md)
 - [storm-21: an answer from before an assignment was sent after its person's erasure](partitions/storm-21-answer-from-before-an-assignment.md)
@@ -920,6 +1028,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [tellers-3: small appends that each covered many partitions ran their leader out of heap](partitions/tellers-3-many-tiny-batches.md)
 - [trails-9: appends that waited for keys held up all others](partitions/trails-9-waiting-in-the-sealing-room.md)
 - [trails-11: a stream that was deleted under 0.2.0 has its offsets used again](partitions/trails-11-deleted-under-0.2.0.md)
+- [wharves-4: a late reader that meets a new leader is served as a replay](partitions/wharves-4-a-late-reader-meets-a-new-leader.md)
 - [wire-5: a filtered kafkajs consumer skipped events at a change of leader](partitions/wire-5-filtered-commit-under-another-leader.md)
 - [wrecks-1: ten unused groups kept a consumer's real one from being noted](partitions/wrecks-1-unused-groups-filled-the-row.md)
 - [zones-2: on hundreds of small nodes, producers retry](partitions/zones-2-retries-in-a-large-cluster.md)
@@ -932,11 +1041,14 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [field-2 to field-7, field-9 and estate-4: a person with two ids, or an id that nobody would type](policy-tools/field-2-ids-that-an-erasure-misses.md)
 - [forms-1 and forms-2: id warnings that could not be settled, and second ids that drew none](policy-tools/forms-1-more-ids-that-an-erasure-misses.md)
 - [forms-4: a check read an amendment as another version than `policy apply` did](policy-tools/forms-4-checked-as-another-version.md)
+- [lodgers-5: `policy check --strict` fails on a second id that the policy has linked](policy-tools/lodgers-5-a-linked-second-id-still-warns.md)
 - [runbook-8: `policy check` missed the finding that held an erasure](policy-tools/runbook-8-check-missed-finding.md)
 - [sealing-11: drafts listed personal fields as clear, with nothing under `unsure`](policy-tools/sealing-11-silent-clear-fields.md)
 
 ## raft
 
+- [anvils-2, wedges-5: replaced disks, and images after many empty starts, passed for current](raft/anvils-2-replaced-disks-passed-for-current.md)
+- [charters-6: on btrfs, a node whose disk fills stops](raft/charters-6-a-full-btrfs-disk.md)
 - [clocks-2: `partition recover` threw away an acknowledged event that the survivor had](raft/clocks-2-recovery-drops-acknowledged-event.md)
 - [clocks-4: with two of five nodes down, a restart of a third stopped groups that had a running majority](raft/clocks-4-restart-beside-a-lost-group.md)
 - [disks-1: one failed write made a node drop acknowledged events from its journal](raft/disks-1-failed-write.md)
@@ -956,7 +1068,10 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [known-5: a replica took messages before it had started](raft/known-5-message-before-start.md)
 - [ladders-3: a node with a full disk exited at its first start on a new release](raft/ladders-3-upgrade-on-a-full-disk.md)
 - [legatees-13: a cluster's first node would not mend a damaged file](raft/legatees-13-grown-group-stopped-on-damage.md)
+- [platters-1: keepers that had gone back to 0.6.0 were taken for old copies at the next upgrade](raft/platters-1-a-keeper-that-went-back-was-old.md)
+- [platters-3, -2: starts without mounts cost a recovery](raft/platters-3-starts-without-mounts.md)
 - [rescue-10: an upgrade from 0.1.0 during a backfill never became `healthy`](raft/rescue-10-lane-unknown-to-first-release.md)
+- [Serving a snapshot halted the node](raft/serving-a-snapshot-halted-the-node.md)
 - [storage-2: a restart just after a restore hid the rollback](raft/storage-2-restart-hides-rollback.md)
 - [storage-3: deleting one empty file dropped acknowledged events](raft/storage-3-deleted-revision.md)
 - [storage-9: a disk that was ever restored could not found a partition while another node was down (also promises-4)](raft/storage-9-restored-founder.md)
@@ -1016,7 +1131,9 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [estate-3: one erasure killed a Connect sink](sealing/estate-3-erasure-killed-a-connect-sink.md)
 - [feeds-1: an undeclared Avro or Protobuf field was stored in the clear if it looked empty](sealing/feeds-1-undeclared-empty-values.md)
 - [feeds-6: after the upgrade, an Avro schema that 0.2.0 held no longer compiled](sealing/feeds-6-held-schema-did-not-compile.md)
+- [herons-3, -6: reused schema ids that no comparison listed](sealing/herons-3-reused-ids-that-no-comparison-listed.md)
 - [history-5: `person export 17.0` found nothing of person 17](sealing/history-5-whole-numbers.md)
+- [hoppers-1, hoppers-2: a `--by-key` store refuses people whom its input names, and kills a Streams job](sealing/hoppers-1-a-by-key-store-refuses-known-people.md)
 - [hunch-21: the search after an upgrade passed over values of one or two bytes](sealing/hunch-21-short-values-missed-by-search.md)
 - [hunch-22: a person who was renamed in framed JSON went to the other as drift](sealing/hunch-22-renamed-person-in-framed-json.md)
 - [hunch-91: an id of combining marks took minutes to seal](sealing/hunch-91-id-of-combining-marks.md)
@@ -1028,6 +1145,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [hunch-134: the list of erased paths could be thousands of times its event's size](sealing/hunch-134-vast-list-of-erased-paths.md)
 - [hunch-135: the type was read from an entry that a later one replaces](sealing/hunch-135-type-under-a-repeated-key.md)
 - [hunch-136: an erased boolean key hides another entry from decoders](sealing/hunch-136-erased-boolean-key.md)
+- [latches-1, latches-2: some long ids cost the square of their length](sealing/latches-1-long-ids-cost-their-square.md)
 - [ledgers-1: a policy with no version, given to a takeover, was version 1](sealing/ledgers-1-takeovers-policy-was-version-1.md)
 - [legacy-4: the upgrade masked a living person whom 0.2.0 had sealed rightly](sealing/legacy-4-masked-though-rightly-sealed.md)
 - [migration-1: after an amendment an erased person stayed readable, and a living one was lost](sealing/migration-1-amendment-changed-owner.md)
@@ -1072,6 +1190,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 
 ## testing
 
+- [A killed server still had its port when a test started it again](testing/a-killed-server-kept-its-port.md)
 - [draws-2: a test of the listener raced with another connection's thread](testing/draws-2-listeners-test-raced.md)
 - [flocks-3: the benchmark's look at a commit could store one](testing/flocks-3-check-stored-what-it-looked-for.md)
 - [glaziers-2: a test asked a follower for keys that it didn't have yet](testing/glaziers-2-a-follower-was-asked-too-soon.md)
@@ -1092,6 +1211,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 - [pacts-4: a late add timed a later transaction out early](transactions/pacts-4-a-late-add-timed-a-later-transaction-out-early.md)
 - [pacts-5: making a stream again fenced its only producer](transactions/pacts-5-making-a-stream-again-fenced-its-only-producer.md)
 - [pacts-7: a late claim fenced its own producer](transactions/pacts-7-a-late-claim-fenced-its-own-producer.md)
+- [parcels-2, parcels-3: Sarama and librdkafka hang in transactions after an abort](transactions/parcels-2-hangs-after-an-abort.md)
 - [proofs-11: kafkajs's first sendOffsets always failed](transactions/proofs-11-kafkajss-first-sendoffsets-always-failed.md)
 - [safes-2: an aborted batch joined a transaction whose end a recovery lost](transactions/safes-2-an-aborted-batch-joined-a-transaction-whose-end-a-recovery-lost.md)
 - [safes-4: a recovered coordinator granted an epoch twice](transactions/safes-4-a-recovered-coordinator-granted-an-epoch-twice.md)
