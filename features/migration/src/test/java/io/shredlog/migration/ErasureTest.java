@@ -13,6 +13,7 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.GroupKind;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.StreamInfo;
+import io.shredlog.cluster.Switches;
 import io.shredlog.cluster.readers.ConsumerInfo.Reads;
 import io.shredlog.env.Disk;
 import io.shredlog.env.Nothing;
@@ -92,9 +93,14 @@ class ErasureTest {
     assertEquals(List.of(), quayside.disksShowing(Orders.secretOf(7)));
   }
 
-  @Test
-  void aDiskThatDiesWithAStreamsFirstEventsIsNoLongerTakenForEmpty() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aDiskThatDiesWithAStreamsFirstEventsIsNoLongerTakenForEmpty(boolean beforeTheSwitch) {
     var quayside = new Quayside(29, 1);
+    if (beforeTheSwitch) {
+      quayside.world.runFor(Duration.ofSeconds(3));
+      quayside.world.await(quayside.anyNode().metadata().update(Switches::holdBack));
+    }
     var elsewhere = PlaintextCopy.of("export", "backup", "an export", null);
     var metadata = quayside.anyNode().metadata();
     quayside.world.await(metadata.update(tx -> tx.put(PlaintextCopy.TABLE, "export", elsewhere)));
