@@ -1191,6 +1191,7 @@ The folder is the component that was chiefly at fault. The word in an id names o
 ## testing
 
 - [A killed server still had its port when a test started it again](testing/a-killed-server-kept-its-port.md)
+- [A producer's spare connection raced the withdrawal of its key](testing/a-producers-spare-connection.md)
 - [draws-2: a test of the listener raced with another connection's thread](testing/draws-2-listeners-test-raced.md)
 - [flocks-3: the benchmark's look at a commit could store one](testing/flocks-3-check-stored-what-it-looked-for.md)
 - [glaziers-2: a test asked a follower for keys that it didn't have yet](testing/glaziers-2-a-follower-was-asked-too-soon.md)

@@ -22,9 +22,14 @@ import java.util.stream.Stream;
 import javax.security.auth.callback.Callback;
 import javax.security.auth.login.AppConfigurationEntry;
 import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.common.compress.Compression;
 import org.apache.kafka.common.errors.TimeoutException;
 import org.apache.kafka.common.message.MetadataRequestData;
+import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.message.SaslHandshakeRequestData;
+import org.apache.kafka.common.protocol.Errors;
+import org.apache.kafka.common.record.internal.MemoryRecords;
+import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.security.auth.AuthenticateCallbackHandler;
 import org.apache.kafka.common.security.oauthbearer.OAuthBearerTokenCallback;
 import org.apache.kafka.common.security.oauthbearer.internals.secured.BasicOAuthBearerToken;
@@ -189,15 +194,15 @@ class TokenLoginTest extends LoginCluster {
     try (var issuer = new OwnIssuer()) {
       name = trust(issuer.url());
       String old = issuer.sign(issuer.claims("billing", HOUR));
-      var before = producer(() -> old);
-      send(before);
+      assertWrites(producer(() -> old));
+      List<Wire> before = logInAtEachNode(old);
 
       issuer.replaceKey();
       fresh = issuer.sign(issuer.claims("billing", HOUR));
 
       assertWrites(producer(() -> fresh));
       trust(issuer.url());
-      assertDenied(before);
+      assertEachDenied(before);
       assertShutOut(producer(() -> old));
     }
     var whileItIsAway = producer(() -> fresh);
@@ -224,13 +229,14 @@ class TokenLoginTest extends LoginCluster {
     try (var issuer = new OwnIssuer()) {
       trust(issuer.url());
       String old = issuer.sign(issuer.claims("billing", HOUR));
-      var open = producer(() -> old);
-      send(open);
+      assertWrites(producer(() -> old));
+      List<Wire> open = logInAtEachNode(old);
 
       issuer.publish(_ -> "{\"keys\":[]}");
       trust(issuer.url());
 
-      assertDenied(open);
+      assertEachDenied(open);
+
       assertShutOut(producer(() -> old));
       issuer.publish("{\"keys\":[%s]}"::formatted);
       assertWrites(producer(() -> issuer.sign(issuer.claims("billing", HOUR))));
@@ -438,6 +444,41 @@ class TokenLoginTest extends LoginCluster {
         .json(Stream.concat(command, Stream.of(more)).toArray())
         .get("name")
         .asString();
+  }
+
+  /** A stock producer may still be opening a spare connection, whose login would then fail. */
+  private static List<Wire> logInAtEachNode(String token) throws Exception {
+    byte[] hello = "n,,\1auth=Bearer %s\1\1".formatted(token).getBytes(StandardCharsets.UTF_8);
+    List<Wire> wires = List.of(wireTo(0), wireTo(1), wireTo(2));
+    for (Wire wire : wires) {
+      wire.call(new SaslHandshakeRequestData().setMechanism("OAUTHBEARER"), 0);
+      assertThat(wire.exchange(hello)).isPresent();
+      assertThat(append(wire)).isIn(Errors.NONE, Errors.NOT_LEADER_OR_FOLLOWER);
+    }
+    return wires;
+  }
+
+  private static void assertEachDenied(List<Wire> wires) throws Exception {
+    for (Wire wire : wires) {
+      try (wire) {
+        assertThat(append(wire)).isEqualTo(Errors.TOPIC_AUTHORIZATION_FAILED);
+      }
+    }
+  }
+
+  private static Errors append(Wire wire) throws Exception {
+    var batch =
+        MemoryRecords.withRecords(
+            Compression.NONE, new SimpleRecord(System.currentTimeMillis(), new byte[1]));
+    var partition = new ProduceRequestData.PartitionProduceData().setRecords(batch);
+    var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(30_000);
+    request
+        .topicData()
+        .add(
+            new ProduceRequestData.TopicProduceData()
+                .setName("notes")
+                .setPartitionData(List.of(partition)));
+    return wire.call(request, 7).orElseThrow().errorCounts().keySet().iterator().next();
   }
 
   private static KafkaProducer<String, String> producer(Supplier<String> tokens) {
