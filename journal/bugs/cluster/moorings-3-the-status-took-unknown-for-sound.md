@@ -2,7 +2,7 @@
 
 **Found by** a tester (a model) who changed a cluster while it lost zones.
 
-**How it showed.** `cluster status` said "Losing any one zone would stop nothing" while a returned zone was still empty, after a new keeper had died, and with no controller.
+**How it showed.** `cluster status` said "Losing any one zone would stop nothing" while a returned zone was still empty (moorings-3), after a new keeper had died (moorings-4), and with no controller (moorings-5).
 
 **Cause.** `ZoneLoss` was given placements and the nodes that were known to be down.
 
