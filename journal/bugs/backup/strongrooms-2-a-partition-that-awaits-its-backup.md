@@ -1,15 +1,21 @@
-# strongrooms-2, strongrooms-4, strongrooms-3: a partition that awaits its backup in mid-migration passes for an empty one
+# strongrooms-2, strongrooms-4, strongrooms-3: a partition that awaits its backup in mid-migration passed for an empty one
 
 **Found by** the tester of the fixes to backups and restores (a model).
 
-**How it shows.** Such a partition has lost every replica, and stays closed until the migration has ended and `partition restore` is run again. Meanwhile:
+**How it showed.** Such a partition has lost every replica, and stays closed until the migration has ended and `partition restore` is run again. Meanwhile:
 
-- `quarantine list` shows none of its events, and `quarantine destroy` takes their values unseen (strongrooms-2).
-- `stream delete` passes a legal hold on one of its people (strongrooms-4).
-- If the migration has a finding, no amendment is taken before the load, and no load before the migration's end (strongrooms-3).
+- `quarantine list` showed none of its events, and `quarantine destroy` took their values unseen (strongrooms-2).
+- `stream delete` passed a legal hold on one of its people (strongrooms-4).
+- If the migration had a finding, no amendment was taken before the load, and no load before the migration's end (strongrooms-3).
 
-**Cause.** Those two commands search only what the partitions have now. The amendment and the load each wait for the other.
+**Cause.** Those two commands searched only what the partitions had then. The amendment and the load each waited for the other.
 
-**The bug is still open.** Proposed: refuse both commands while a partition awaits its load, as `RestoredPartition.requireNoneLoading` does. The third has no design yet.
+**Fix.** `HoldSearch` and `QuarantineReview` refuse a partition that awaits its load. So a deletion treats it as any partition that can't be read, and the quarantine's commands say to finish the restore.
 
-**Test.** `testing/bugs/backup/strongrooms-2.py`, `testing/bugs/backup/strongrooms-4.py` and `testing/bugs/backup/strongrooms-3.py` are expected to fail.
+An amendment that changes nothing in how stored events are read, such as one that lists a type that was refused, is now taken, and the awaited backup still fits. We first meant to compare the two policies at the load. But whether events may have been quarantined is known only for the newest version, so the load could have refused what each amendment had passed.
+
+**What is left.** An amendment that gives stored values to other people is still refused until the load, since the backup would no longer fit. If a finding needs one, the ways on are a takeover and `--give-up`.
+
+**Leads that are none.** The search for misplaced values and that for losses also pass over such a partition. The second guards only orders that are refused meanwhile, or that change no stored event. The first never counts a restored partition as whole, and a backup seals doubtful events afresh on their way out.
+
+**Tests.** Three in `LostInMigrationTest`.

@@ -8,8 +8,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * A partition that lost every replica, and began again from a backup.
  *
- * <p>Invariant: while it is loading, it has no readers or producers, and its stream's policy does
- * not change. So the loaded events are of the generation and the version that its log says.
+ * <p>Invariant: while it is loading, it has no readers or producers, and its stream's policy
+ * changes only in ways that mean nothing for events that are already sealed. So the loaded events
+ * are as the version that its log names would have sealed them.
  *
  * @param loading the backup's id, until all of it is loaded
  * @param era no lost log of it reached that multiple of {@link LostOffsets#SKIP}
@@ -33,12 +34,22 @@ public record RestoredPartition(
   /** Refuses while any of the stream's partitions is being loaded. */
   public static void requireNoneLoading(Rows rows, StreamInfo stream) {
     for (RestoredPartition row : of(rows, stream.id())) {
-      if (row.loading != null) {
-        throw Refusal.conflict(
-            "Partition %d of '%s' is being restored from backup %s. Finish `shredlog partition restore` first."
-                .formatted(row.partition, stream.name(), row.loading));
-      }
+      requireLoaded(rows, stream.id(), row.partition);
     }
+  }
+
+  /** Refuses to take a partition's log for all of its events while it awaits the rest. */
+  public static void requireLoaded(Rows rows, String streamId, int partition) {
+    String backup = loadingInto(rows, streamId, partition);
+    if (backup != null) {
+      throw unfinished(partition, StreamInfo.describe(rows, streamId), backup);
+    }
+  }
+
+  private static Refusal unfinished(int partition, String stream, String backup) {
+    return Refusal.conflict(
+        "Partition %d of %s is being restored from backup %s. Finish `shredlog partition restore` first."
+            .formatted(partition, stream, backup));
   }
 
   /** The highest era of a stream's restored partitions, or 0. */

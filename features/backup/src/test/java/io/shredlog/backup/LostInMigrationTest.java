@@ -14,8 +14,13 @@ import io.shredlog.backup.api.PartitionRestoreRoutes;
 import io.shredlog.backup.api.PartitionRestoreRoutes.Target;
 import io.shredlog.cluster.PlaintextCopy;
 import io.shredlog.cluster.marks.LostOffsets;
+import io.shredlog.cluster.streams.StreamRoutes;
 import io.shredlog.envsim.SimDisk;
+import io.shredlog.erasureapi.ErasureRoutes;
 import io.shredlog.keeper.ErasureState;
+import io.shredlog.migration.api.ExportRoutes;
+import io.shredlog.migration.api.MigrationRoutes;
+import io.shredlog.migration.api.QuarantineRoutes;
 import io.shredlog.migration.api.Step;
 import io.shredlog.partitions.Outcome;
 import java.util.List;
@@ -67,6 +72,77 @@ class LostInMigrationTest {
 
     assertThat(names(site.visit("cy"))).containsExactly("ADA", "null", "CY");
     assertThat(site.readSealed()).noneMatch(event -> event.valueText().contains("ADA"));
+  }
+
+  /** Both partitions have been lost and restarted closed, in a migration that has yet to end. */
+  private Site awaiting(Site site) {
+    site.backUp(store);
+    loseEveryReplica(site);
+    for (int partition : List.of(0, 1)) {
+      assertThatThrownBy(() -> restore(site, store, partition))
+          .hasMessageContaining("the migration can go on without it");
+    }
+    return site;
+  }
+
+  private static Site migratingAda(String policy, Step through) {
+    Site site = Site.withBareLogNodes(1, 3).withStream(null).visit("ada");
+    site.migrate(policy, Step.READERS, through);
+    return site;
+  }
+
+  @Test
+  void itIsNotTakenForEmptyByTheSearchForHeldPeople() {
+    Site site = awaiting(migratingAda(POLICY, Step.WRITERS));
+    finishMigration(site, POLICY, Step.WRITERS);
+    site.call(ErasureRoutes.HOLD_ADD, new ErasureRoutes.AddHold(List.of("ada"), "CASE"));
+
+    assertThatThrownBy(
+            () -> site.call(StreamRoutes.DELETE, new StreamRoutes.Deletion(STREAM, null)))
+        .hasMessageContaining("may have events of people under");
+
+    restore(site, store, 0);
+    assertThat(names(site)).containsExactly("ADA");
+  }
+
+  @Test
+  void itsQuarantineIsNeitherListedNorDestroyedBeforeItsLoad() {
+    String policy = "version: 2\nunattributed: quarantine\n" + POLICY;
+    Site site = Site.withBareLogNodes(1, 3).withStream(null);
+    assertThat(site.tryAppend(List.of("{\"type\":\"call\",\"name\":\"CY\"}")))
+        .isEqualTo(Outcome.OK);
+    site.migrate(policy, Step.READERS, Step.BACKFILL);
+    finishMigration(awaiting(site), policy, Step.BACKFILL);
+    var search = new QuarantineRoutes.Search(STREAM, new ExportRoutes.Place(STREAM, 0, 0, null));
+
+    assertThatThrownBy(() -> site.call(QuarantineRoutes.LIST, search))
+        .hasMessageContaining("Finish `shredlog partition restore`");
+    assertThatThrownBy(site::searchQuarantine)
+        .hasMessageContaining("Finish `shredlog partition restore`");
+
+    restore(site, store, 0);
+    restore(site, store, 1);
+    assertThat(site.call(QuarantineRoutes.LIST, search).events()).hasSize(1);
+    site.searchQuarantine();
+  }
+
+  @Test
+  void anAmendmentIsTakenMeanwhileOnlyIfTheBackupStillFits() {
+    Site site = awaiting(migratingAda(POLICY, Step.WRITERS));
+    String courier = POLICY + "      - {id: $.courier.id, owns: [$.courier]}\n";
+    String calls = POLICY + "  call: {clear: [key, $.type]}\n";
+
+    assertThatThrownBy(
+            () -> site.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, courier)))
+        .hasMessageContaining("Finish `shredlog partition restore`");
+    site.call(MigrationRoutes.AMEND, new MigrationRoutes.Amend(STREAM, calls));
+
+    finishMigration(site, calls, Step.WRITERS);
+    restore(site, store, 0);
+    restore(site, store, 1);
+    assertThat(names(site)).containsExactly("ADA");
+    site.erase("ada", ErasureState.ERASED);
+    assertThat(names(site)).containsExactly("null");
   }
 
   @Test

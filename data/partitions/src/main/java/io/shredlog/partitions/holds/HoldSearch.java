@@ -1,6 +1,7 @@
 package io.shredlog.partitions.holds;
 
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.marks.Closing;
 import io.shredlog.cluster.marks.LostOffsets;
@@ -99,6 +100,9 @@ public final class HoldSearch {
   private CompletableFuture<Boolean> settle(Partition partition) {
     return node.metadata()
         .latest()
+        .thenAccept(
+            rows ->
+                RestoredPartition.requireLoaded(rows, partition.streamId(), partition.id().index()))
         .thenCompose(_ -> partition.commands().settle())
         .thenCompose(
             _ ->

@@ -3,6 +3,7 @@ package io.shredlog.backup.server;
 import io.shredlog.backup.api.Manifest.SavedStream;
 import io.shredlog.backup.api.PartitionRestoreRoutes.Source;
 import io.shredlog.backup.server.BackupFact.Held;
+import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Refusal;
@@ -47,7 +48,10 @@ record BackupFit(Catalogue catalogue, Identity identity, String clusterId) {
       throw misfit(source, "is from before this cluster's takeover");
     }
     requireNoHiddenPlaintext(source, stream, held, catalogue.plaintext(held, rows));
-    if (!Objects.equals(stream.policy(), saved.info().policy())) {
+    // While a partition awaits a backup, only amendments that leave it fitting are taken.
+    boolean awaited =
+        backup.equals(RestoredPartition.loadingInto(rows, stream.id(), source.partition()));
+    if (!awaited && !Objects.equals(stream.policy(), saved.info().policy())) {
       throw misfit(source, "is from before an amendment of the policy");
     }
     if (saved.feed() != null) {

@@ -147,6 +147,7 @@ final class Steps {
   }
 
   private void begin(Policy policy) {
+    RestoredPartition.requireNoneLoading(tx, stream);
     PolicyMoves.noteMigration(tx, stream, policy);
     StreamInfo migrating = stream.migratingTo(policy.text());
     OrderedPolicy present = OrderedPolicy.inForce(tx, stream);
@@ -328,6 +329,9 @@ final class Steps {
       throw Refusal.conflict(
           "This amendment would leave sealed events where an erasure can't reach them: %s. Run `shredlog migrate run %s --policy FILE` with it instead, which seals every event afresh."
               .formatted(effect.reattribution(), stream.name()));
+    }
+    if (effect.changesReads()) {
+      RestoredPartition.requireNoneLoading(tx, stream);
     }
     OrderedPolicy next =
         last.amendedTo(
@@ -547,7 +551,6 @@ final class Steps {
 
   private void order(StreamInfo changed, OrderedPolicy ordered) {
     Policy policy = Policy.parse(ordered.policy().text());
-    RestoredPartition.requireNoneLoading(tx, stream);
 
     // A restore has its policies before it has the purposes' names.
     if (Restoring.find(tx) == null) {

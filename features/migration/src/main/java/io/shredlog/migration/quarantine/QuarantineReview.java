@@ -3,6 +3,7 @@ package io.shredlog.migration.quarantine;
 import io.shredlog.cluster.Grant;
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.NodeContext;
+import io.shredlog.cluster.RestoredPartition;
 import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.marks.SavedEvent;
@@ -253,6 +254,7 @@ public final class QuarantineReview {
     if (place.partition() < 0 || place.partition() >= stream.partitions()) {
       throw Refusal.notFound("The stream has partitions 0 to " + (stream.partitions() - 1) + ".");
     }
+    RestoredPartition.requireLoaded(rows, stream.id(), place.partition());
     GroupId group = stream.group(place.partition());
     var request = new Request(group, keysOf(rows, stream.id()), place, ids);
     return node.leaders().call(group, method, request, PER_TRY, LIMIT);
