@@ -6,6 +6,16 @@
 
 **Cause.** The hold is on her exact id alone, since the case-blind one had ended. `Readmissions.obstacle` looks only at the readmitted spelling's ids, so the next case-blind life begins unheld.
 
-**The bug is still open.** Proposed: record such a hold on the ended case-blind id too, so that the readmission is refused.
+**Fix.** Such a hold is also placed on the ended case-blind id's marker, the id whose entry would begin its next life. `Readmit` writes no marker that is held, and a release lifts both.
 
-**Test.** `testing/bugs/erasure/twins-2.py` is expected to fail.
+| option | verdict |
+|---|---|
+| Hold the ended id itself | Every other spelling would show as held, and retention would keep the erased life's events. |
+| Hold the next life's id in advance, and let the readmission pass | The manual says that a held person isn't readmitted. And releases, lists and searches would all have to know of an id that nobody has yet. |
+| Hold the marker | Chosen. Only a readmission and a release look at it. |
+
+A hold from before the switch has no marker, and the hashes don't tell whose spelling it is. The changelog says to place it again.
+
+**Cost.** In a cluster whose streams all match case, a hold on `ada` also keeps `Ada` from being readmitted, as it already keeps her from being erased.
+
+**Test.** `ReturnedPeopleTest.noOtherSpellingIsReadmittedWhileSheIsHeld`.

@@ -6,6 +6,8 @@
 
 **Cause.** `Erasures.repeated` counts an id for each life and stand-in. `Repeat` doesn't keep the right number, which `RepeatWriter` has.
 
-**The bug is still open.** Proposed: keep that number.
+**Fix.** A repeat notes one position for each person, and none for someone whom that reference has asked for in an earlier life. Repeats from before the switch keep their counts, since a stand-in or a purpose's id can't be traced to its person afterwards.
 
-**Test.** `testing/bugs/erasure/twins-3.py` is expected to fail.
+**A lead, untried.** In the finder's random run, one first request for a purpose under `ids: ignore-case` had `people: 2` and two like notices.
+
+**Test.** `ReturnedPeopleTest.aRepeatCountsHerOnceHoweverManyLivesSheHasHad`.

@@ -261,10 +261,13 @@ public final class ReadmitHandler {
   }
 
   private static long positionOf(Outcome outcome) {
-    for (byte standing : Objects.requireNonNull(outcome.people())) {
-      if (Standing.has(standing, Standing.HELD | Standing.ERASING)) {
-        throw Refusal.conflict(
-            "Nobody was readmitted, since one of them was held or erased meanwhile. Run it again.");
+    byte[] standings = Objects.requireNonNull(outcome.people());
+    for (int person = 0; person < standings.length; person++) {
+      if (Standing.has(standings[person], Standing.HELD)) {
+        throw refusal(
+            person, "is under a legal hold, in this spelling or another. Release it first");
+      } else if (Standing.has(standings[person], Standing.ERASING)) {
+        throw refusal(person, "was erased meanwhile. Run it again");
       }
     }
     return outcome.position();

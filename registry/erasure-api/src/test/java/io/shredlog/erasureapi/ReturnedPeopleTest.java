@@ -61,6 +61,37 @@ class ReturnedPeopleTest {
   }
 
   @Test
+  void noOtherSpellingIsReadmittedWhileSheIsHeld() {
+    desk.erase("T-1", "Ada");
+    desk.hold("ada");
+    desk.hold("ADA");
+
+    desk.release("ada");
+    assertThatThrownBy(() -> desk.readmit("Ada")).hasMessageContaining("under a legal hold");
+    assertThat(desk.show("Ada").state()).isEqualTo(ERASED);
+
+    desk.release("ADA");
+    assertThat(registry.call(ErasureRoutes.HOLD_LIST, new ErasureRoutes.HoldFilter(null)))
+        .isEmpty();
+    desk.readmit("Ada");
+    registry.enrol(BACK);
+    desk.erase("T-2", "Ada");
+    assertThat(registry.living()).isEmpty();
+  }
+
+  @Test
+  void aRepeatCountsHerOnceHoweverManyLivesSheHasHad() {
+    desk.erase("T-0", "17", "Ada", "18");
+    for (int life = 1; life <= 2; life++) {
+      desk.readmit("17", "Ada");
+      desk.erase("T-" + life, "17", "Ada");
+      desk.erase("AGAIN", "17", "Ada", "18");
+
+      assertThat(desk.receipts("AGAIN")).extracting(Receipt.Statement::people).containsExactly(3L);
+    }
+  }
+
+  @Test
   void herReleaseDoesNotSayThatSheIsBeingErased() {
     returnInAnotherSpelling(BACK);
     desk.hold("ada");

@@ -32,7 +32,7 @@ public final class Life {
     return life.caseBlind() ? id.blind() : id.exact();
   }
 
-  /** The id whose entry says that the next life has begun. */
+  /** The id whose entry says that the next life has begun. While it is held, that can't begin. */
   public static KeyId marker(KeyId life) {
     return derived("shredlog readmitted", life).blind();
   }

@@ -401,7 +401,7 @@ public final class Erasures {
 
   private Repeated repeated(Repeat repeat) {
     String purpose = repeat.purpose();
-    long[] ofExactIds = repeat.ofExactIds();
+
     long[] positions = repeat.positions();
     List<KeyId> ids = Arrays.stream(positions).mapToObj(erasureEntries::at).toList();
     long awaited = repeat.lastAwaited();
@@ -412,9 +412,7 @@ public final class Erasures {
         new Run(
             positions[0] - 1,
             positions[positions.length - 1],
-            ofExactIds != null
-                ? ofExactIds.length
-                : (int) ids.stream().filter(id -> !id.caseBlind()).count(),
+            repeat.people(position -> !erasureEntries.at(position).caseBlind()),
             repeat.ref(),
             repeat.principal(),
             repeat.atMillis(),

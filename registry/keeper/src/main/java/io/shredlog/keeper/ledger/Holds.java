@@ -3,6 +3,7 @@ package io.shredlog.keeper.ledger;
 import io.shredlog.keeper.ledger.Command.Spelling;
 import io.shredlog.sealing.ids.KeyId;
 import io.shredlog.sealing.ids.KeyIds;
+import io.shredlog.sealing.ids.Life;
 import io.shredlog.sealing.ids.Purpose;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -281,7 +282,11 @@ public final class Holds {
             .anyMatch(entry -> unlinkedRefs(entry.id).findAny().isPresent());
     Set<String> ofAnyone = anyUnlinked ? refsOfUnknownSpellings() : Set.of();
     for (List<KeyId> person : people) {
-      List<KeyId> blind = person.stream().filter(KeyId::caseBlind).toList();
+      List<KeyId> blind =
+          person.stream()
+              .filter(KeyId::caseBlind)
+              .flatMap(id -> Stream.of(id, Life.marker(id)))
+              .toList();
       List<String> ofLowerCase = blind.stream().flatMap(id -> unlinkedRefs(id.exact())).toList();
       Predicate<Hold> own =
           hold ->

@@ -62,7 +62,9 @@ record Readmissions(Erasures erasures) {
   }
 
   private byte obstacle(List<KeyId> person, List<KeyId> due) {
-    if (!due.isEmpty() && erasures.holds().covers(person)) {
+    Holds holds = erasures.holds();
+    if (!due.isEmpty()
+        && (holds.covers(person) || holds.covers(due.stream().map(Life::marker).toList()))) {
       return Standing.HELD;
     }
     boolean unfinished = due.stream().anyMatch(id -> positionOf(id) > erasures.erasedThrough());

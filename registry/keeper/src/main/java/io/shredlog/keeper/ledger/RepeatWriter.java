@@ -69,10 +69,16 @@ final class RepeatWriter {
       long position = positionOf(id);
       if (position > 0) {
         positions.add(position);
-        if (!id.caseBlind()) {
+        if (!waits && !id.caseBlind()) {
           ofExactIds.add(position);
         }
       }
+    }
+    // Each life and stand-in has an exact id, and this reference may have asked for earlier ones.
+    String asked = Objects.requireNonNull(ref);
+    if (waits
+        && exactOf(person).noneMatch(at -> erasures.repeats().has(asked, asker.purpose(), at))) {
+      ofExactIds.add(lastOf(person));
     }
   }
 
@@ -111,7 +117,7 @@ final class RepeatWriter {
                   atMillis,
                   all,
                   purpose,
-                  purpose == null ? null : ofExactIds.build().toArray(),
+                  purpose == null && !waits ? null : ofExactIds.build().toArray(),
                   waits ? LongStream.of(all).map(_ -> end).toArray() : null));
     }
   }

@@ -10,8 +10,10 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -28,7 +30,8 @@ final class Repeats {
    * Who last added to a reference, and when. The positions rise.
    *
    * @param purpose if that alone was asked for. The positions are then those of the ids for it.
-   * @param ofExactIds with a purpose, those of the positions that each count as a person
+   * @param ofExactIds those of the positions that each count as a person. Before release 0.7.0 they
+   *     were noted only with a purpose, and otherwise every exact id counts.
    * @param awaited for each position, that of the command which asked for it again, or 0 if that
    *     was before release 0.7.0; absent if all were
    */
@@ -46,6 +49,14 @@ final class Repeats {
 
     long lastAwaited() {
       return eachAwaited().reduce(positions[positions.length - 1], Math::max);
+    }
+
+    int people(LongPredicate isExact) {
+      long unnoted =
+          IntStream.range(0, purpose == null ? positions.length : 0)
+              .filter(n -> (awaited == null || awaited[n] == 0) && isExact.test(positions[n]))
+              .count();
+      return (int) unnoted + (ofExactIds == null ? 0 : ofExactIds.length);
     }
 
     long heapBytes() {
@@ -142,18 +153,19 @@ final class Repeats {
     Entry entry = one.getValue();
     long[] positions = entry.positions.keySet().stream().mapToLong(Long::longValue).toArray();
     long[] awaited = entry.positions.values().stream().mapToLong(Noted::awaited).toArray();
+    boolean anyAwaited = LongStream.of(awaited).anyMatch(at -> at > 0);
     return new Repeat(
         key.ref,
         entry.principal,
         entry.atMillis,
         positions,
         key.purpose,
-        key.purpose == null
+        key.purpose == null && !anyAwaited
             ? null
             : entry.positions.entrySet().stream()
                 .filter(noted -> noted.getValue().ofExactId)
                 .mapToLong(Map.Entry::getKey)
                 .toArray(),
-        LongStream.of(awaited).anyMatch(at -> at > 0) ? awaited : null);
+        anyAwaited ? awaited : null);
   }
 }

@@ -122,6 +122,12 @@ public final class Requests {
       if (!placings.isEmpty() && placings.stream().allMatch(one -> one.on.caseBlind())) {
         placings.add(new Placing(person.getLast(), person.getLast()));
       }
+      if (request.level() != null && !placings.isEmpty()) {
+        // Another spelling's readmission would begin a life of theirs that nothing holds.
+        person.stream()
+            .filter(id -> id.caseBlind() && !hasKeysLeft(id) && !lives.hasNext(id))
+            .forEach(id -> placings.add(new Placing(Life.marker(id), person.getLast())));
+      }
       for (Placing one : placings) {
         var hold = new Hold(request.ref(), request.principal(), atMillis, one.by, version);
         placed += holds.place(one.on, hold) ? 1 : 0;
