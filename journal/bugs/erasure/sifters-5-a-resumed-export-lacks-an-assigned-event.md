@@ -6,6 +6,10 @@
 
 **Cause.** An export's marks have nothing of assignments, so `ExportFolder.pass` resumes past the event.
 
-**The bug is still open.** Proposed: start again if it had passed an unattributed event and a stream's assignments have changed.
+**Fix.** A stream's mark has its count of assignments, which rises before an assignment is confirmed. So an export starts again after one, whether it was stopped or not. Starting again whenever a stopped export had met an unattributed event would need no count, but an export of a stream with a quarantine could then never resume.
 
-**Test.** `testing/bugs/erasure/sifters-5.py` is expected to fail.
+A schema that is added or a key that is recovered meanwhile doesn't change the mark. The export counts such events as not searched.
+
+**Cost.** A long export doesn't end while someone goes on assigning events.
+
+**Tests.** `QuarantineTest.anAssignmentVoidsWhatAnUnfinishedExportHasRead`, and `ExportFolderTest` for what follows a new mark.

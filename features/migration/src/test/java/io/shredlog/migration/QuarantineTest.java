@@ -84,6 +84,23 @@ class QuarantineTest {
   }
 
   @Test
+  void anAssignmentVoidsWhatAnUnfinishedExportHasRead() {
+    quayside.cutover().retire();
+    List<String> ids = List.of("7");
+    var before =
+        quayside.call(
+            ExportRoutes.EXPORT, new ExportRoutes.Search(null, ids, null, null, null, null));
+    var recheck = new ExportRoutes.Recheck(ids, before.pass(), Long.MAX_VALUE);
+    assertThat(quayside.call(ExportRoutes.RECHECK, recheck).streams()).isEqualTo(before.streams());
+
+    quayside.call(QuarantineRoutes.ASSIGN, assignment(300, "7"));
+
+    assertThat(quayside.call(ExportRoutes.RECHECK, recheck).streams())
+        .containsOnlyKeys(STREAM)
+        .isNotEqualTo(before.streams());
+  }
+
+  @Test
   void anAssignmentOutlivesAnotherMigration() {
     quayside.cutover().retire();
     quayside.call(QuarantineRoutes.ASSIGN, assignment(300, "7"));

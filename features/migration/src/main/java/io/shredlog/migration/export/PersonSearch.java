@@ -24,6 +24,7 @@ import io.shredlog.migration.export.LeaderSearch.Tracing;
 import io.shredlog.migration.export.WantedIds.Listed;
 import io.shredlog.migration.history.Histories;
 import io.shredlog.partitions.Partitions;
+import io.shredlog.partitions.quarantine.Quarantines;
 import io.shredlog.raft.GroupId;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.ids.KeyId;
@@ -201,14 +202,15 @@ public final class PersonSearch {
         .declaring(links);
   }
 
-  /** Another policy may find other people, and other links, in the events that were read. */
+  /** Another policy, or an assignment, may find other people in the events that were read. */
   private Map<String, String> marks(Rows rows) {
     var marks = new TreeMap<String, String>();
     for (StreamInfo stream : rows.all(StreamInfo.TABLE)) {
       String policy = stream.policy();
       if (policy != null) {
         String place = stream.id() + "." + stream.partitions() + "." + keys.epoch();
-        marks.put(stream.name(), place + "." + LeaderSearch.digestOf(policy));
+        long assignments = Quarantines.assignments(rows, stream.id());
+        marks.put(stream.name(), place + "." + assignments + "." + LeaderSearch.digestOf(policy));
       }
     }
     return marks;
