@@ -18,7 +18,7 @@
 |---|---|
 | Stop reading the connection while a batch waits | It stalls the connection's other streams and its metadata, and a client's close frees the request. |
 | Let no batch enter before the last one's result | It keeps the order exactly, but allows one batch for each commit. A client that never waits would fill the socket's buffers with minutes of small batches. |
-| Queue only after a refusal | Chosen. Batches that were already on their way can overtake the refused one. In a table that would bring an old row back, so there it is dropped, with the alarm. |
+| Queue only after a refusal | Chosen. At first, batches that were already on their way could overtake the refused one, which was [herons-2](herons-1-unanswered-appends-that-wait.md). |
 
 **What no server can mend.** The client reports success before any node has its bytes. So what waits is lost if its node stops leading, or beyond the bound on memory.
 

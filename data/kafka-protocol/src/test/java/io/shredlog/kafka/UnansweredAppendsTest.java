@@ -10,6 +10,7 @@ import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.StreamInfo.Contents;
 import io.shredlog.cluster.Streams;
 import io.shredlog.env.Budget;
+import io.shredlog.env.Futures;
 import io.shredlog.env.Room;
 import io.shredlog.envsim.SimWorld;
 import io.shredlog.kafka.events.ProduceApi;
@@ -18,7 +19,7 @@ import io.shredlog.kafka.wire.Reply;
 import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
-import io.shredlog.partitions.RefusalCause;
+import io.shredlog.partitions.Unanswered;
 import io.shredlog.records.EventBatch;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,7 +35,6 @@ import org.apache.kafka.common.message.ProduceRequestData;
 import org.apache.kafka.common.record.internal.MemoryRecords;
 import org.apache.kafka.common.record.internal.SimpleRecord;
 import org.apache.kafka.common.requests.ProduceRequest;
-import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,41 +42,45 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** A producer with {@code acks=0} hears nothing, and sends nothing again. */
 class UnansweredAppendsTest {
-  /** Like the real one, it writes nothing of a request that has an invalid batch. */
+  /** It treats each batch as {@link Unanswered} says, which the partitions' own tests check. */
   private static final class Log implements Appender {
     final Map<String, Result> refusals = new HashMap<>();
     final List<String> written = new ArrayList<>();
     final List<String> values = new ArrayList<>();
 
+    /** Answers are given once this completes. */
+    CompletableFuture<Void> answers = Futures.done();
+
     @Override
     public CompletableFuture<List<Result>> append(List<Batch> request, boolean renumbers) {
-      Result result =
-          request.stream()
-              .map(batch -> refusals.getOrDefault(batch.partition().stream(), refusalOf(batch)))
-              .filter(Objects::nonNull)
-              .findFirst()
-              .orElse(new Result(Outcome.OK, 0, 0, null, List.of()));
-      if (result.outcome() == Outcome.OK) {
-        request.forEach(batch -> written.add(batch.partition().stream()));
-        request.forEach(batch -> values.addAll(valuesOf(batch)));
+      assertThat(request).hasSize(1);
+      Batch batch = request.getFirst();
+      Result result = write(batch, Objects.requireNonNull(batch.unanswered()));
+      if (result.outcome() == Outcome.TRY_AGAIN) {
+        batch.unanswered().line().stop();
       }
-      return CompletableFuture.completedFuture(request.stream().map(_ -> result).toList());
+      return answers.thenApply(_ -> List.of(result));
     }
 
-    /** It names only the first bad event. */
-    private static @Nullable Result refusalOf(Batch batch) {
-      if (valuesOf(batch).contains("stray")) {
-        return Result.failed(Outcome.TRY_AGAIN, "It lacks schema 99.").because(RefusalCause.SCHEMA);
+    private Result write(Batch batch, Unanswered unanswered) {
+      Result refusal = refusals.getOrDefault(batch.partition().stream(), batch.refusal());
+      List<String> rest = new ArrayList<>(valuesOf(batch));
+      if (refusal != null) {
+        return refusal;
+      } else if (unanswered.line().isStopped()
+          || (rest.contains("stray") && unanswered.waitsForSchemas())) {
+        return Result.failed(Outcome.TRY_AGAIN, "It waits.");
       }
-      int bad = valuesOf(batch).indexOf("bad");
-      return bad < 0
-          ? batch.refusal()
-          : new Result(
-              Outcome.INVALID_RECORD,
-              -1,
-              -1,
-              "",
-              List.of(new Appender.RecordError(bad, "It is bad.")));
+      Map.of("bad", "It is bad.", "stray", "It lacks schema 99.")
+          .forEach(
+              (value, why) -> {
+                if (rest.removeIf(value::equals)) {
+                  unanswered.dropped().accept(Result.failed(Outcome.INVALID_RECORD, why));
+                }
+              });
+      written.add(batch.partition().stream());
+      values.addAll(rest);
+      return new Result(Outcome.OK, 0, 0, null, List.of());
     }
 
     private static List<String> valuesOf(Batch batch) {
@@ -169,6 +173,24 @@ class UnansweredAppendsTest {
   }
 
   @Test
+  void nothingOvertakesABatchWhoseRefusalIsOnItsWay() {
+    ProduceApi connection = connect();
+    log.answers = new CompletableFuture<>();
+    log.refusals.put("orders", Result.failed(Outcome.TRY_AGAIN, "The keepers are away."));
+    var replies = new ArrayList<>(List.of(send(connection, List.of("orders"), "a")));
+    log.refusals.clear();
+
+    replies.add(send(connection, List.of("orders"), "b"));
+    replies.add(send(connection, List.of("visits"), "other"));
+    log.answers.complete(null);
+    replies.add(send(connection, List.of("orders"), "c"));
+    world.await(Futures.all(replies));
+    world.await(send(connection, List.of("orders"), "d"));
+
+    assertThat(log.values).containsExactly("other", "a", "b", "c", "d");
+  }
+
+  @Test
   void aBatchWhoseSchemaNeverComesDoesNotHoldUpOthersForEver() {
     send("orders", "stray");
     send("orders", "a");
@@ -231,6 +253,15 @@ class UnansweredAppendsTest {
   }
 
   private Reply produce(List<String> topics, String... values) {
+    return world.await(send(connect(), topics, values));
+  }
+
+  private ProduceApi connect() {
+    return new ProduceApi(log, cluster.context(1), cluster.services(1), held);
+  }
+
+  private static CompletableFuture<Reply> send(
+      ProduceApi connection, List<String> topics, String... values) {
     var data = new ProduceRequestData().setAcks((short) 0);
     for (String topic : topics) {
       var records =
@@ -246,7 +277,6 @@ class UnansweredAppendsTest {
                   .setName(topic)
                   .setPartitionData(List.of(partition)));
     }
-    var api = new ProduceApi(log, cluster.context(1), cluster.services(1), held).apis().getFirst();
-    return world.await(AppendTimesTest.send(api, new ProduceRequest(data, (short) 9)));
+    return AppendTimesTest.send(connection.apis().getFirst(), new ProduceRequest(data, (short) 9));
   }
 }

@@ -95,12 +95,22 @@ public interface Appender {
    * @param refusal why the caller won't have it written. It still takes its turn, since what its
    *     producer may be told of it, and of later batches, depends on the earlier ones.
    * @param transactionalId present if it is part of a transaction. Its bytes don't say so.
+   * @param unanswered present if its producer hears of no refusal
    */
   record Batch(
       PartitionId partition,
       ByteBuffer bytes,
       @Nullable Result refusal,
-      @Nullable String transactionalId) {
+      @Nullable String transactionalId,
+      @Nullable Unanswered unanswered) {
+    public Batch(
+        PartitionId partition,
+        ByteBuffer bytes,
+        @Nullable Result refusal,
+        @Nullable String transactionalId) {
+      this(partition, bytes, refusal, transactionalId, null);
+    }
+
     public Batch(PartitionId partition, ByteBuffer bytes, @Nullable Result refusal) {
       this(partition, bytes, refusal, null);
     }

@@ -10,6 +10,7 @@ import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.Unanswered;
 import io.shredlog.records.AppendTime;
 import java.nio.ByteBuffer;
 import java.util.OptionalLong;
@@ -36,10 +37,13 @@ record BatchChecks(NodeContext node) {
   /**
    * The batch as it goes to its partition now. The bytes are left as they came, for another try.
    */
-  Appender.Batch oneTryOf(PartitionId id, ByteBuffer bytes) {
+  Appender.Batch oneTryOf(Appender.Batch batch, @Nullable Unanswered unanswered) {
+    PartitionId id = batch.partition();
+    ByteBuffer bytes = batch.bytes();
     Image image = node.metadata().image();
     ByteBuffer given = hasAppendTime(image, id) ? copyOf(bytes) : bytes.duplicate();
-    return new Appender.Batch(id, given, admit(image, id, given));
+    return new Appender.Batch(
+        id, given, admit(image, id, given), batch.transactionalId(), unanswered);
   }
 
   static ByteBuffer copyOf(ByteBuffer bytes) {

@@ -4,6 +4,7 @@ import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.partitions.Appender.Result;
+import io.shredlog.partitions.Outcome;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Objects;
@@ -15,6 +16,14 @@ import org.apache.kafka.common.protocol.Errors;
  */
 record DroppedAppends(NodeContext node, String client, InetAddress address) {
   private static final Duration SHOWN_FOR = Duration.ofHours(1);
+
+  /** Reports a batch unless it is stored, and gives whether its client needs new metadata. */
+  boolean settle(String topic, Result result) {
+    if (result.outcome() != Outcome.OK) {
+      report(topic, result);
+    }
+    return UnansweredAppends.needsMetadata(result.outcome().kafkaCode());
+  }
 
   void report(String topic, Result failure) {
     report(topic, reasonOf(failure));

@@ -7,6 +7,9 @@ import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
+import io.shredlog.partitions.Unanswered;
+import io.shredlog.records.BatchHeader;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +27,10 @@ final class UnansweredAppends {
   private final Appender appender;
   private final WaitingAppends held;
 
-  /** For each partition, the last batch that went straight to its log, until that is settled. */
-  private final Map<PartitionId, Object> latest = new ConcurrentHashMap<>();
+  /** A partition's line, and how many of its batches have yet to be stored, held or dropped. */
+  private record Unsettled(Unanswered.Line line, int batches) {}
+
+  private final Map<PartitionId, Unsettled> unsettled = new ConcurrentHashMap<>();
 
   /** Completes once every earlier batch is stored, held or dropped. */
   private CompletableFuture<?> settled = Futures.done();
@@ -56,41 +61,57 @@ final class UnansweredAppends {
 
   private CompletableFuture<Boolean> append(Appender.Batch batch, DroppedAppends drops) {
     PartitionId id = batch.partition();
-    Appender.Batch checked = new BatchChecks(node).oneTryOf(id, batch.bytes());
-    Result refusal = checked.refusal();
-    if (WaitingAppends.isUnnumbered(batch.bytes())
-        && (held.waitFor(id) || (refusal != null && WaitingAppends.isCurable(refusal)))) {
-      return inTurn(Futures.done(), _ -> held.add(batch, drops));
+    var checks = new BatchChecks(node);
+    if (!isUnnumbered(batch.bytes())) {
+      return appender
+          .append(List.of(checks.oneTryOf(batch, null)))
+          .thenApply(results -> drops.settle(id.stream(), results.getFirst()));
     }
-    var token = new Object();
-    latest.put(id, token);
-    var given = new Appender.Batch(id, checked.bytes(), refusal, batch.transactionalId());
-    return inTurn(
-        appender.append(List.of(given)),
-        results -> settle(batch, results.getFirst(), !latest.remove(id, token), drops));
+    Unanswered.Line line = join(id);
+    Appender.Batch checked =
+        checks.oneTryOf(batch, new Unanswered(line, true, why -> drops.report(id.stream(), why)));
+    Result refusal = checked.refusal();
+    if (held.waitFor(id) || (refusal != null && refusal.outcome() == Outcome.TRY_AGAIN)) {
+      line.stop();
+    }
+    return line.isStopped()
+        ? inTurn(id, Futures.done(), _ -> held.add(batch, drops))
+        : inTurn(
+            id,
+            appender.append(List.of(checked)),
+            results ->
+                results.getFirst().outcome() == Outcome.TRY_AGAIN
+                    ? held.add(batch, drops)
+                    : CompletableFuture.completedFuture(
+                        drops.settle(id.stream(), results.getFirst())));
+  }
+
+  /** A numbered batch must go whole and in its turn, so it isn't held. Stock clients send none. */
+  private static boolean isUnnumbered(ByteBuffer batch) {
+    return batch.remaining() >= BatchHeader.SIZE && BatchHeader.producerId(batch) < 0;
+  }
+
+  private Unanswered.Line join(PartitionId id) {
+    return unsettled.merge(
+            id,
+            new Unsettled(new Unanswered.Line(), 1),
+            (old, _) -> new Unsettled(old.line, old.batches + 1))
+        .line;
   }
 
   /** Batches are held in the order in which they came, however their refusals arrive. */
   private <T> CompletableFuture<Boolean> inTurn(
-      CompletableFuture<T> ready, Function<T, CompletableFuture<Boolean>> step) {
+      PartitionId id, CompletableFuture<T> ready, Function<T, CompletableFuture<Boolean>> step) {
     CompletableFuture<CompletableFuture<Boolean>> taken =
-        ready.thenCombine(settled, (result, _) -> step.apply(result));
+        ready
+            .thenCombine(settled, (result, _) -> step.apply(result))
+            .whenComplete(
+                (_, _) ->
+                    unsettled.computeIfPresent(
+                        id,
+                        (_, old) ->
+                            old.batches == 1 ? null : new Unsettled(old.line, old.batches - 1)));
     settled = taken.handle((_, _) -> true);
     return taken.thenCompose(done -> done);
-  }
-
-  private CompletableFuture<Boolean> settle(
-      Appender.Batch batch, Result result, boolean overtaken, DroppedAppends drops) {
-    if (result.outcome() == Outcome.OK) {
-      return CompletableFuture.completedFuture(false);
-    }
-    // In a table, a record that is stored late would replace those that overtook it.
-    if (WaitingAppends.isUnnumbered(batch.bytes())
-        && WaitingAppends.isCurable(result)
-        && !(overtaken && held.isTable(batch.partition()))) {
-      return held.add(batch, drops);
-    }
-    drops.report(batch.partition().stream(), result);
-    return CompletableFuture.completedFuture(needsMetadata(result.outcome().kafkaCode()));
   }
 }

@@ -13,17 +13,11 @@ import io.shredlog.partitions.Appender;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
-import io.shredlog.partitions.RefusalCause;
-import io.shredlog.records.BadBatchException;
-import io.shredlog.records.BatchHeader;
-import io.shredlog.records.BatchWriter;
-import io.shredlog.records.Compression;
-import io.shredlog.records.EventBatch;
+import io.shredlog.partitions.Unanswered;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -31,12 +25,11 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats for producers with {@code acks=0} what others repeat themselves: a batch that was refused
- * for now, and the good events of one that was refused for its bad ones. A partition's batches keep
- * their order. They are only in memory, and outlast their connections. Thread-safe.
+ * for now. A partition's batches keep their order. They are only in memory, and outlast their
+ * connections. Thread-safe.
  */
 public final class WaitingAppends {
   private static final Duration TRY_EVERY = Duration.ofMillis(250);
@@ -48,9 +41,6 @@ public final class WaitingAppends {
   private static final int AT_ONCE = 64;
   private static final int BYTES_BESIDE_BATCH = 256;
 
-  /** A refusal names only some of the bad events, and each costs the whole batch's reading. */
-  private static final int MOST_SIFTINGS = 32;
-
   /**
    * @param tried completes once it has left, or has been found to wait. Its argument says whether
    *     the client needs new metadata.
@@ -60,7 +50,6 @@ public final class WaitingAppends {
       ByteBuffer bytes,
       int roomBytes,
       long cameAtNanos,
-      int siftings,
       DroppedAppends drops,
       CompletableFuture<Boolean> tried) {}
 
@@ -81,24 +70,9 @@ public final class WaitingAppends {
     room = node.memory().room(Budget.WAITING_APPENDS);
   }
 
-  /** A numbered batch must go whole and in its turn, so it isn't held. Stock clients send none. */
-  static boolean isUnnumbered(ByteBuffer batch) {
-    return batch.remaining() >= BatchHeader.SIZE && BatchHeader.producerId(batch) < 0;
-  }
-
-  /** Whether some of a batch that was refused so can be stored later. */
-  static boolean isCurable(Result refusal) {
-    return refusal.outcome() == Outcome.TRY_AGAIN || !refusal.recordErrors().isEmpty();
-  }
-
   /** Whether any batches wait for that partition, so that a later one must go behind them. */
   boolean waitFor(PartitionId id) {
     return queues.containsKey(id);
-  }
-
-  boolean isTable(PartitionId id) {
-    StreamInfo stream = node.metadata().image().get(StreamInfo.TABLE, id.stream());
-    return stream != null && stream.compacted();
   }
 
   /** Completes as {@link Waiting#tried} does. */
@@ -122,7 +96,6 @@ public final class WaitingAppends {
             copy,
             bytes,
             node.env().clock().nanos(),
-            0,
             drops,
             new CompletableFuture<>());
     synchronized (this) {
@@ -139,12 +112,12 @@ public final class WaitingAppends {
     if (some.isEmpty()) {
       return;
     }
+    var line = new Unanswered.Line();
     List<CompletableFuture<Result>> results =
-        some.stream().map(one -> append(id, one, appender)).toList();
+        some.stream().map(one -> append(id, one, line, appender)).toList();
     loop.when(
-        Futures.all(results)
-            .thenApplyAsync(all -> leftOf(id, some, all), node.env().threads().bulk()),
-        left -> goOn(id, appender, left, results.getFirst().resultNow()),
+        Futures.all(results),
+        all -> goOn(id, appender, leftOf(id, some, all), all.getFirst()),
         failure -> {
           throw new IllegalStateException(failure);
         });
@@ -162,22 +135,22 @@ public final class WaitingAppends {
     return some;
   }
 
-  private CompletableFuture<Result> append(PartitionId id, Waiting one, Appender appender) {
-    Appender.Batch batch = checks.oneTryOf(id, one.bytes);
-    Result refusal =
-        StreamInfo.withId(node.metadata().image(), one.streamId) == null
-            ? BatchChecks.UNKNOWN
-            : batch.refusal();
-    return refusal != null
-        ? CompletableFuture.completedFuture(refusal)
-        : appender.append(List.of(batch)).thenApply(all -> finalIfOverdue(one, all.getFirst()));
-  }
-
-  private Result finalIfOverdue(Waiting one, Result result) {
-    return result.cause() == RefusalCause.SCHEMA
-            && node.env().clock().nanos() - one.cameAtNanos > WAIT_FOR_SCHEMA.toNanos()
-        ? Result.failed(Outcome.INVALID_RECORD, Objects.requireNonNull(result.message()))
-        : result;
+  private CompletableFuture<Result> append(
+      PartitionId id, Waiting one, Unanswered.Line line, Appender appender) {
+    if (StreamInfo.withId(node.metadata().image(), one.streamId) == null) {
+      return CompletableFuture.completedFuture(BatchChecks.UNKNOWN);
+    }
+    boolean patient = node.env().clock().nanos() - one.cameAtNanos <= WAIT_FOR_SCHEMA.toNanos();
+    var unanswered = new Unanswered(line, patient, why -> one.drops.report(id.stream(), why));
+    Appender.Batch batch = checks.oneTryOf(new Appender.Batch(id, one.bytes), unanswered);
+    Result refusal = batch.refusal();
+    if (refusal == null) {
+      return appender.append(List.of(batch)).thenApply(List::getFirst);
+    }
+    if (refusal.outcome() == Outcome.TRY_AGAIN) {
+      line.stop();
+    }
+    return CompletableFuture.completedFuture(refusal);
   }
 
   /** What is to be tried again. The rest is stored or dropped, and gives its room back. */
@@ -186,52 +159,14 @@ public final class WaitingAppends {
     for (int n = 0; n < some.size(); n++) {
       Waiting one = some.get(n);
       Result result = results.get(n);
-      Waiting again = result.outcome() == Outcome.TRY_AGAIN ? one : sifted(one, result);
-      if (result.outcome() != Outcome.OK && result.outcome() != Outcome.TRY_AGAIN) {
-        one.drops.report(id.stream(), result);
-      }
-      if (again != null) {
-        left.add(again);
+      if (result.outcome() == Outcome.TRY_AGAIN) {
+        left.add(one);
       } else {
         room.giveBack(one.roomBytes);
-        one.tried.complete(UnansweredAppends.needsMetadata(result.outcome().kafkaCode()));
+        one.tried.complete(one.drops.settle(id.stream(), result));
       }
     }
     return left;
-  }
-
-  /** The batch without the events that its refusal names, or null if nothing of it can pass. */
-  private static @Nullable Waiting sifted(Waiting one, Result refusal) {
-    if (refusal.recordErrors().isEmpty() || one.siftings == MOST_SIFTINGS) {
-      return null;
-    }
-    var bad = new BitSet();
-    refusal.recordErrors().forEach(error -> bad.set(error.index()));
-    EventBatch all;
-    try {
-      all = new EventBatch().read(one.bytes.duplicate(), Appender.MAX_BATCH_BYTES);
-    } catch (BadBatchException tooLarge) {
-      return null;
-    }
-    var good = new EventBatch();
-    for (int event = bad.nextClearBit(0);
-        event < all.count();
-        event = bad.nextClearBit(event + 1)) {
-      good.beginEvent().put(all.bytes(), all.bodyStart(event), all.bodyLength(event));
-      good.endEvent(good.count(), all.timestamp(event));
-    }
-    if (good.count() == 0) {
-      return null;
-    }
-    byte[] rest = new BatchWriter(Compression.ZSTD_TEXT).addAll(good).toArray();
-    return new Waiting(
-        one.streamId,
-        ByteBuffer.wrap(rest),
-        one.roomBytes,
-        one.cameAtNanos,
-        one.siftings + 1,
-        one.drops,
-        one.tried);
   }
 
   private void goOn(PartitionId id, Appender appender, List<Waiting> left, Result first) {
@@ -250,8 +185,7 @@ public final class WaitingAppends {
       released.forEach(one -> one.tried.complete(false));
       loop.after(TRY_EVERY, () -> tryFirst(id, appender, 1));
     } else {
-      // Batches that go together can overtake one that is refused.
-      tryFirst(id, appender, left.isEmpty() && !isTable(id) ? AT_ONCE : 1);
+      tryFirst(id, appender, left.isEmpty() ? AT_ONCE : 1);
     }
   }
 }

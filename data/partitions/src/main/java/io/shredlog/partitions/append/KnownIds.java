@@ -41,10 +41,10 @@ final class KnownIds {
 
   /** Rejects the batch if the look-up has shown that it names a stranger. */
   void judge(Submission batch, SealPlan plan, int events) {
-    IntStream.range(0, named.count(KeyBatch.Outcome.UNKNOWN) == 0 ? 0 : events)
-        .filter(event -> plan.named(event).stream().anyMatch(this::isUnknown))
-        .findFirst()
-        .ifPresent(event -> batch.reject(event, STRANGER));
+    batch.rejectAny(
+        IntStream.range(0, named.count(KeyBatch.Outcome.UNKNOWN) == 0 ? 0 : events)
+            .filter(event -> plan.named(event).stream().anyMatch(this::isUnknown)),
+        STRANGER);
   }
 
   /** Zeroes the keys, once the look-up has ended. */

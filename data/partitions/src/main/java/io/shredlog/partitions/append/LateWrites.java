@@ -10,7 +10,6 @@ import io.shredlog.sealing.ids.Life;
 import io.shredlog.sealing.policy.CompiledPolicy;
 import io.shredlog.sealing.policy.CompiledPolicy.Late;
 import java.util.List;
-import java.util.OptionalInt;
 import java.util.stream.IntStream;
 
 /**
@@ -34,20 +33,20 @@ final class LateWrites {
       return batch.invalid();
     }
     if (Life.anyIn(plan.rules().erasureEntries())) {
-      IntStream.range(0, events.count())
-          .filter(event -> plan.losesValues(event) || !Life.isDated(events.timestamp(event)))
-          .filter(event -> goesToAnEndedLife(plan, event))
-          .findFirst()
-          .ifPresentOrElse(
-              event -> batch.reject(event, ENDED_LIFE),
-              () -> firstReplayed(batch, plan).ifPresent(event -> batch.reject(event, REPLAYED)));
+      IntStream ended =
+          IntStream.range(0, events.count())
+              .filter(event -> plan.losesValues(event) || !Life.isDated(events.timestamp(event)))
+              .filter(event -> goesToAnEndedLife(plan, event));
+      if (!batch.rejectAny(ended, ENDED_LIFE)) {
+        batch.rejectAny(replayed(batch, plan), REPLAYED);
+      }
     }
     if (setting == Late.REFUSE && !batch.invalid()) {
       // A row may still be deleted.
-      IntStream.range(0, events.count())
-          .filter(event -> events.valueLength(event) >= 0 && plan.losesValues(event))
-          .findFirst()
-          .ifPresent(event -> batch.reject(event, ERASED));
+      batch.rejectAny(
+          IntStream.range(0, events.count())
+              .filter(event -> events.valueLength(event) >= 0 && plan.losesValues(event)),
+          ERASED);
     }
     return batch.invalid();
   }
@@ -70,14 +69,15 @@ final class LateWrites {
    * The producer's time never chooses a life under {@code LogAppendTime}, which is for producers
    * with bad clocks. It only refuses, and only if it is a date.
    */
-  private static OptionalInt firstReplayed(Submission batch, SealPlan plan) {
+  private static IntStream replayed(Submission batch, SealPlan plan) {
     if (!AppendTime.isStamped(batch.bytes)
         || IntStream.range(0, plan.events().count()).allMatch(n -> plan.stampOf(n) == null)) {
-      return OptionalInt.empty();
+      return IntStream.empty();
     }
-    return TrialScan.first(
+    return TrialScan.find(
         AppendTime.asProduced(batch.bytes),
         plan.rules(),
+        batch.mostErrors(1),
         (asProduced, event, _) ->
             Life.isDated(asProduced.events().timestamp(event))
                 && goesToAnEndedLife(asProduced, event));

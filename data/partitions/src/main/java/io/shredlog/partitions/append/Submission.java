@@ -2,10 +2,12 @@ package io.shredlog.partitions.append;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.partitions.Appender;
+import io.shredlog.partitions.Appender.RecordError;
 import io.shredlog.partitions.Appender.Result;
 import io.shredlog.partitions.Outcome;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.partitions.RefusalCause;
+import io.shredlog.partitions.Unanswered;
 import io.shredlog.partitions.replica.LocalPartition;
 import io.shredlog.partitions.replica.Offer;
 import io.shredlog.partitions.replica.Origin;
@@ -14,8 +16,10 @@ import io.shredlog.records.BatchHeader;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One batch of a request, from arrival to answer. One thread at a time works on it. */
@@ -24,7 +28,11 @@ final class Submission {
       Result.failed(Outcome.TRY_AGAIN, "The batch was not written. Try again.");
 
   final PartitionId id;
-  final ByteBuffer bytes;
+
+  /** Replaced only by {@link #sift}. */
+  ByteBuffer bytes;
+
+  final @Nullable Unanswered unanswered;
 
   /** Null if this node has no replica. */
   final @Nullable LocalPartition partition;
@@ -82,6 +90,7 @@ final class Submission {
     id = batch.partition();
     bytes = batch.bytes();
     transactionalId = batch.transactionalId();
+    unanswered = batch.unanswered();
     this.partition = partition;
     refusal = batch.refusal();
     if (refusal != null) {
@@ -134,11 +143,61 @@ final class Submission {
     invalid = true;
   }
 
-  /** The same, for one of its events. */
-  void reject(int event, String why) {
-    reject(
-        new Result(
-            Outcome.INVALID_RECORD, -1, -1, why, List.of(new Appender.RecordError(event, why))));
+  /** The same, if any of its events are among these. Gives whether. */
+  boolean rejectAny(IntStream events, String why) {
+    List<RecordError> errors =
+        events.limit(mostErrors(1)).mapToObj(event -> new RecordError(event, why)).toList();
+    if (!errors.isEmpty()) {
+      reject(errors);
+    }
+    return !errors.isEmpty();
+  }
+
+  void reject(List<RecordError> errors) {
+    reject(new Result(Outcome.INVALID_RECORD, -1, -1, errors.getFirst().message(), errors));
+  }
+
+  /** The same, with a refusal that names no event to a producer that hears it. */
+  boolean rejectAny(IntStream events, Result why) {
+    if (unanswered != null) {
+      return rejectAny(events, Objects.requireNonNull(why.message()));
+    }
+    boolean any = events.findAny().isPresent();
+    if (any) {
+      reject(why);
+    }
+    return any;
+  }
+
+  /** How many bad events a refusal names: so many, or all if they are to be left out. */
+  int mostErrors(int forAnAnswer) {
+    return unanswered == null ? forAnAnswer : Integer.MAX_VALUE;
+  }
+
+  boolean waitsForSchemas() {
+    return unanswered == null || unanswered.waitsForSchemas();
+  }
+
+  /** Whether it is refused for events that are to be left out. */
+  boolean needsSifting() {
+    return unanswered != null
+        && offer.content() instanceof Offer.Declined(Result why)
+        && !why.recordErrors().isEmpty();
+  }
+
+  /** Leaves those out, and gives whether there is a rest, which is then to be prepared. */
+  boolean sift() {
+    Result why = ((Offer.Declined) offer.content()).result();
+    ByteBuffer rest = Sifting.without(bytes, why.recordErrors());
+    if (rest == null) {
+      reject(Result.failed(why.outcome(), Objects.requireNonNull(why.message())));
+      return false;
+    }
+    Objects.requireNonNull(unanswered).dropped().accept(why);
+    bytes = rest;
+    invalid = false;
+    offer = new Offer(Sequence.NONE, new Offer.Declined(UNPREPARED));
+    return true;
   }
 
   /** The batch may be sent again. */

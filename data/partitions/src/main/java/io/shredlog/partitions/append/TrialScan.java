@@ -6,7 +6,8 @@ import io.shredlog.sealing.KeyBatch;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
 import java.nio.ByteBuffer;
-import java.util.OptionalInt;
+import java.util.BitSet;
+import java.util.stream.IntStream;
 
 /**
  * Plans a producer's batch in another way than it is to be sealed. It reads a window at a time,
@@ -20,19 +21,22 @@ final class TrialScan {
 
   private TrialScan() {}
 
-  /** The place in the batch of the first event that passes the test. */
-  static OptionalInt first(ByteBuffer batch, StreamRules rules, Test test) {
+  /** The places in the batch of the first so many events that pass the test. */
+  static IntStream find(ByteBuffer batch, StreamRules rules, int most, Test test) {
     var window = new EventBatch();
     SealPlan plan = SealPlan.forWindows();
-    for (int first = 0; first < BatchHeader.count(batch); first += window.count()) {
+    var found = new BitSet();
+    int wanted = most;
+    for (int first = 0; first < BatchHeader.count(batch) && wanted > 0; first += window.count()) {
       window.clear().readWindow(batch, first, Long.MAX_VALUE, Preparer.MAX_DECODED_BYTES);
       plan.scanLive(rules, window, new KeyBatch());
-      for (int event = 0; event < window.count(); event++) {
+      for (int event = 0; event < window.count() && wanted > 0; event++) {
         if (test.holds(plan, event, first + event)) {
-          return OptionalInt.of(first + event);
+          found.set(first + event);
+          wanted--;
         }
       }
     }
-    return OptionalInt.empty();
+    return found.stream();
   }
 }

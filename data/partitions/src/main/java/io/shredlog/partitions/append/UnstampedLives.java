@@ -8,8 +8,7 @@ import io.shredlog.sealing.LifeStamp;
 import io.shredlog.sealing.SealPlan;
 import io.shredlog.sealing.StreamRules;
 import io.shredlog.sealing.ids.Life;
-import java.nio.ByteBuffer;
-import java.util.OptionalInt;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,31 +39,30 @@ final class UnstampedLives {
         || !Life.anyIn(partition.keys().erasureEntries())) {
       return false;
     }
-    OptionalInt first =
-        attached == null
-            ? OptionalInt.empty()
-            : firstIn(batch.bytes, partition.rules(attached), sealing);
-    if (first.isPresent()) {
-      batch.reject(first.getAsInt(), BEFORE_WRITERS);
-    } else if (unattached || (expected != null && findsAny(expected, batch, partition, sealing))) {
-      batch.postpone(SOON);
-    } else {
-      return false;
+    if (attached != null
+        && batch.rejectAny(foundIn(batch, partition.rules(attached), sealing), BEFORE_WRITERS)) {
+      return true;
     }
-    return true;
+    boolean soon =
+        unattached || (expected != null && findsAny(expected, batch, partition, sealing));
+    if (soon) {
+      batch.postpone(SOON);
+    }
+    return soon;
   }
 
   private static boolean findsAny(
       String policy, Submission batch, LocalPartition partition, @Nullable SealPlan sealing) {
     var next = new AttachedPolicy(partition.state().generation() + 1, 1, policy);
-    return firstIn(batch.bytes, partition.rules(next), sealing).isPresent();
+    return foundIn(batch, partition.rules(next), sealing).findAny().isPresent();
   }
 
-  private static OptionalInt firstIn(
-      ByteBuffer batch, StreamRules rules, @Nullable SealPlan sealing) {
-    return TrialScan.first(
-        batch,
+  private static IntStream foundIn(
+      Submission batch, StreamRules rules, @Nullable SealPlan sealing) {
+    return TrialScan.find(
+        batch.bytes,
         rules,
+        batch.mostErrors(1),
         (plan, event, inBatch) -> {
           // Without its schema, an event may name anyone.
           MissingSchemas.requireNone(plan);
