@@ -77,11 +77,16 @@ public interface StateMachine<R> {
   }
 
   /**
-   * How many bytes of entries are applied between snapshots; at least as many as the last snapshot
-   * took, whatever this says.
+   * How many bytes of entries are applied between snapshots, or as many as the last snapshot took
+   * if that is more.
    */
   default long snapshotEveryBytes() {
     return 16 << 20;
+  }
+
+  /** Whether so many bytes of entries call for a snapshot, after one of that size. */
+  default boolean isSnapshotDue(long grownBytes, long lastBytes) {
+    return grownBytes >= Math.max(lastBytes, snapshotEveryBytes());
   }
 
   /** Whether a candidate without a sound majority asks for {@link #successions} too. */

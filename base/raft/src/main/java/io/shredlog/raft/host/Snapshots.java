@@ -100,9 +100,7 @@ final class Snapshots {
       return;
     }
     long grown = applier.appliedBytes() - appliedBytesAtLast;
-    if (!requested.isEmpty()
-        || peerWantsFresh
-        || grown >= Math.max(lastBytes, machine.snapshotEveryBytes())) {
+    if (!requested.isEmpty() || peerWantsFresh || machine.isSnapshotDue(grown, lastBytes)) {
       take();
     }
   }
