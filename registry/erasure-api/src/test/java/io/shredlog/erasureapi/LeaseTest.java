@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.erasureapi.SimRegistry.Holder;
 import io.shredlog.keeper.KeeperService;
 import io.shredlog.raft.ReplicaStatus.Peer;
+import io.shredlog.sealing.ids.KeyIds;
 import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -186,7 +188,9 @@ class LeaseTest {
                 reply && method.equals("ledger.tombstones")
                     ? Duration.ofMillis(1900)
                     : Duration.ZERO);
-    long position = registry.erase(ACCEPTED, SimRegistry.names(0, 200_000)).position();
+    // One command, since a list's parts would wait for the holders.
+    var storm = new KeyIds(registry.world.random().longs(2 * 400_000).toArray());
+    long position = registry.world.await(registry.ledger().erase(storm, "T-1", "officer"));
     var done =
         registry.ask(ErasureRoutes.WAIT, new ErasureRoutes.Wait(position, KEY_DESTROYED, null));
     long start = registry.world.nanos();
@@ -196,6 +200,68 @@ class LeaseTest {
     assertThat(done.join().state().reached(KEY_DESTROYED)).isTrue();
     assertThat(Duration.ofNanos(registry.world.nanos() - start))
         .isGreaterThan(Duration.ofSeconds(9));
+  }
+
+  @Test
+  void aLongListKeepsToThePaceOfASlowHolder() {
+    delayThirdsErasureEntries(Duration.ofMillis(1400));
+
+    var done = eraseStorm();
+
+    runWithEveryLeaseValid(
+        () -> {
+          assertThat(third.lease.overdue()).isFalse();
+          return done.isDone();
+        });
+    assertThat(done.join().state().reached(KEY_DESTROYED)).isTrue();
+  }
+
+  @Test
+  void aLongListGoesOnWithoutAHolderThatIsStuck() {
+    cutOffThirdsLease();
+    long start = registry.world.nanos();
+
+    assertThat(registry.world.await(eraseStorm()).state().reached(KEY_DESTROYED)).isTrue();
+
+    assertThat(Duration.ofNanos(registry.world.nanos() - start)).isLessThan(Duration.ofSeconds(10));
+  }
+
+  private CompletableFuture<ErasureRoutes.Accepted> eraseStorm() {
+    return registry.ask(
+        ErasureRoutes.ERASE,
+        ErasureRoutes.Erase.exactly(SimRegistry.names(0, 200_000), "T-1", KEY_DESTROYED));
+  }
+
+  @Test
+  void aLateHoldersLeaseEndsNoLaterThanAStuckOnes() {
+    delayThirdsErasureEntries(Duration.ofMillis(1800));
+    for (int tenth = 0; tenth < 53; tenth++) {
+      registry.erase(ACCEPTED, String.valueOf(tenth));
+      registry.world.runFor(Duration.ofMillis(100));
+    }
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, to, method, _) ->
+                to.value() == 3 && method.equals("ledger.tombstones") ? null : Duration.ZERO);
+    long start = registry.world.nanos();
+
+    assertThat(registry.erase(KEY_DESTROYED, "ada").state().reached(KEY_DESTROYED)).isTrue();
+
+    assertThat(third.lease.valid()).isFalse();
+    assertThat(Duration.ofNanos(registry.world.nanos() - start)).isLessThan(Duration.ofSeconds(8));
+  }
+
+  private void delayThirdsErasureEntries(Duration delay) {
+    registry
+        .world
+        .network()
+        .intercept(
+            (_, to, method, reply) ->
+                reply && to.value() == 3 && method.equals("ledger.tombstones")
+                    ? delay
+                    : Duration.ZERO);
   }
 
   @Test

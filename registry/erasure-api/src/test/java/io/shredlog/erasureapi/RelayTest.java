@@ -80,15 +80,42 @@ class RelayTest {
     }
   }
 
+  @Test
+  void aRelayThatIsSlowToAnswerKeepsUpWithATrickle() {
+    awaitLeases();
+    world.runFor(Duration.ofSeconds(12));
+    world
+        .network()
+        .intercept(
+            (_, _, method, reply) ->
+                Duration.ofMillis(reply && method.equals("ledger.relay") ? 400 : 0));
+
+    for (int tenth = 0; tenth < 120; tenth++) {
+      erase(1);
+      world.runFor(Duration.ofMillis(100));
+      assertThat(BEYOND).noneMatch(node -> cluster.services(node).lease.overdue());
+    }
+
+    awaitDelivery(Duration.ofSeconds(1));
+  }
+
   private void awaitLeases() {
     world.runUntil(
         "leases", () -> BEYOND.stream().allMatch(n -> cluster.services(n).lease.valid()));
   }
 
   private void eraseAndAwaitDelivery(int count, Duration limit) {
+    erase(count);
+    awaitDelivery(limit);
+  }
+
+  private void erase(int count) {
     long[] ids = world.random().longs(2L * count).toArray();
     IntStream.range(0, count).forEach(i -> erased.add(new KeyId(ids[2 * i], ids[2 * i + 1])));
     world.await(cluster.services(2).ledger.erase(new KeyIds(ids), "T", "officer"));
+  }
+
+  private void awaitDelivery(Duration limit) {
     world.runUntil(
         "delivery",
         limit,

@@ -41,8 +41,8 @@ final class Lease implements LeaseHolder {
   private final LeaseGate gate;
   private final String holder;
 
-  // Invariant: this is when a granted renewal was asked for, not when it was answered, so that a
-  // reply delayed past an erasure starts no fresh lease.
+  // Invariant: this is when a granted renewal was asked for or earlier, never when it was answered,
+  // so that a reply delayed past an erasure starts no fresh lease.
   private volatile long renewedAtNanos;
   private volatile long position;
   private volatile boolean closed;
@@ -127,9 +127,10 @@ final class Lease implements LeaseHolder {
           countInFlight(patient, -1);
           sink.heardOfEpoch(reply.epoch());
 
-          if (reply.granted() && askedAtNanos - renewedAtNanos > 0) {
-            renewedAtNanos = askedAtNanos;
-            wiped = false;
+          if (reply.granted()) {
+            countFrom(askedAtNanos);
+          } else if (reply.shortByNanos() != null) {
+            countFrom(askedAtNanos - reply.shortByNanos());
           }
           holders = reply.holders();
           relay.heardOfEnd(reply.end());
@@ -137,6 +138,13 @@ final class Lease implements LeaseHolder {
           reportProgress();
         },
         _ -> countInFlight(patient, -1));
+  }
+
+  private void countFrom(long nanos) {
+    if (nanos - renewedAtNanos > 0) {
+      renewedAtNanos = nanos;
+      wiped = false;
+    }
   }
 
   private void countInFlight(boolean patient, int change) {

@@ -1,5 +1,7 @@
 package io.shredlog.keeper.client;
 
+import static io.shredlog.keeper.ErasureEntries.LONGS_EACH;
+
 import io.shredlog.cluster.Image;
 import io.shredlog.cluster.Metadata;
 import io.shredlog.cluster.NodeInfo;
@@ -37,6 +39,7 @@ final class Relay {
   private final Env env;
   private final Loop loop;
   private final LedgerClient ledger;
+  // Invariant: each batch begins where the last one ends.
   private final ArrayDeque<ErasureEntries> recent = new ArrayDeque<>();
   private final ArrayDeque<CompletableFuture<Void>> waiting = new ArrayDeque<>();
   private long nodesVersion;
@@ -99,6 +102,9 @@ final class Relay {
     if (batch.size() > 0) {
       lastCurrentAtNanos = env.clock().nanos();
       if (hasChildren) {
+        if (!recent.isEmpty() && recent.getLast().through() != batch.after()) {
+          recent.clear();
+        }
         recent.add(batch);
         while (batch.through() - recent.getFirst().after() > MOST_KEPT
             || recent.size() > MOST_BATCHES) {
@@ -127,16 +133,30 @@ final class Relay {
     return woken.thenApply(_ -> kept(after));
   }
 
+  /**
+   * As many as the keepers would give. With one batch an answer, a child whose round trip is longer
+   * than the time between erasures would fall ever further behind.
+   */
   private ErasureEntries kept(long after) {
+    if (!recent.isEmpty() && after < recent.getFirst().after()) {
+      throw Refusal.notFound("This relay does not have those tombstones.");
+    }
+    long end = recent.isEmpty() ? after : recent.getLast().through();
+    long through = Math.clamp(end, after, after + LedgerCalls.ERASURE_ENTRIES_A_REPLY);
+    long[] packed = new long[(int) (through - after) * LONGS_EACH];
     for (ErasureEntries batch : recent) {
-      if (after < batch.after()) {
-        throw Refusal.notFound("This relay does not have those tombstones.");
-      }
-      if (after < batch.through()) {
-        return batch.slice((int) (after - batch.after()), batch.size());
+      long from = Math.max(after, batch.after());
+      long to = Math.min(through, batch.through());
+      if (from < to) {
+        System.arraycopy(
+            batch.packed(),
+            (int) (from - batch.after()) * LONGS_EACH,
+            packed,
+            (int) (from - after) * LONGS_EACH,
+            (int) (to - from) * LONGS_EACH);
       }
     }
-    return new ErasureEntries(after, after, new long[0]);
+    return new ErasureEntries(after, through, packed);
   }
 
   private void findPlace(Image image) {

@@ -32,6 +32,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -44,8 +45,8 @@ import org.jspecify.annotations.Nullable;
 final class LedgerRpcHandler {
   private static final Duration LONG_POLL = Duration.ofSeconds(1);
   private static final Duration DESTRUCTION_WAIT = Duration.ofSeconds(7);
+  private static final Duration WAIT_FOR_HOLDERS = Duration.ofSeconds(3);
 
-  private static final int ERASURE_ENTRIES_PER_REPLY = 1 << 16;
   private static final int POSITIONS_PER_FEED = 1 << 16;
   private static final int IDS_A_SLICE = 20_000;
   private static final int MOST_STORIES = 1000;
@@ -98,26 +99,32 @@ final class LedgerRpcHandler {
   CompletableFuture<LedgerCalls.Renewed> renew(LedgerCalls.Renewal renewal) {
     admit(renewal.cluster());
     long slowest = leadership.leases.slowest();
-    boolean granted = leadership.leases.grant(renewal.holder(), renewal.position(), term.nanos());
+    OptionalLong shortBy =
+        leadership.leases.grant(renewal.holder(), renewal.position(), term.nanos());
     if (leadership.leases.slowest() > slowest) {
       term.changed();
     }
     return confirmed(
         () -> {
           int epoch = admit(renewal.cluster()).epoch();
+          boolean leased = shortBy.isPresent() && renewal.position() <= state.end();
+          boolean whole = leased && shortBy.getAsLong() == 0;
           return new LedgerCalls.Renewed(
-              granted && renewal.position() <= state.end(),
+              whole,
               state.end(),
               leadership.leases.size(),
               epoch,
-              state.hasExtents());
+              state.hasExtents(),
+              leased && !whole ? shortBy.getAsLong() : null);
         });
   }
 
   CompletableFuture<ErasureEntries> erasureEntries(LedgerCalls.Range range) {
     return term.await(() -> !range.await() || state.end() > range.after(), LONG_POLL)
         .thenApply(
-            _ -> erasureEntries.range(range.after(), range.through(), ERASURE_ENTRIES_PER_REPLY));
+            _ ->
+                erasureEntries.range(
+                    range.after(), range.through(), LedgerCalls.ERASURE_ENTRIES_A_REPLY));
   }
 
   CompletableFuture<ErasureEntries> feed(LedgerCalls.ShardState request) {
@@ -417,6 +424,9 @@ final class LedgerRpcHandler {
     if (request instanceof Command.TakeOver || request instanceof Command.RecoverShards) {
       return term.loop().sleep(LedgerCalls.LONGEST_LEASE).thenApply(_ -> outcome);
     }
+    if (ListsUnderWay.isLong(request)) {
+      return onceHoldersKeepUp().handle((_, _) -> outcome);
+    }
     return term.await(
             () -> !request.slow() || state.cutsDestroyed() >= outcome.position(), DESTRUCTION_WAIT)
         .thenApply(
@@ -429,6 +439,16 @@ final class LedgerRpcHandler {
               }
               return outcome;
             });
+  }
+
+  /**
+   * A list's next part follows the answer to the last. So a storm keeps to the pace of the slowest
+   * holder, which `key-destroyed` awaits anyway, and does not run it out of its lease.
+   */
+  private CompletableFuture<Boolean> onceHoldersKeepUp() {
+    long near = state.end() - LedgerCalls.ERASURE_ENTRIES_A_REPLY;
+    return term.await(
+        () -> !leadership.leases.anyRenewingBehind(near, term.nanos()), WAIT_FOR_HOLDERS);
   }
 
   // What would make applying a command throw must be refused here: it would stop every keeper.

@@ -31,9 +31,12 @@ final class ListsUnderWay {
     this.loop = loop;
   }
 
+  static boolean isLong(Command.Request request) {
+    return request instanceof ErasePeople list && list.people().ids().size() >= LEAST_IDS;
+  }
+
   void add(Submission submission, CompletableFuture<Outcome> outcome) {
-    if (submission.request() instanceof ErasePeople list
-        && list.people().ids().size() >= LEAST_IDS) {
+    if (submission.request() instanceof ErasePeople list && isLong(list)) {
       proposed.add(new Proposed(submission.cluster(), list, outcome));
       var _ =
           outcome.whenCompleteAsync((_, _) -> proposed.removeIf(one -> one.outcome.isDone()), loop);
