@@ -12,10 +12,10 @@ import io.shredlog.keeper.ledger.Erasures;
 import io.shredlog.keeper.ledger.HoldSummary;
 import io.shredlog.keeper.ledger.LedgerCalls;
 import io.shredlog.keeper.ledger.LedgerQueries;
+import io.shredlog.sealing.ids.LetterCase;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +87,7 @@ public final class ErasureSearch {
   }
 
   CompletableFuture<Matches> search(Query query) {
-    String text = Objects.requireNonNullElse(query.text(), "").toLowerCase(Locale.ROOT);
+    String text = LetterCase.lower(Objects.requireNonNullElse(query.text(), ""));
     long before = Math.max(1, Objects.requireNonNullElse(query.before(), Long.MAX_VALUE));
     // Holds are read first, so that a request which is released meanwhile is not missed.
     CompletableFuture<List<Held>> held =
@@ -187,6 +187,6 @@ public final class ErasureSearch {
   }
 
   private static boolean contains(@Nullable String ref, String text) {
-    return Objects.requireNonNullElse(ref, "").toLowerCase(Locale.ROOT).contains(text);
+    return LetterCase.lower(Objects.requireNonNullElse(ref, "")).contains(text);
   }
 }

@@ -1,5 +1,6 @@
 package io.shredlog.erasureapi;
 
+import io.shredlog.sealing.ids.LetterCase;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Refusal;
@@ -65,8 +66,8 @@ final class OtherForms {
     String kind = kindOf(id);
     String own = id.substring(kind.length());
     var forms = new LinkedHashSet<String>();
-    forms.add(id.toLowerCase(Locale.ROOT));
-    String lowerKind = kind.toLowerCase(Locale.ROOT);
+    forms.add(LetterCase.lower(id));
+    String lowerKind = LetterCase.lower(kind);
     forms.add(lowerKind + own);
     forms.remove(id);
     int beforeCases = forms.size();
@@ -188,11 +189,11 @@ final class OtherForms {
   }
 
   private static Stream<String> styles(String text) {
-    String lower = text.toLowerCase(Locale.ROOT);
+    String lower = LetterCase.lower(text);
     int initial = Math.min(1, lower.length());
     String capitalised =
         lower.substring(0, initial).toUpperCase(Locale.ROOT) + lower.substring(initial);
-    return Stream.of(lower, text.toUpperCase(Locale.ROOT), capitalised).distinct();
+    return Stream.of(lower, LetterCase.upper(text), capitalised).distinct();
   }
 
   /** The binary record keys that an id may have come from. */

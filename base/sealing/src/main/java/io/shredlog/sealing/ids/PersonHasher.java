@@ -95,7 +95,7 @@ public final class PersonHasher {
   /** The id that release 0.1.0 gave this spelling where case is ignored: that of its lower case. */
   public KeyId hashInLowerCase(PersonId person) {
     return person.hasCase()
-        ? caseBlind(hash(new PersonId(person.text().toLowerCase(Locale.ROOT))))
+        ? caseBlind(hash(new PersonId(LetterCase.lower(person.text()))))
         : hash(person);
   }
 

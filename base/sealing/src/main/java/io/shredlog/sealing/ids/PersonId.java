@@ -119,7 +119,7 @@ public record PersonId(String text) {
     for (int at = 0; at < text.length(); at++) {
       char next = text.charAt(at);
       if (next >= 0x80) {
-        return !text.toLowerCase(Locale.ROOT).equals(text.toUpperCase(Locale.ROOT));
+        return !LetterCase.lower(text).equals(LetterCase.upper(text));
       } else if (Character.isLetter(next)) {
         return true;
       }

@@ -5,12 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.shredlog.sealing.Policy;
 import io.shredlog.sealing.SealedPlaces;
 import io.shredlog.sealing.ids.CaseFolding;
+import io.shredlog.sealing.ids.LetterCase;
 import io.shredlog.sealing.json.JsonTape;
 import io.shredlog.sealing.json.JsonText;
 import io.shredlog.sealing.policy.CompiledPolicy;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -129,7 +129,7 @@ final class ShapeWriter {
 
   private static boolean isNotAnId(CompiledPolicy policy, String text) {
     return !policy.notIds().names().isEmpty()
-        && policy.notIds().get(policy.ignoresCase() ? text.toLowerCase(Locale.ROOT) : text) != null;
+        && policy.notIds().get(policy.ignoresCase() ? LetterCase.lower(text) : text) != null;
   }
 
   /** The bytes may be what the key decodes to, and then differ in length from those sent. */
