@@ -62,6 +62,10 @@ public record LaterLives(Map<KeyId, List<KeyId>> byFirstId, Map<KeyId, Long> beg
     return byFirstId.getOrDefault(first, List.of());
   }
 
+  List<KeyId> present(List<KeyId> firsts) {
+    return byFirstId.isEmpty() ? firsts : firsts.stream().map(this::present).toList();
+  }
+
   /** The id of the last life that has begun. */
   KeyId present(KeyId first) {
     return after(first).isEmpty() ? first : after(first).getLast();

@@ -1,10 +1,10 @@
 package io.shredlog.erasureapi;
 
-import io.shredlog.sealing.ids.LetterCase;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.shredlog.env.Refusal;
 import io.shredlog.sealing.ids.CaseFolding;
+import io.shredlog.sealing.ids.LetterCase;
 import io.shredlog.sealing.ids.NormalForms;
 import io.shredlog.sealing.ids.PersonId;
 import java.math.BigInteger;
@@ -29,13 +29,11 @@ import java.util.stream.Stream;
  * The other ids by which the person that an operator means may be known, though each may as well be
  * someone else's. The registry has only hashes, so they must be guessed and then looked up.
  *
- * <p>A storm brings 200,000 ids to this code while it is cold. So a plain number meets no pattern
- * and no stream.
+ * <p>A storm brings 200,000 ids to this code while it is cold. So a plain number or UUID meets no
+ * pattern and no stream.
  */
 final class OtherForms {
   private static final Pattern HEX = Pattern.compile("0[xX](\\p{XDigit}{2})+");
-  private static final Pattern UUID_TEXT =
-      Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
   private static final Pattern UUID_IN_ANY_FORM =
       Pattern.compile(
           "(?i)(?:urn:uuid:|[{(])?(\\p{XDigit}{8}(-?)(?:\\p{XDigit}{4}\\2){3}\\p{XDigit}{12})[})]?");
@@ -53,7 +51,6 @@ final class OtherForms {
   /** Mixes of letter case with more text than this could not be hashed in a request's time. */
   private static final int MOST_CHARS_OF_CASES = 1 << 26;
 
-  private static final int UUID_DIGITS = 32;
   private static final int MOST_DIGITS_OF_LONG = 19;
 
   private OtherForms() {}
@@ -97,7 +94,7 @@ final class OtherForms {
     forms.add(halved);
     forms.add(new PersonId(halved).withQuestionMarks().text());
     forms.remove(id);
-    if (integer || (own.length() >= UUID_DIGITS && UUID_TEXT.matcher(own).matches())) {
+    if (integer || PersonId.isUuid(own)) {
       return forms.iterator();
     }
     // Of the forms that share a key, the first is shown.
@@ -201,10 +198,15 @@ final class OtherForms {
     if (isHexadecimal(own)) {
       return List.of(HexFormat.of().parseHex(own, 2, own.length()));
     }
+    if (PersonId.isUuid(own)) {
+      return bytesOfUuid(own);
+    }
     Matcher uuid = UUID_IN_ANY_FORM.matcher(own);
-    return uuid.matches()
-        ? List.of(HexFormat.of().parseHex(uuid.group(1).replace("-", "")))
-        : List.of();
+    return uuid.matches() ? bytesOfUuid(uuid.group(1)) : List.of();
+  }
+
+  private static List<byte[]> bytesOfUuid(String uuid) {
+    return List.of(HexFormat.of().parseHex(uuid.replace("-", "")));
   }
 
   private static List<byte[]> bytesOfInteger(String own) {
@@ -222,7 +224,7 @@ final class OtherForms {
   private static List<String> readings(byte[] bytes, boolean rareToo) {
     return switch (bytes.length) {
       case Integer.BYTES, Long.BYTES -> List.of(asKey(bytes), Long.toString(asNumber(bytes)));
-      case 2 * Long.BYTES -> uuidForms(bytes, rareToo).toList();
+      case 2 * Long.BYTES -> uuidForms(bytes, rareToo);
       default -> List.of(asKey(bytes));
     };
   }
@@ -233,12 +235,12 @@ final class OtherForms {
   }
 
   /** The ways in which programs write a UUID, as text and as bytes. */
-  private static Stream<String> uuidForms(byte[] bytes, boolean rareToo) {
+  private static List<String> uuidForms(byte[] bytes, boolean rareToo) {
     String uuid = asUuid(bytes);
     String digits = HexFormat.of().formatHex(bytes);
     byte[] mixedEndian = reversed(bytes, 4, 2, 2);
-    Stream<String> usual =
-        Stream.of(
+    List<String> usual =
+        List.of(
             uuid,
             digits,
             digits.toUpperCase(Locale.ROOT),
@@ -262,8 +264,9 @@ final class OtherForms {
                         HexFormat.of().withUpperCase().formatHex(order),
                         Base64.getEncoder().encodeToString(order),
                         Base64.getUrlEncoder().withoutPadding().encodeToString(order)));
-    return Stream.of(usual, enclosed, Stream.of("urn:uuid:" + uuid), encoded)
-        .flatMap(forms -> forms);
+    return Stream.of(usual.stream(), enclosed, Stream.of("urn:uuid:" + uuid), encoded)
+        .flatMap(forms -> forms)
+        .toList();
   }
 
   /** The bytes, with each of their first groups, of these lengths, in little-endian order. */

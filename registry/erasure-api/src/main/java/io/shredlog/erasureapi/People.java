@@ -137,7 +137,7 @@ public final class People {
     }
 
     List<String> textsOf(int person) {
-      return People.formsOf(spelt.get(person)).stream().map(PersonId::text).toList();
+      return People.formsOf(parse(spelt.get(person))).stream().map(PersonId::text).toList();
     }
 
     int count() {
@@ -427,10 +427,11 @@ public final class People {
     int[] starts = new int[ids.size() + 1];
     var further = new BitSet();
     for (int person = 0; person < ids.size(); person++) {
-      String given = parse(ids.get(person)).text();
+      PersonId id = parse(ids.get(person));
+      String given = id.text();
       List<KeyId> requested = earlier.getOrDefault(typed.get(person), List.of());
       keys.addAll(requested);
-      for (PersonId form : formsOf(ids.get(person))) {
+      for (PersonId form : formsOf(id)) {
         int first = keys.size();
         forms.add(form.text());
         further.set(first, first + addKeyIds(hasher, form, keys));
@@ -461,8 +462,8 @@ public final class People {
     keys.add(hasher.hash(form));
   }
 
-  private static List<PersonId> formsOf(@Nullable String text) {
-    List<PersonId> forms = parse(text).forms();
+  private static List<PersonId> formsOf(PersonId id) {
+    List<PersonId> forms = id.forms();
     PersonId sharing = forms.getLast().sharingItsKey();
     return forms.contains(sharing)
         ? forms

@@ -21,6 +21,7 @@ import io.shredlog.keeper.ErasureState;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -30,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -45,6 +47,10 @@ final class EraseCommand extends ClusterCommand {
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long PROGRESS_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long REPEAT_NANOS = TimeUnit.SECONDS.toNanos(15);
+
+  /** A node looks one batch up, on one thread, while it searches for another's forms. */
+  private static final int PREVIEWS_AT_ONCE = 2;
+
   private static final Preview NOBODY =
       new Preview(0, 0, 0, 0, 0, false, List.of(), List.of(), false, null, null);
   private static final String NO_SEARCH =
@@ -320,6 +326,14 @@ final class EraseCommand extends ClusterCommand {
     Set<String> listed = batches.stream().flatMap(List::stream).collect(Collectors.toSet());
     Set<String> reviewed = whole == null ? Set.of() : whole.chosen().settled();
     int done = 0;
+    Iterator<Preview> answers =
+        batches.stream()
+            .gather(
+                Gatherers.mapConcurrent(
+                    PREVIEWS_AT_ONCE,
+                    batch ->
+                        inTime(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(batch), otherwise)))
+            .iterator();
     for (List<String> batch : batches) {
       if (done > 0
           && System.nanoTime() - (toldReason.isEmpty() ? startedAtNanos : toldAtNanos)
@@ -327,7 +341,7 @@ final class EraseCommand extends ClusterCommand {
         tellWhy("%,d of %,d ids are looked up.".formatted(done, listed.size()));
       }
       done += batch.size();
-      Preview one = inTime(ErasureRoutes.DRY_RUN, new ErasureRoutes.Ids(batch), otherwise);
+      Preview one = answers.next();
       sum =
           new Preview(
               sum.known() + one.known(),
@@ -539,7 +553,7 @@ final class EraseCommand extends ClusterCommand {
   }
 
   // A wait can last hours, so its reason is repeated only now and then.
-  private void tellWhy(String reason) {
+  private synchronized void tellWhy(String reason) {
     long now = System.nanoTime();
     if (now - startedAtNanos > QUIET_NANOS
         && (!reason.equals(toldReason) || now - toldAtNanos > REPEAT_NANOS)) {

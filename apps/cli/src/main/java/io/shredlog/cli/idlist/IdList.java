@@ -83,7 +83,7 @@ public record IdList(List<String> ids, List<String> written, List<String> remark
   /** Refuses an id such as 12.000, which a spreadsheet writes for 12000, and which means 12. */
   public void refuseGroupedDigits() {
     for (String id : ids) {
-      if (GROUPED.matcher(id).matches() && !IP_ADDRESS.matcher(id).matches()) {
+      if (mayBeANumber(id) && GROUPED.matcher(id).matches() && !IP_ADDRESS.matcher(id).matches()) {
         throw Refusal.invalid(
             "The id %s looks like a number with its thousands marked. Export the column as text or, if the ids are written so, add --grouped-digits."
                 .formatted(id));
@@ -95,6 +95,9 @@ public record IdList(List<String> ids, List<String> written, List<String> remark
   public void refuseDressedIds() {
     boolean fewHaveSpaces = 2 * ids.stream().filter(id -> id.contains(" ")).count() < ids.size();
     for (String id : ids) {
+      if (isPlain(id)) {
+        continue;
+      }
       if (BARS.matcher(id).find()) {
         throw Refusal.invalid(
             "'%s' looks like a row of a table. Give --delimiter '|' or, if the ids are written so, --as-written."
@@ -258,11 +261,32 @@ public record IdList(List<String> ids, List<String> written, List<String> remark
   }
 
   private static void refuseIfRounded(String id, String where) {
-    if (ROUNDED.matcher(id).matches()) {
+    if (mayBeANumber(id) && ROUNDED.matcher(id).matches()) {
       throw Refusal.invalid(
           "%s has an id that a spreadsheet has rounded (%s). Export the column as text."
               .formatted(where, id));
     }
+  }
+
+  // These two spare most of a long list's ids the patterns, which took half of the time to read it.
+  private static boolean mayBeANumber(String id) {
+    for (int at = id.lastIndexOf(':') + 1; at < id.length(); at++) {
+      char next = Character.toLowerCase(id.charAt(at));
+      if (next >= 'a' && next <= 'z' && next != 'e') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean isPlain(String id) {
+    for (int at = 0; at < id.length(); at++) {
+      char next = id.charAt(at);
+      if (!Character.isLetterOrDigit(next) && (at == 0 || "-_.@".indexOf(next) < 0)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static boolean isUsualName(String cell) {

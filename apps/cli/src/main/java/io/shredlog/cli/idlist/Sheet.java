@@ -142,14 +142,18 @@ public final class Sheet {
     var written = new ArrayList<String>(parsed.size());
     for (String cell : parsed) {
       String whole = raw.find() && raw.group(1) != null ? raw.group(1) : cell;
-      Matcher formula = TEXT_FORMULA.matcher(Padding.strip(whole));
-      written.add(formula.matches() ? formula.group(1) : whole);
+      written.add(whole.contains("=") ? withoutFormula(whole) : whole);
     }
     return written;
   }
 
+  private static String withoutFormula(String cell) {
+    Matcher formula = TEXT_FORMULA.matcher(Padding.strip(cell));
+    return formula.matches() ? formula.group(1) : cell;
+  }
+
   private static String trim(String cell) {
     String bare = Padding.strip(cell);
-    return CODE_FENCE.matcher(bare).matches() ? "" : bare;
+    return bare.startsWith("`") && CODE_FENCE.matcher(bare).matches() ? "" : bare;
   }
 }

@@ -46,8 +46,12 @@ public final class CaseFolding {
    * About how many spellings of an id an erasure must cover. It is much quicker than listing them.
    */
   public static int roughSpellings(String text) {
+    boolean ascii = isAscii(text);
+    if (ascii && text.indexOf('s') < 0 && text.indexOf('S') < 0) {
+      return 1;
+    }
     long doubleS = DOUBLE_S.matcher(text).results().limit(MOST_DOUBLE_S_VARIED).count();
-    return (isAscii(text) ? 1 : 2) << doubleS;
+    return (ascii ? 1 : 2) << doubleS;
   }
 
   /** The usual spellings that match this one, and that plain lower case may tell apart. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.shredlog.env.Refusal;
 import io.shredlog.sealing.json.JsonText;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -18,18 +19,30 @@ import java.util.regex.Pattern;
  * kept in lower case.
  */
 public record PersonId(String text) {
-  private static final int UUID_LENGTH = 36;
-  private static final Pattern UUID_AT_END =
-      Pattern.compile("(?<=^|:)\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}\\z");
+  private static final String UUID_SHAPE = "00000000-0000-0000-0000-000000000000";
 
   private static final Pattern WHOLE_NUMBER = Pattern.compile("((?:[^:]*:)?-?\\d+)\\.0+");
   private static final Pattern KIND_AND_QUOTED =
       Pattern.compile("([a-z][a-z0-9_-]*:)?(\".*\")", Pattern.DOTALL);
 
   public PersonId {
-    if (text.length() >= UUID_LENGTH) {
-      text = UUID_AT_END.matcher(text).replaceFirst(uuid -> uuid.group().toLowerCase(Locale.ROOT));
+    int start = text.length() - UUID_SHAPE.length();
+    if (start == 0 && isUuidFrom(text, 0)) {
+      text = text.toLowerCase(Locale.ROOT);
+    } else if (start > 0 && text.charAt(start - 1) == ':' && isUuidFrom(text, start)) {
+      text = text.substring(0, start) + text.substring(start).toLowerCase(Locale.ROOT);
     }
+  }
+
+  // With a pattern, this was a quarter of what a long list of UUIDs cost its node.
+  private static boolean isUuidFrom(String text, int start) {
+    for (int at = 0; at < UUID_SHAPE.length(); at++) {
+      char next = text.charAt(start + at);
+      if (UUID_SHAPE.charAt(at) == '-' ? next != '-' : !HexFormat.isHexDigit(next)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** Reads an id as typed. */
@@ -97,7 +110,11 @@ public record PersonId(String text) {
    * no letter case and only one canonical form has no separate key there.
    */
   public PersonId sharingItsKey() {
-    var folded = new PersonId(CaseFolding.fold(text));
+    String plain = CaseFolding.fold(text);
+    if (plain.equals(text)) {
+      return this;
+    }
+    var folded = new PersonId(plain);
     return folded.hasCaseBlindKey() ? this : folded;
   }
 
@@ -107,7 +124,7 @@ public record PersonId(String text) {
   }
 
   public static boolean isUuid(String text) {
-    return text.length() == UUID_LENGTH && UUID_AT_END.matcher(text).matches();
+    return text.length() == UUID_SHAPE.length() && isUuidFrom(text, 0);
   }
 
   /** Whether an id that differs from this one only in letter case can be someone else's. */
