@@ -6,6 +6,8 @@
 
 **Cause.** `BulkFiles.Writer` writes past the cache, so the device's error comes from the write. Only a failed sync halts.
 
-**The bug is still open.** Proposed: `FolderDisk` halts on every failed write or truncation, but for lack of room or a closed channel.
+**Fix.** `FolderDisk` halts on every failed write or truncation of an open file, direct or not, but for lack of room or a closed channel. Opening and renaming don't halt, since they also fail for too many open files.
 
-**Test.** `testing/bugs/migration/anvils-1.py` is expected to fail.
+**Test.** `FolderDiskTest.aFailedWriteHaltsTheNodeUnlessItLacksRoomOrItsFileIsClosed`, which gets a real EIO from the kernel.
+
+**Cost.** None. The simulated disk still throws at a failed write, which asks more of its callers.

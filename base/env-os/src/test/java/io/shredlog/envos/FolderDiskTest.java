@@ -217,6 +217,30 @@ class FolderDiskTest {
   }
 
   @Test
+  @EnabledOnOs(OS.LINUX)
+  void aFailedWriteHaltsTheNodeUnlessItLacksRoomOrItsFileIsClosed(@TempDir Path root)
+      throws IOException {
+    Disk disk = new FolderDisk(root, AssertionError::new);
+    // No process has memory at address 0, so a write there gives EIO.
+    Files.createSymbolicLink(root.resolve("failing"), Path.of("/proc/self/mem"));
+    Files.createSymbolicLink(root.resolve("full"), Path.of("/dev/full"));
+    DiskFile closed = disk.create("closed");
+    closed.close();
+
+    try (DiskFile failing = disk.createInBulk("failing");
+        DiskFile full = disk.open("full")) {
+      failing.write(0, ByteBuffer.allocate(FolderDisk.CHUNK_BYTES));
+      assertThatThrownBy(failing::push)
+          .isInstanceOf(AssertionError.class)
+          .hasMessageContaining("A write to failing failed");
+      assertThatThrownBy(() -> full.write(0, ByteBuffer.allocate(1)))
+          .isInstanceOf(DiskFullException.class);
+      assertThatThrownBy(() -> closed.write(0, ByteBuffer.allocate(1)))
+          .isInstanceOf(UncheckedIOException.class);
+    }
+  }
+
+  @Test
   void aFolderThatIsMovedOrReplacedHaltsTheNodeAndIsNotMadeAgain(@TempDir Path parent)
       throws IOException {
     Path root = Files.createDirectory(parent.resolve("data"));

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.shredlog.cluster.SimCluster;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.cluster.Streams;
+import io.shredlog.env.Budget;
+import io.shredlog.env.Room;
+import io.shredlog.migration.api.Step;
 import io.shredlog.migration.history.History;
 import io.shredlog.partitions.PartitionId;
 import io.shredlog.records.Event;
@@ -73,6 +76,25 @@ class FrontsAndStoresTest {
 
     assertThat(sealers()).contains(1);
     assertAllIsRead();
+  }
+
+  @Test
+  void aStoreThatLeadsHoldsOneTaskAtATime() {
+    quayside.machine(1).kill();
+    int leader = quayside.leader(0);
+    List.of(4, 5).forEach(store -> quayside.slowBackfill(store, Duration.ofMillis(900)));
+    Room tasks = quayside.cluster.context(leader).memory().room(Budget.BACKFILL);
+    var held = new TreeSet<Long>();
+
+    quayside
+        .beginBackfill(0)
+        .awaitStatus(
+            status -> {
+              held.add(tasks.usedBytes());
+              return status.hasFinished(Step.BACKFILL);
+            });
+
+    assertThat(held).containsExactly(0L, 8L << 20);
   }
 
   private List<Integer> sealers() {

@@ -42,6 +42,10 @@ public final class SimDisk {
   private @Nullable String endOfFailingDeletion;
   private final Map<SimFile, Long> unreadable = new HashMap<>();
 
+  public List<String> paths() {
+    return List.copyOf(files.keySet());
+  }
+
   /** Every file's present bytes, by path. */
   public SortedMap<String, byte[]> contents() {
     var contents = new TreeMap<String, byte[]>();

@@ -43,6 +43,7 @@ public final class SimNetwork {
   private final Set<NodeId> isolated = new HashSet<>();
   private final Set<NodeId> rejecting = new HashSet<>();
   private final Map<NodeId, Slow> slow = new HashMap<>();
+  private final Map<NodeId, Long> bytesPerSecond = new HashMap<>();
   private final Map<Wire, Long> lastArrival = new HashMap<>();
   private final Map<String, Tap<byte[], byte[]>> taps = new HashMap<>();
   private Interceptor interceptor = (_, _, _, _) -> Duration.ZERO;
@@ -72,6 +73,11 @@ public final class SimNetwork {
    */
   public void slow(NodeId node, Duration delay, double lostPackets) {
     slow.put(node, new Slow(delay.toNanos(), lostPackets));
+  }
+
+  /** Limits what each of a node's connections carries from it. What is sent meanwhile waits. */
+  public void throttle(NodeId node, long mostBytesPerSecond) {
+    bytesPerSecond.put(node, mostBytesPerSecond);
   }
 
   /** Puts all machines that far apart, each way. It is no fault, so healing leaves it. */
@@ -133,6 +139,7 @@ public final class SimNetwork {
     isolated.clear();
     rejecting.clear();
     slow.clear();
+    bytesPerSecond.clear();
     intercept((_, _, _, _) -> Duration.ZERO);
     degrade(0, 0, 0, Duration.ZERO);
   }
@@ -198,7 +205,13 @@ public final class SimNetwork {
     if (way != null) {
       due += way.delayNanos() + (chance(way.loss()) ? RESEND_NANOS : 0);
     }
-    long arrival = lastArrival.merge(new Wire(link, lane), due, Math::max) + held.toNanos();
+    var wire = new Wire(link, lane);
+    Long rate = remote ? bytesPerSecond.get(link.from()) : null;
+    if (rate != null) {
+      long sending = Duration.ofSeconds(frame.body().length).dividedBy(rate).toNanos();
+      due = Math.max(due, lastArrival.getOrDefault(wire, due)) + sending;
+    }
+    long arrival = lastArrival.merge(wire, due, Math::max) + held.toNanos();
     // A repeated request is answered once: a refusal of the copy must not pass for the outcome.
     var answered = new boolean[1];
     for (int copies = remote && chance(repeats) ? 2 : 1; copies > 0; copies--) {

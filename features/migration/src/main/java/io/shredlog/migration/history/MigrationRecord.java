@@ -46,7 +46,11 @@ public sealed interface MigrationRecord {
       NodeId by,
       List<NodeId> holders,
       List<FindingGroup> quarantined)
-      implements MigrationRecord {}
+      implements MigrationRecord {
+    public Sealed heldBy(List<NodeId> replicas) {
+      return new Sealed(generation, round, file, by, replicas, quarantined);
+    }
+  }
 
   /** That version of the policy cannot attribute every event of the range. */
   record Blocked(

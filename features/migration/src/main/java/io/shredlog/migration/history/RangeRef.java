@@ -28,6 +28,10 @@ public record RangeRef(
     return generation + "-" + index + "-" + round + "-" + digest.substring(0, 16) + ".range";
   }
 
+  Name name() {
+    return new Name(fileName(), generation, index, round);
+  }
+
   /** What the name of a range file, or of a file that accompanies one, says. */
   record Name(String rangeFile, int generation, int index, int round) {
     private static final Pattern PATTERN =

@@ -1,5 +1,6 @@
 package io.shredlog.migration.history;
 
+import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Env;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
@@ -7,8 +8,10 @@ import io.shredlog.env.Method;
 import io.shredlog.env.NodeId;
 import io.shredlog.env.Nothing;
 import io.shredlog.env.Refusal;
+import io.shredlog.env.StoredFormat.DamagedException;
 import io.shredlog.raft.GroupId;
 import io.shredlog.raft.Membership;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -39,15 +42,19 @@ public final class RangeTransfer {
 
   public RangeTransfer(Env env, Loop loop, Histories histories, Syncs syncs) {
     this.env = env;
-    this.downloads = new Downloads(env, histories, syncs);
-    this.queued = new PullQueue<>(downloads::roundTripNanos);
+    var parts = new PeerParts(env, loop, histories);
+    this.downloads = new Downloads(env, parts, syncs);
+    this.queued = new PullQueue<>(parts::roundTripNanos);
     this.loop = loop;
     this.histories = histories;
     PeerPages.serve(env, histories);
     env.rpc().serve(OFFER, (from, offer) -> loop.compose(() -> accept(from, offer)));
   }
 
-  /** Offers a file of this replica's to the others. Gives its holders once they are a majority. */
+  /**
+   * Offers a file of this replica's to the others, and gives its holders once they are a majority.
+   * A download outlasts an offer that has failed, and the next offer joins it.
+   */
   public CompletableFuture<List<NodeId>> spread(History history, RangeRef file) {
     Membership members = history.partition().replica().status().membership();
     var majority = new CompletableFuture<List<NodeId>>();
@@ -69,9 +76,11 @@ public final class RangeTransfer {
     history.keepDuring(file, Futures.all(answers));
     Futures.all(answers)
         .whenComplete(
-            (_, _) ->
-                majority.completeExceptionally(
-                    Refusal.unavailable("Too few replicas took the file. Try again.")));
+            (_, error) -> {
+              String why = error == null ? "" : " " + Refusal.of(error).getMessage();
+              majority.completeExceptionally(
+                  Refusal.unavailable("Too few replicas have taken the file yet." + why));
+            });
     return majority;
   }
 
@@ -82,13 +91,31 @@ public final class RangeTransfer {
 
   /** Completes once this replica has the file, fetching it from any peer if it must. */
   public CompletableFuture<Void> obtain(History history, RangeRef file) {
-    return loop.compose(() -> pull(history, file, peers(history)));
+    return loop.compose(() -> pull(history, file, peers(history)))
+        .exceptionallyCompose(RangeTransfer::expected);
   }
 
   private CompletableFuture<Nothing> accept(NodeId from, FileOf offer) {
     History history = histories.require(offer.group());
     return pull(history, offer.file(), PullQueue.startingWith(from, peers(history)))
+        .exceptionallyCompose(
+            error -> {
+              if (Futures.cause(error) instanceof DiskFullException) {
+                history.raiseStalled(error);
+              }
+              return expected(error);
+            })
         .thenApply(_ -> Nothing.NOTHING);
+  }
+
+  /** A full disk here and a damaged copy there are failures that a later try may not meet. */
+  private static CompletableFuture<Void> expected(Throwable error) {
+    return CompletableFuture.failedFuture(
+        switch (Futures.cause(error)) {
+          case UncheckedIOException _ -> Refusal.unavailable("The disk cannot take the file.");
+          case DamagedException _ -> Refusal.unavailable("The peer's copy of the file is damaged.");
+          default -> error;
+        });
   }
 
   /** The other members, the leader first, since it is the likeliest to be up. */

@@ -19,8 +19,8 @@ import java.util.Map;
  */
 final class RateBank {
   /**
-   * @param everyMillis how often a node asks while it waits. One that misses a turn has no share
-   *     until it asks again.
+   * @param everyMillis how often a node asks while it waits, the call's own time included. One that
+   *     misses a turn has no share until it asks again.
    */
   record Draw(GroupId group, long everyMillis) {}
 
@@ -28,18 +28,20 @@ final class RateBank {
   static final Method<Draw, Double> DRAW =
       Method.of("migration.draw-rate", Method.Lane.CONTROL, Draw.class, Double.class);
 
-  /** Time for a distant node's call. */
+  /** For a call that is slower than the last. */
   private static final Duration SLACK = Duration.ofMillis(250);
 
   /** Who has drawn lately, and up to when. */
   private static final class Account {
-    private final Map<NodeId, Long> drawnUpTo = new HashMap<>();
+    private record Drawn(long atNanos, long lapseNanos) {}
+
+    private final Map<NodeId, Drawn> drawn = new HashMap<>();
 
     /** A node's share of the time since it last drew, among all that are drawing. */
     double nanosDueTo(NodeId asker, long now, long lapseNanos) {
-      drawnUpTo.values().removeIf(at -> now - at > lapseNanos);
-      Long last = drawnUpTo.put(asker, now);
-      return last == null ? 0 : (double) (now - last) / drawnUpTo.size();
+      drawn.values().removeIf(one -> now - one.atNanos > one.lapseNanos);
+      Drawn last = drawn.put(asker, new Drawn(now, lapseNanos));
+      return last == null ? 0 : (double) (now - last.atNanos) / drawn.size();
     }
   }
 

@@ -6,6 +6,7 @@ import io.shredlog.cluster.Rows;
 import io.shredlog.cluster.StreamInfo;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
+import io.shredlog.env.Refusal;
 import io.shredlog.migration.model.Hosts;
 import io.shredlog.migration.model.Migration;
 import java.time.Duration;
@@ -19,13 +20,18 @@ import java.util.concurrent.CompletableFuture;
 final class RateLimit {
   private static final long LEAST_TICK_MILLIS = 50;
 
-  private record Waiter(long events, CompletableFuture<Void> admitted) {}
+  private record Waiter(long events, CompletableFuture<Void> admitted) {
+    void refuse() {
+      admitted.completeExceptionally(Refusal.conflict("The backfill has stopped."));
+    }
+  }
 
   private final NodeContext node;
   private final Loop loop;
   private final String streamId;
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private double credit;
+  private long lastDrawNanos;
   private long hostsAtVersion = -1;
   private long hosts = 1;
 
@@ -33,6 +39,10 @@ final class RateLimit {
     this.node = node;
     this.loop = loop;
     this.streamId = streamId;
+  }
+
+  boolean applies() {
+    return share() != 0;
   }
 
   /** How many ranges are worth sealing at once. */
@@ -43,14 +53,14 @@ final class RateLimit {
 
   /** Corrects what was admitted, once the true count is known. It may be negative. */
   void refund(long events) {
-    if (share() != 0) {
+    if (applies()) {
       credit += events;
     }
   }
 
   /** Completes when that many more events may be sealed. */
   CompletableFuture<Void> admit(long events) {
-    if (share() == 0) {
+    if (!applies()) {
       return Futures.done();
     }
     var admitted = new CompletableFuture<Void>();
@@ -78,17 +88,27 @@ final class RateLimit {
     if (stream == null || share == 0 || wanted <= 0) {
       return CompletableFuture.completedFuture(0.0);
     }
-    var request = new RateBank.Draw(stream.group(0), period().toMillis());
-    return node.leaders().call(request.group(), RateBank.DRAW, request);
+    var request = new RateBank.Draw(stream.group(0), period().plusNanos(lastDrawNanos).toMillis());
+    long began = node.env().clock().nanos();
+    return node.leaders()
+        .call(request.group(), RateBank.DRAW, request)
+        .thenApplyAsync(
+            drawn -> {
+              lastDrawNanos = node.env().clock().nanos() - began;
+              return drawn;
+            },
+            loop);
   }
 
   private void spend(double drawn) {
-    boolean lifted = share() == 0;
+    boolean lifted = !applies();
+    Migration migration = Migration.find(node.metadata().image(), streamId);
+    boolean paused = migration != null && migration.orders().paused();
     credit += drawn;
     while (!waiters.isEmpty() && (lifted || credit >= waiters.element().events)) {
       Waiter waiter = waiters.remove();
       credit = lifted ? 0 : credit - waiter.events;
-      loop.execute(() -> waiter.admitted.complete(null));
+      loop.execute(paused ? waiter::refuse : () -> waiter.admitted.complete(null));
     }
     if (!waiters.isEmpty()) {
       loop.after(period(), this::tick);

@@ -59,6 +59,7 @@ final class TaskClaims {
   private final Map<Attempt, Long> shunnedUntil = new HashMap<>();
   private final Map<Integer, Long> unauditedSince = new HashMap<>();
   private final Map<NodeId, Long> lastHeard = new HashMap<>();
+  private final Map<NodeId, Long> lastAsked = new HashMap<>();
   private final BitSet keysConfirmed = new BitSet();
   private long tailDueAtNanos;
   private @Nullable Long checkingSince;
@@ -80,6 +81,7 @@ final class TaskClaims {
   /** Claims the next task for a replica. Audits come first. */
   @Nullable Task claim(NodeId worker, boolean maySeal, List<Integer> atHand, Facts facts) {
     lastHeard.put(worker, facts.nanos);
+    lastAsked.put(worker, facts.nanos);
     holds.values().forEach(by -> by.values().removeIf(hold -> hold.untilNanos - facts.nanos < 0));
     holds.values().removeIf(Map::isEmpty);
     shunnedUntil.values().removeIf(until -> until - facts.nanos < 0);
@@ -105,7 +107,7 @@ final class TaskClaims {
     return stores.size() > 1
         && facts.migration.orders().maxRate() == 0
         && stores.stream()
-            .filter(store -> lastHeard.getOrDefault(store, openedAtNanos) - oldest > 0)
+            .filter(store -> lastAsked.getOrDefault(store, openedAtNanos) - oldest > 0)
             .anyMatch(
                 store ->
                     shunnedUntil.keySet().stream()

@@ -1,10 +1,9 @@
 package io.shredlog.migration.work;
 
-import io.shredlog.cluster.Alarm;
 import io.shredlog.cluster.NodeContext;
-import io.shredlog.env.DiskFullException;
 import io.shredlog.env.Futures;
 import io.shredlog.env.Loop;
+import io.shredlog.env.NodeId;
 import io.shredlog.env.Refusal;
 import io.shredlog.env.Repeat;
 import io.shredlog.keyshards.Keys;
@@ -86,7 +85,10 @@ public final class TaskRunner {
     audits.start(lender);
   }
 
-  /** The consumer is shown any part that another node is doing. */
+  /**
+   * The consumer is shown any part that another node is doing. A sealed file is then only on this
+   * replica.
+   */
   CompletableFuture<Optional<MigrationRecord>> perform(
       History history, Task task, RateLimit limit, Consumer<CompletableFuture<?>> elsewhere) {
     return Repeat.until(loop, CATCH_UP, () -> isReady(history, task), "This replica is behind.")
@@ -155,19 +157,6 @@ public final class TaskRunner {
     }
   }
 
-  void raiseFailure(History history, Throwable error) {
-    String cause =
-        Futures.cause(error) instanceof DiskFullException
-            ? "Its disk is full. Free some space."
-            : Refusal.of(error).getMessage();
-    String name = node.self().name();
-    node.alarms()
-        .raise(
-            Alarm.of("migration-stalled", name + " cannot do its part of the migration. " + cause)
-                .onStream(history.partition().id().stream())
-                .about(name));
-  }
-
   /** Whether this replica has applied all that the leader had when it gave the task. */
   private static boolean isReady(History history, Task task) {
     BackfillState build = history.build(task.generation());
@@ -208,29 +197,24 @@ public final class TaskRunner {
     AttachedPolicy policy = Objects.requireNonNull(history.partition().state().policy());
     return sealer
         .seal(history, build(history, task), task.index(), policy, wanted, elsewhere)
-        .thenCompose(
+        .thenApply(
             outcome -> {
               RangeRef file = outcome.file();
-              if (file == null) {
-                return CompletableFuture.completedFuture(
-                    new MigrationRecord.Blocked(
-                        task.generation(),
-                        task.round(),
-                        task.index(),
-                        policy.version(),
-                        outcome.findings()));
-              }
-              return shipping
-                  .spread(history, file)
-                  .thenApply(
-                      holders ->
-                          new MigrationRecord.Sealed(
-                              task.generation(),
-                              task.round(),
-                              file,
-                              node.env().self(),
-                              holders,
-                              outcome.findings()));
+              NodeId self = node.env().self();
+              return file == null
+                  ? new MigrationRecord.Blocked(
+                      task.generation(),
+                      task.round(),
+                      task.index(),
+                      policy.version(),
+                      outcome.findings())
+                  : new MigrationRecord.Sealed(
+                      task.generation(),
+                      task.round(),
+                      file,
+                      self,
+                      List.of(self),
+                      outcome.findings());
             });
   }
 
