@@ -63,10 +63,10 @@ public final class Reconciler {
   private final TaskDispatcher tasks;
   private final Set<GroupId> proposing = new HashSet<>();
 
-  /**
-   * The term in which a recovered partition last redid its mismatches, which it does once in each.
-   */
-  private final Map<GroupId, Long> redoneInTerm = new HashMap<>();
+  /** The first round that a recovered partition began in a term, to redo its mismatches. */
+  private record Redo(long term, int round) {}
+
+  private final Map<GroupId, Redo> redos = new HashMap<>();
 
   public Reconciler(NodeContext node, Loop loop, Histories histories, TaskDispatcher tasks) {
     this.tasks = tasks;
@@ -160,9 +160,14 @@ public final class Reconciler {
     return retires ? partition.commands().retireBefore(generation) : null;
   }
 
+  /** Each range is redone once in a term, whenever its mismatch is found. */
   private @Nullable CompletableFuture<?> redoOnce(History history, BackfillState build) {
-    Long term = history.partition().replica().status().term();
-    if (term.equals(redoneInTerm.put(history.group(), term))) {
+    var now = new Redo(history.partition().replica().status().term(), build.round() + 1);
+    Redo first = redos.merge(history.group(), now, (last, _) -> last.term == now.term ? last : now);
+    if (build
+        .files()
+        .filter(file -> !build.ranges().get(file.index()).mismatches().isEmpty())
+        .allMatch(file -> file.round() >= first.round)) {
       return null;
     }
     var redo = new MigrationRecord.NewRound(build.generation(), build.round() + 1, false);
