@@ -4,6 +4,7 @@ import io.shredlog.cluster.time.LeaseGate;
 import io.shredlog.env.Clock;
 import io.shredlog.env.Env;
 import io.shredlog.env.Loop;
+import io.shredlog.env.Threads;
 import io.shredlog.keeper.ErasureEntries;
 import io.shredlog.keeper.LeaseHolder;
 import io.shredlog.keeper.ledger.LedgerCalls;
@@ -33,6 +34,7 @@ final class Lease implements LeaseHolder {
   private static final int MOST_IN_FLIGHT = 3;
 
   private final Clock clock;
+  private final Threads threads;
   private final Loop loop;
   private final Loop sinkLoop;
   private final LedgerClient ledger;
@@ -58,6 +60,7 @@ final class Lease implements LeaseHolder {
     this.gate = gate;
     this.relay = relay;
     this.clock = env.clock();
+    this.threads = env.threads();
     this.loop = env.threads().controlLoop();
     this.sinkLoop = env.threads().sharedLoop();
     this.ledger = ledger;
@@ -182,6 +185,9 @@ final class Lease implements LeaseHolder {
     }
     int end = Math.min(all.size(), first + ERASURE_ENTRIES_PER_TURN);
     ErasureEntries part = all.slice(first, end);
+    if (part.size() == ERASURE_ENTRIES_PER_TURN) {
+      threads.noteLongList();
+    }
     sink.apply(part);
     long now = clock.nanos();
     boolean due = end == all.size() || now - sinceNanos >= PUBLISH_EVERY_NANOS;
