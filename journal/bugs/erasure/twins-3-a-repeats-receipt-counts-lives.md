@@ -8,6 +8,6 @@
 
 **Fix.** A repeat notes one position for each person, and none for someone whom that reference has asked for in an earlier life. Repeats from before the switch keep their counts, since a stand-in or a purpose's id can't be traced to its person afterwards.
 
-**A lead, untried.** In the finder's random run, one first request for a purpose under `ids: ignore-case` had `people: 2` and two like notices.
+**Two more of its kind.** A first request for a purpose counted an earlier life and a stand-in as two people, which was the finder's lead. And `hold list` counted each held life, which [the model of people](../../a-model-of-people.md) found. Each now counts a person once. A hold from before the switch does so once it is placed again. A purpose still has a notice for each life.
 
-**Test.** `ReturnedPeopleTest.aRepeatCountsHerOnceHoweverManyLivesSheHasHad`.
+**Tests.** `ReturnedPeopleTest.aRepeatCountsHerOnceHoweverManyLivesSheHasHad`, and the two after it.

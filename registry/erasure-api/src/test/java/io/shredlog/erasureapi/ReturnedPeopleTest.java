@@ -92,6 +92,32 @@ class ReturnedPeopleTest {
   }
 
   @Test
+  void soDoesAPurposesErasureThatTakesAnEarlierLifesAndASharedOnes() {
+    registry.enrol("ada" + FOR + "tax");
+    desk.erase("T-1", "ada");
+    desk.readmit("ada");
+    desk.erase("T-2", "ada");
+    desk.readmit("Ada");
+
+    desk.ask("T-3", "tax", true, null, "ada");
+
+    assertThat(desk.receipts("T-3")).extracting(Receipt.Statement::people).containsExactly(1L);
+  }
+
+  @Test
+  void soDoesTheListOfHolds() {
+    registry.enrol("17" + FOR + "tax");
+    desk.erase("T-1", "17");
+    desk.readmit("17");
+
+    desk.hold("17");
+
+    assertThat(registry.call(ErasureRoutes.HOLD_LIST, new ErasureRoutes.HoldFilter(null)))
+        .extracting(ErasureRoutes.HoldRow::people)
+        .containsExactly(1);
+  }
+
+  @Test
   void herReleaseDoesNotSayThatSheIsBeingErased() {
     returnInAnotherSpelling(BACK);
     desk.hold("ada");

@@ -91,7 +91,7 @@ record FreedRequests(Erasures erasures, Context context, long atMillis) {
 
   private long write(List<Waiting> alike, Context ofRun) {
     Waiting first = alike.getFirst();
-    var writer = new RunWriter(erasures, first.asker(), erasures.purposes().asOf(first));
+    var writer = new RunWriter(erasures, first.asker(), erasures.purposes().asOf(first), context);
     List<List<KeyId>> people = peopleOf(alike);
     people.forEach(person -> writer.stagePurposes(person, _ -> false));
     people.forEach(writer::stageOwn);

@@ -70,7 +70,14 @@ public record HoldSummary(List<Matter> matters, List<KeptRequest> kept) {
         !entry.requests().isEmpty() ? Count.PERSON : entry.kept() != null ? one : Count.NONE;
     return merge(
         entry.holds().stream()
-            .map(hold -> new Matter(hold.ref(), one, waiting, hold.principal(), hold.atMillis())),
+            .map(
+                hold ->
+                    new Matter(
+                        hold.ref(),
+                        isOfAnotherLife(entry, hold) ? Count.NONE : one,
+                        waiting,
+                        hold.principal(),
+                        hold.atMillis())),
         Matter::ref,
         (first, _) -> first)
         .stream();
@@ -81,6 +88,11 @@ public record HoldSummary(List<Matter> matters, List<KeptRequest> kept) {
     return Stream.concat(
         Stream.ofNullable(entry.kept()).map(asker -> new KeptRequest(asker, countOf(entry), refs)),
         entry.requests().stream().map(w -> new KeptRequest(w.asker(), Count.PERSON, refs)));
+  }
+
+  /** A person is counted by the latest of their lives that is held. */
+  private static boolean isOfAnotherLife(HeldId entry, Holds.Hold hold) {
+    return !entry.id().caseBlind() && hold.by() != null && !hold.by().equals(entry.id());
   }
 
   private static Count countOf(HeldId entry) {

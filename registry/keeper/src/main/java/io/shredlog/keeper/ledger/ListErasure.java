@@ -39,7 +39,7 @@ final class ListErasure {
     requests = new Requests(erasures);
     people = request.people();
     standings = new byte[people.count()];
-    writer = new RunWriter(erasures, request.asker(), erasures.purposes());
+    writer = new RunWriter(erasures, request.asker(), erasures.purposes(), request.context());
     standIns = new StandIns(erasures, request.asker(), request.context());
     repeats = new RepeatWriter(erasures, request.asker(), request.context());
     stagedPurposes = erasures.purposes().all().isEmpty() ? people.count() : 0;

@@ -74,7 +74,7 @@ record PurposeRequests(Erasures erasures) {
     Erasures.Run run = erasures.runAt(keep.through());
     var asker =
         new Asker(run.ref(), run.principal(), Terms.of(Terms.Kind.END_OF_KEEP, purpose.name()));
-    var writer = new RunWriter(erasures, asker, erasures.purposes());
+    var writer = new RunWriter(erasures, asker, erasures.purposes(), context);
     long position = keep.ended();
     while (position < Math.min(keep.through(), keep.ended() + IDS_AT_ONCE)) {
       var person = new ArrayList<KeyId>();

@@ -123,6 +123,13 @@ public final class Requests {
         placings.add(new Placing(person.getLast(), person.getLast()));
       }
       if (request.level() != null && !placings.isEmpty()) {
+        KeyId counted =
+            placings.stream()
+                .map(Placing::on)
+                .filter(id -> !id.caseBlind())
+                .findFirst()
+                .orElseThrow();
+        placings.replaceAll(one -> one.on.caseBlind() ? one : new Placing(one.on, counted));
         // Another spelling's readmission would begin a life of theirs that nothing holds.
         person.stream()
             .filter(id -> id.caseBlind() && !hasKeysLeft(id) && !lives.hasNext(id))

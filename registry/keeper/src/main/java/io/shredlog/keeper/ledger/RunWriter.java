@@ -29,6 +29,7 @@ final class RunWriter {
   private final Purposes purposes;
   private final Asker asker;
   private final Terms terms;
+  private final boolean countsOnce;
   private final @Nullable Purpose only;
   private final Map<String, Set<KeyId>> keptIds = new TreeMap<>();
   // By the end of a keep's span, how many of its ids are staged.
@@ -40,7 +41,8 @@ final class RunWriter {
   private long last;
   private long @Nullable [] keptOfRepeat;
 
-  RunWriter(Erasures erasures, Asker asker, Purposes purposes) {
+  RunWriter(Erasures erasures, Asker asker, Purposes purposes, Context context) {
+    countsOnce = context.followsRelease07();
     this.purposes = purposes;
     this.erasures = erasures;
     this.asker = asker;
@@ -73,7 +75,11 @@ final class RunWriter {
           staged.add(id);
         }
       }
-      new Readmissions(erasures).latestAmong(staged).forEach(erasures::countStaged);
+      new Readmissions(erasures)
+          .latestAmong(staged)
+          .filter(id -> !id.caseBlind())
+          .limit(countsOnce ? 1 : Long.MAX_VALUE)
+          .forEach(erasures::countStaged);
       return;
     }
     for (Purpose purpose : purposes.all()) {
