@@ -11,6 +11,8 @@ import java.util.Queue;
  * overflow the shortest queue on their way. It belongs to the loop.
  */
 final class AnswerSpreader {
+  private static final double SPREAD_NANOS = 50e6;
+
   /** So much may go at once, and an answer of a few packets never waits. */
   private static final long BURST_BYTES = 64 << 10;
 
@@ -40,8 +42,7 @@ final class AnswerSpreader {
 
   /** Sends an answer in its turn. The rate rises so that none waits longer than the spread. */
   void add(long bytes, Runnable send) {
-    long spreadNanos = BurstTrial.now.spreadNanos();
-    if (bytes <= SMALL_BYTES || spreadNanos == 0) {
+    if (bytes <= SMALL_BYTES) {
       send.run();
       return;
     }
@@ -49,7 +50,7 @@ final class AnswerSpreader {
     waiting.add(new Waiting(bytes, send));
     waitingBytes += bytes;
     owedBytes += (double) bytes;
-    bytesANano = Math.max(bytesANano, owedBytes / (double) spreadNanos);
+    bytesANano = Math.max(bytesANano, owedBytes / SPREAD_NANOS);
     if (!scheduled) {
       sendDue();
     }

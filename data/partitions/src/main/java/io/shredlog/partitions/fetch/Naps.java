@@ -42,12 +42,6 @@ final class Naps {
     return Math.floorDiv(arrivedNanos + wait.toNanos() - after, step) * step + after;
   }
 
-  static long afterBeats(long nowNanos, BurstTrial trial, long phaseNanos) {
-    long beat = trial.beatNanos();
-    long after = phaseNanos + Math.min(beat / 8, AFTER_BEAT_NANOS);
-    return (Math.floorDiv(nowNanos - after, beat) + trial.napBeats()) * beat + after;
-  }
-
   /** Notes that the consumer's next fetch will most likely nap, or wait for a beat. */
   void expect(String consumer) {
     expected.add(consumer);
