@@ -52,6 +52,7 @@ final class OpenedPage {
   private long copiedBytes;
   private long validAtLook = -1;
   private boolean keepsCopies = true;
+  private boolean spent;
 
   OpenedPage(ViewPage page, int generation, List<Demand> demands) {
     this.generation = generation;
@@ -121,6 +122,17 @@ final class OpenedPage {
   void dropCopies() {
     keepsCopies = false;
     cuts.clear();
+  }
+
+  /** Drops the copies but those for the filters of the readers that have yet to pass it. */
+  void keepFor(List<List<String>> filters) {
+    cuts.keySet().retainAll(filters);
+    spent = filters.isEmpty();
+  }
+
+  /** Whether no reader was left when it was last told. */
+  boolean isSpent() {
+    return spent;
   }
 
   /** Whether some event's type can't be told until its schema arrives. */
