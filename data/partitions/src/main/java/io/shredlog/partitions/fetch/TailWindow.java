@@ -11,6 +11,9 @@ final class TailWindow {
   /** As long as a page is cached. */
   private static final int TAIL_SWEEPS = 6;
 
+  /** Ten minutes. */
+  private static final int LATE_SWEEPS = 1200;
+
   private static final long SLACK_OFFSETS = 1000;
 
   /** The newest first. */
@@ -18,6 +21,12 @@ final class TailWindow {
 
   private long start;
   private long tailStart;
+  private int sweepsSeen = -1;
+
+  // From the first on, a reader is late whatever is known of it, and between the other two.
+  private long recentStart;
+  private long historyEnd;
+  private long expiringEnd;
 
   TailWindow(PartitionState state) {
     Arrays.fill(ends, state.stableEnd());
@@ -29,6 +38,12 @@ final class TailWindow {
     ends[0] = state.stableEnd();
     start = withSlack(ends[SWEEPS], state);
     tailStart = withSlack(ends[TAIL_SWEEPS], state);
+    // By the present rate, which a new leader or a restarted node knows within a sweep.
+    sweepsSeen = Math.min(sweepsSeen + 1, SWEEPS);
+    long recentOffsets = (ends[0] - ends[SWEEPS]) * LATE_SWEEPS / Math.max(1, sweepsSeen);
+    historyEnd = state.boundary(state.generation());
+    recentStart = Math.min(start, Math.max(historyEnd, ends[0] - recentOffsets));
+    expiringEnd = state.expiredOffset() == 0 ? 0 : state.expiredOffset() + recentOffsets;
   }
 
   /** The slack stops at migrated history, which may be a few very large events. */
@@ -41,11 +56,17 @@ final class TailWindow {
     return start;
   }
 
-  /** See {@link ConsumerProgress#followsFrom}. */
+  /**
+   * A reader is only late if it has {@linkplain ConsumerProgress#followsFrom fallen behind}, or is
+   * within ten minutes of appends of the log's end, or of what retention has deleted.
+   */
   Distance distanceOf(long offset, long followsFrom) {
     if (offset >= tailStart) {
       return Distance.TAIL;
     }
-    return offset >= Math.min(start, followsFrom) ? Distance.LATE : Distance.HISTORY;
+    boolean late =
+        offset >= Math.min(recentStart, followsFrom)
+            || (offset >= historyEnd && offset < expiringEnd);
+    return late ? Distance.LATE : Distance.HISTORY;
   }
 }
