@@ -5,14 +5,13 @@ import io.shredlog.env.Loop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.LongSupplier;
 
 /**
  * Lets a crowd's answers go at an even rate of bytes. Sent at once, a tick's megabytes would
  * overflow the shortest queue on their way. It belongs to the loop.
  */
 final class AnswerSpreader {
-  private static final double SPREAD_NANOS = 50e6;
-
   /** So much may go at once, and an answer of a few packets never waits. */
   private static final long BURST_BYTES = 64 << 10;
 
@@ -24,6 +23,7 @@ final class AnswerSpreader {
 
   private final Clock clock;
   private final Loop loop;
+  private final LongSupplier spreadNanos;
   private final Queue<Waiting> waiting = new ArrayDeque<>();
 
   /** Those that wait, and those that have gone ahead of their time. */
@@ -34,7 +34,8 @@ final class AnswerSpreader {
   private long countedNanos;
   private boolean scheduled;
 
-  AnswerSpreader(Clock clock, Loop loop) {
+  AnswerSpreader(Clock clock, Loop loop, LongSupplier spreadNanos) {
+    this.spreadNanos = spreadNanos;
     this.clock = clock;
     this.loop = loop;
     countedNanos = clock.nanos();
@@ -50,7 +51,7 @@ final class AnswerSpreader {
     waiting.add(new Waiting(bytes, send));
     waitingBytes += bytes;
     owedBytes += (double) bytes;
-    bytesANano = Math.max(bytesANano, owedBytes / SPREAD_NANOS);
+    bytesANano = Math.max(bytesANano, owedBytes / (double) spreadNanos.getAsLong());
     if (!scheduled) {
       sendDue();
     }
