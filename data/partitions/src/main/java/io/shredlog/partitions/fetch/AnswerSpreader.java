@@ -9,14 +9,18 @@ import java.util.function.LongSupplier;
 
 /**
  * Lets a crowd's answers go at an even rate of bytes. Sent at once, a tick's megabytes would
- * overflow the shortest queue on their way. It belongs to the loop.
+ * overflow the shortest queue on their way: see {@code journal/spreading-answers.md}. It belongs to the loop.
  */
 final class AnswerSpreader {
-  /** So much may go at once, and an answer of a few packets never waits. */
+  /** So much may go ahead of its time. */
   private static final long BURST_BYTES = 64 << 10;
 
+  /** An answer of a few packets never waits. */
   private static final long SMALL_BYTES = 4 << 10;
+
+  /** 400 Mbit/s. */
   private static final double LEAST_BYTES_A_NANO = 0.05;
+
   private static final long SHORTEST_PAUSE_NANOS = 1_000_000;
 
   private record Waiting(long bytes, Runnable send) {}
