@@ -8,6 +8,7 @@ import static io.shredlog.partitions.LogWorld.batch;
 import static io.shredlog.partitions.LogWorld.event;
 import static io.shredlog.partitions.LogWorld.nameless;
 import static io.shredlog.partitions.LogWorld.order;
+import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.shredlog.records.BatchHeader;
@@ -153,6 +154,43 @@ class CrowdedFetchTest {
     }
     assertThat(watched.answers - before).isBetween(9, 11);
     assertThat(busyMillis).isLessThan(200);
+  }
+
+  @Test
+  void aCrowdsAnswersLeaveEvenlyOverHalfOfABeat() {
+    var log = LogWorld.sealed(6);
+    List<Follower> crowd = some(100, "other", name -> Follower.patient(log, name, NONE));
+    Follower.run(log, crowd, 1000);
+    log.offer(batch(nCopies(1000, order("ada")).toArray(String[]::new)));
+    List<Long> servedByMillis = new ArrayList<>();
+    for (int millis = 0; millis < 300; millis++) {
+      Follower.run(log, crowd, 1);
+      servedByMillis.add(crowd.stream().filter(one -> one.values.size() == 1000).count());
+    }
+
+    List<Long> spread = servedByMillis.stream().filter(n -> n > 0 && n < 100).toList();
+    assertThat(servedByMillis).endsWith(100L);
+    assertThat(spread).hasSizeBetween(45, 52);
+    for (int millis = 0; millis < spread.size(); millis++) {
+      assertThat(spread.get(millis)).isBetween(2L * millis - 5, 2L * millis + 7);
+    }
+  }
+
+  @Test
+  void aPatientCrowdWaitsHalfAsLongWhileTheDiskIsSlow() {
+    var log = LogWorld.sealed(7);
+    List<Follower> crowd = some(100, "other", name -> Follower.patient(log, name, NONE));
+    Follower watched = crowd.getLast();
+    List<Integer> answersASecond = new ArrayList<>();
+    for (int diskMillis : List.of(2, 30, 2)) {
+      log.cluster.machine(log.leader()).slowDisk(Duration.ofMillis(diskMillis));
+      Follower.run(log, crowd, 600);
+      int before = watched.answers;
+      Follower.run(log, crowd, 1000);
+      answersASecond.add(watched.answers - before);
+    }
+
+    assertThat(answersASecond).containsExactly(5, 10, 5);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.shredlog.partitions;
 
+import static io.shredlog.cluster.readers.ConsumerInfo.Reads.OPEN;
 import static io.shredlog.partitions.FetchCodec.NONE;
 import static io.shredlog.partitions.LogWorld.batch;
 import static io.shredlog.partitions.LogWorld.order;
@@ -57,6 +58,58 @@ class LateReadersTest {
     log.cluster.machine(log.leader()).holdBulkWork(HELD);
 
     assertThat(LogWorld.events(log.fetch("steady", 1))).isNotEmpty();
+  }
+
+  @Test
+  void norOneThatWasLateAlready() {
+    log.declare("reader", OPEN, 1);
+    Follower reader = Follower.eager(log, "reader", NONE);
+    append(1);
+    Follower.run(log, List.of(reader), 6000);
+    log.world.runFor(Duration.ofSeconds(1));
+    append(3000);
+    log.world.runFor(Duration.ofSeconds(15));
+    log.cluster.machine(log.leader()).kill();
+    log.world.runFor(Duration.ofSeconds(5));
+
+    assertCatchesUpWithNoBackgroundTime(reader);
+  }
+
+  @Test
+  void aLateConsumerOfABusyStreamCatchesUpAfterEveryNodeHasRestarted() {
+    Follower reader = Follower.eager(log, "reader", NONE);
+    append(1);
+    Follower.run(log, List.of(reader), 300);
+    log.world.runFor(Duration.ofSeconds(1));
+    append(3000);
+    LogWorld.NODES.forEach(node -> log.cluster.machine(node).kill());
+    LogWorld.NODES.forEach(log.cluster::start);
+    log.world.runFor(Duration.ofSeconds(15));
+
+    assertCatchesUpBesideAppends(reader);
+  }
+
+  @Test
+  void soDoesOneThatStartsLate() {
+    append(3000);
+    log.world.runFor(Duration.ofSeconds(15));
+
+    assertCatchesUpBesideAppends(Follower.eager(log, "newcomer", NONE));
+  }
+
+  private void assertCatchesUpBesideAppends(Follower reader) {
+    log.cluster.machine(log.leader()).holdBulkWork(Duration.ofSeconds(10));
+    for (int round = 0; round < 25; round++) {
+      append(10);
+      Follower.run(log, List.of(reader), 100);
+    }
+    assertCatchesUpWithNoBackgroundTime(reader);
+  }
+
+  private void assertCatchesUpWithNoBackgroundTime(Follower reader) {
+    log.cluster.machine(log.leader()).holdBulkWork(HELD);
+    Follower.run(log, List.of(reader), 1000);
+    assertThat(reader.values).hasSameSizeAs(sent).isEqualTo(sent);
   }
 
   @Test

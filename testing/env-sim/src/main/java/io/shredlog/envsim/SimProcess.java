@@ -25,6 +25,7 @@ final class SimProcess implements Threads, Clock, Entropy {
   private static final long LOOP_JITTER_NANOS = 50_000;
   private static final long LIVE_JITTER_NANOS = 300_000;
   private static final long BULK_JITTER_NANOS = 5_000_000;
+  private static final long SLOW_DISK_NANOS = 12_000_000;
 
   /** Unwinds the task that was running when its process ended. */
   static final class Ended extends Error {
@@ -172,6 +173,11 @@ final class SimProcess implements Threads, Clock, Entropy {
   @Override
   public Workers disk() {
     return task -> at(soon(machine.slowestDiskNanos()), task);
+  }
+
+  @Override
+  public boolean isDiskBound() {
+    return machine.slowestDiskNanos() > SLOW_DISK_NANOS;
   }
 
   @Override

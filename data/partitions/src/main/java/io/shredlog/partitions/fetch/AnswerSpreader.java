@@ -9,7 +9,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Lets a crowd's answers go at an even rate of bytes. Sent at once, a tick's megabytes would
- * overflow the shortest queue on their way: see {@code journal/spreading-answers.md}. It belongs to the loop.
+ * overflow the shortest queue on their way: see {@code journal/spreading-answers.md}. It belongs to
+ * the loop.
  */
 final class AnswerSpreader {
   /** So much may go ahead of its time. */
